@@ -1,0 +1,34 @@
+package api
+
+import "time"
+
+// Limits and intervals that both ends of a stream rely on.
+const (
+	// MaxCommandBytes is the largest encoded Command.
+	MaxCommandBytes = 2 << 20
+	// MaxReportBytes is the largest encoded Report.
+	MaxReportBytes = 512 << 10
+	// MaxPayloadBytes is the largest encoded Payload.
+	MaxPayloadBytes = 6 << 20
+	// MaxPayloadCommands is the largest number of commands in a Payload.
+	MaxPayloadCommands = 4096
+	// MaxMessageBytes is the largest message on any stream.
+	MaxMessageBytes = 16 << 20
+	// MaxSecretBytes is the largest secret value.
+	MaxSecretBytes = 500 << 10
+	// MaxFactMessageBytes is the longest TaskFact.Message.
+	MaxFactMessageBytes = 256
+	// MaxUnacknowledgedCommands is the largest Command.Sequence minus Command.AcknowledgedSequence.
+	MaxUnacknowledgedCommands = 8192
+	// MaxSessionLifetime is how far Command.SessionExpiresAtMs may be ahead of cluster time.
+	MaxSessionLifetime = time.Hour
+
+	// HeartbeatInterval is the time between a worker's heartbeats.
+	HeartbeatInterval = 2 * time.Second
+	// LeaseDuration is how long after sending a heartbeat a worker may rely on its replies.
+	LeaseDuration = 6 * time.Second
+	// SilenceTimeout is the time without a heartbeat after which a manager reports a worker as silent.
+	SilenceTimeout = 10 * time.Second
+	// ReadinessInterval is the time between Readiness messages.
+	ReadinessInterval = 250 * time.Millisecond
+)

@@ -1,0 +1,58 @@
+package certificate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+// VerifyCheckpointProof returns the checkpoint that proof shows to be final.
+func (m *Managers) VerifyCheckpointProof(proof *api.CheckpointProof) (Checkpoint, error) {
+	checkpoint, err := m.VerifyCommit(proof.GetCertificate())
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	for _, encoded := range slices.Backward(proof.Ancestors) {
+		parent, err := DecodeCheckpoint(encoded)
+		if err != nil {
+			return Checkpoint{}, err
+		}
+		if parent.Hash() != checkpoint.ParentHash {
+			return Checkpoint{}, fmt.Errorf("the proof's checkpoint below height %d is not its parent", checkpoint.Height)
+		}
+		checkpoint = parent
+	}
+	return checkpoint, nil
+}
+
+// VerifyResult returns the result of receipt if it is under the results root of the verified checkpoint.
+// It ignores receipt.Checkpoint.
+func VerifyResult(verified *Checkpoint, receipt *api.Receipt) (*api.Result, error) {
+	if err := VerifyMerkleProof(verified.ResultsRoot, receipt.GetResult(), receipt.GetPath()); err != nil {
+		return nil, fmt.Errorf("receipt: %w", err)
+	}
+	result := &api.Result{}
+	if err := result.UnmarshalVT(receipt.GetResult()); err != nil {
+		return nil, fmt.Errorf("receipt: %w", err)
+	}
+	return result, nil
+}
+
+// VerifyReceipt returns the result that receipt proves.
+func (m *Managers) VerifyReceipt(receipt *api.Receipt) (*api.Result, error) {
+	checkpoint, err := m.VerifyCheckpointProof(receipt.GetCheckpoint())
+	if err != nil {
+		return nil, fmt.Errorf("receipt: %w", err)
+	}
+	return VerifyResult(&checkpoint, receipt)
+}
+
+// CommandScope returns the scope in which operators and join tokens sign encoded commands.
+func CommandScope(clusterID Hash) Scope { return Scope{Domain: DomainCommand, ClusterID: clusterID} }
+
+// SignCommand encodes and signs command, whose ClusterId must be set.
+func SignCommand(key *PrivateKey, command *api.Command) *api.SignedCommand {
+	encoded := api.Encode(command)
+	return &api.SignedCommand{Command: encoded, Signature: key.Sign(CommandScope(Hash(command.ClusterId)), encoded)}
+}
