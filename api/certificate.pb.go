@@ -445,6 +445,68 @@ func (x *Handover) GetNextManagers() *ManagerSet {
 	return nil
 }
 
+// TrustChain leads from the genesis to the newest known manager set. Managers, workers and clients store one.
+type TrustChain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// An encoded Genesis.
+	Genesis       []byte      `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Handovers     []*Handover `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustChain) Reset() {
+	*x = TrustChain{}
+	mi := &file_certificate_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustChain) ProtoMessage() {}
+
+func (x *TrustChain) ProtoReflect() protoreflect.Message {
+	mi := &file_certificate_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustChain.ProtoReflect.Descriptor instead.
+func (*TrustChain) Descriptor() ([]byte, []int) {
+	return file_certificate_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TrustChain) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *TrustChain) GetGenesis() []byte {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
+}
+
+func (x *TrustChain) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
 // CheckpointProof proves that a checkpoint is final.
 type CheckpointProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +520,7 @@ type CheckpointProof struct {
 
 func (x *CheckpointProof) Reset() {
 	*x = CheckpointProof{}
-	mi := &file_certificate_proto_msgTypes[7]
+	mi := &file_certificate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +532,7 @@ func (x *CheckpointProof) String() string {
 func (*CheckpointProof) ProtoMessage() {}
 
 func (x *CheckpointProof) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[7]
+	mi := &file_certificate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +545,7 @@ func (x *CheckpointProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointProof.ProtoReflect.Descriptor instead.
 func (*CheckpointProof) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{7}
+	return file_certificate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointProof) GetAncestors() [][]byte {
@@ -512,7 +574,7 @@ type MerkleProof struct {
 
 func (x *MerkleProof) Reset() {
 	*x = MerkleProof{}
-	mi := &file_certificate_proto_msgTypes[8]
+	mi := &file_certificate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +586,7 @@ func (x *MerkleProof) String() string {
 func (*MerkleProof) ProtoMessage() {}
 
 func (x *MerkleProof) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[8]
+	mi := &file_certificate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +599,7 @@ func (x *MerkleProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerkleProof.ProtoReflect.Descriptor instead.
 func (*MerkleProof) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{8}
+	return file_certificate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MerkleProof) GetIndex() uint64 {
@@ -567,7 +629,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_certificate_proto_msgTypes[9]
+	mi := &file_certificate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +641,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[9]
+	mi := &file_certificate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +654,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{9}
+	return file_certificate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetResult() []byte {
@@ -628,7 +690,7 @@ type KeyOffer struct {
 
 func (x *KeyOffer) Reset() {
 	*x = KeyOffer{}
-	mi := &file_certificate_proto_msgTypes[10]
+	mi := &file_certificate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +702,7 @@ func (x *KeyOffer) String() string {
 func (*KeyOffer) ProtoMessage() {}
 
 func (x *KeyOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[10]
+	mi := &file_certificate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +715,7 @@ func (x *KeyOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOffer.ProtoReflect.Descriptor instead.
 func (*KeyOffer) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{10}
+	return file_certificate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyOffer) GetManager() *Manager {
@@ -683,7 +745,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_certificate_proto_msgTypes[11]
+	mi := &file_certificate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +757,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[11]
+	mi := &file_certificate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +770,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{11}
+	return file_certificate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -745,7 +807,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_certificate_proto_msgTypes[12]
+	mi := &file_certificate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +819,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[12]
+	mi := &file_certificate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +832,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{12}
+	return file_certificate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Welcome) GetHandovers() []*Handover {
@@ -826,7 +888,12 @@ const file_certificate_proto_rawDesc = "" +
 	"signatures\"\x88\x01\n" +
 	"\bHandover\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12;\n" +
-	"\rnext_managers\x18\x02 \x01(\v2\x16.quorate.v1.ManagerSetR\fnextManagers\"p\n" +
+	"\rnext_managers\x18\x02 \x01(\v2\x16.quorate.v1.ManagerSetR\fnextManagers\"\x81\x01\n" +
+	"\n" +
+	"TrustChain\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
+	"\agenesis\x18\x02 \x01(\fR\agenesis\x122\n" +
+	"\thandovers\x18\x03 \x03(\v2\x14.quorate.v1.HandoverR\thandovers\"p\n" +
 	"\x0fCheckpointProof\x12\x1c\n" +
 	"\tancestors\x18\x01 \x03(\fR\tancestors\x12?\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\"?\n" +
@@ -863,7 +930,7 @@ func file_certificate_proto_rawDescGZIP() []byte {
 	return file_certificate_proto_rawDescData
 }
 
-var file_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_certificate_proto_goTypes = []any{
 	(*Manager)(nil),           // 0: quorate.v1.Manager
 	(*ManagerSet)(nil),        // 1: quorate.v1.ManagerSet
@@ -872,12 +939,13 @@ var file_certificate_proto_goTypes = []any{
 	(*Signature)(nil),         // 4: quorate.v1.Signature
 	(*CommitCertificate)(nil), // 5: quorate.v1.CommitCertificate
 	(*Handover)(nil),          // 6: quorate.v1.Handover
-	(*CheckpointProof)(nil),   // 7: quorate.v1.CheckpointProof
-	(*MerkleProof)(nil),       // 8: quorate.v1.MerkleProof
-	(*Receipt)(nil),           // 9: quorate.v1.Receipt
-	(*KeyOffer)(nil),          // 10: quorate.v1.KeyOffer
-	(*Hello)(nil),             // 11: quorate.v1.Hello
-	(*Welcome)(nil),           // 12: quorate.v1.Welcome
+	(*TrustChain)(nil),        // 7: quorate.v1.TrustChain
+	(*CheckpointProof)(nil),   // 8: quorate.v1.CheckpointProof
+	(*MerkleProof)(nil),       // 9: quorate.v1.MerkleProof
+	(*Receipt)(nil),           // 10: quorate.v1.Receipt
+	(*KeyOffer)(nil),          // 11: quorate.v1.KeyOffer
+	(*Hello)(nil),             // 12: quorate.v1.Hello
+	(*Welcome)(nil),           // 13: quorate.v1.Welcome
 }
 var file_certificate_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ManagerSet.managers:type_name -> quorate.v1.Manager
@@ -886,16 +954,17 @@ var file_certificate_proto_depIdxs = []int32{
 	4,  // 3: quorate.v1.CommitCertificate.signatures:type_name -> quorate.v1.Signature
 	5,  // 4: quorate.v1.Handover.certificate:type_name -> quorate.v1.CommitCertificate
 	1,  // 5: quorate.v1.Handover.next_managers:type_name -> quorate.v1.ManagerSet
-	5,  // 6: quorate.v1.CheckpointProof.certificate:type_name -> quorate.v1.CommitCertificate
-	8,  // 7: quorate.v1.Receipt.path:type_name -> quorate.v1.MerkleProof
-	7,  // 8: quorate.v1.Receipt.checkpoint:type_name -> quorate.v1.CheckpointProof
-	0,  // 9: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
-	6,  // 10: quorate.v1.Welcome.handovers:type_name -> quorate.v1.Handover
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 6: quorate.v1.TrustChain.handovers:type_name -> quorate.v1.Handover
+	5,  // 7: quorate.v1.CheckpointProof.certificate:type_name -> quorate.v1.CommitCertificate
+	9,  // 8: quorate.v1.Receipt.path:type_name -> quorate.v1.MerkleProof
+	8,  // 9: quorate.v1.Receipt.checkpoint:type_name -> quorate.v1.CheckpointProof
+	0,  // 10: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
+	6,  // 11: quorate.v1.Welcome.handovers:type_name -> quorate.v1.Handover
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_certificate_proto_init() }
@@ -909,7 +978,7 @@ func file_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_certificate_proto_rawDesc), len(file_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

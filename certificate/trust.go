@@ -1,0 +1,126 @@
+package certificate
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+// Format versions of api.Genesis and api.TrustChain.
+const (
+	GenesisVersion    = 1
+	trustChainVersion = 1
+)
+
+// Trust is a genesis and the verified handovers that follow it. It is immutable.
+type Trust struct {
+	encodedGenesis []byte
+	genesis        *api.Genesis
+	// handovers[i] leads from sets[i], the set of epoch i+1, to sets[i+1].
+	handovers []*api.Handover
+	sets      []*Managers
+}
+
+// NewTrust starts a chain at an encoded api.Genesis.
+func NewTrust(encodedGenesis []byte) (*Trust, error) {
+	genesis := &api.Genesis{}
+	if err := genesis.UnmarshalVT(encodedGenesis); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if genesis.FormatVersion != GenesisVersion {
+		return nil, fmt.Errorf("genesis has format version %d, expected %d", genesis.FormatVersion, GenesisVersion)
+	}
+	managers, err := NewManagers(HashGenesis(encodedGenesis), genesis.Managers)
+	if err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if managers.Epoch() != 1 {
+		return nil, fmt.Errorf("genesis has epoch %d, expected 1", managers.Epoch())
+	}
+	return &Trust{encodedGenesis: encodedGenesis, genesis: genesis, sets: []*Managers{managers}}, nil
+}
+
+// DecodeTrust reverses Encode, and verifies every handover.
+func DecodeTrust(encoded []byte) (*Trust, error) {
+	chain := &api.TrustChain{}
+	if err := chain.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("trust chain: %w", err)
+	}
+	if chain.FormatVersion != trustChainVersion {
+		return nil, fmt.Errorf("trust chain has format version %d, expected %d", chain.FormatVersion, trustChainVersion)
+	}
+	trust, err := NewTrust(chain.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	return trust.Extend(chain.Handovers...)
+}
+
+// Encode returns t as an encoded api.TrustChain.
+func (t *Trust) Encode() []byte {
+	return api.Encode(&api.TrustChain{FormatVersion: trustChainVersion, Genesis: t.encodedGenesis, Handovers: t.handovers})
+}
+
+// MarshalText returns Encode in unpadded URL-safe base64.
+func (t *Trust) MarshalText() ([]byte, error) {
+	return base64.RawURLEncoding.AppendEncode(nil, t.Encode()), nil
+}
+
+// UnmarshalText reverses MarshalText into a zero Trust.
+func (t *Trust) UnmarshalText(text []byte) error {
+	encoded, err := base64.RawURLEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("trust chain is not URL-safe base64: %w", err)
+	}
+	decoded, err := DecodeTrust(encoded)
+	if err != nil {
+		return err
+	}
+	*t = *decoded
+	return nil
+}
+
+// Extend follows handovers one epoch at a time, and skips those of epochs that t has already left.
+// It returns t itself if none is new.
+func (t *Trust) Extend(handovers ...*api.Handover) (*Trust, error) {
+	for _, handover := range handovers {
+		if handover.GetNextManagers().GetEpoch() <= t.Current().Epoch() {
+			continue
+		}
+		next, err := t.Current().VerifyHandover(handover)
+		if err != nil {
+			return nil, err
+		}
+		t = &Trust{
+			encodedGenesis: t.encodedGenesis,
+			genesis:        t.genesis,
+			handovers:      append(slices.Clip(t.handovers), handover),
+			sets:           append(slices.Clip(t.sets), next),
+		}
+	}
+	return t, nil
+}
+
+// ClusterID returns the hash of the genesis.
+func (t *Trust) ClusterID() Hash { return t.sets[0].ClusterID() }
+
+// Genesis returns the genesis, which the caller must not modify.
+func (t *Trust) Genesis() *api.Genesis { return t.genesis }
+
+// Current returns the newest manager set.
+func (t *Trust) Current() *Managers { return t.sets[len(t.sets)-1] }
+
+// GetManagers returns the manager set of epoch.
+func (t *Trust) GetManagers(epoch uint64) (*Managers, error) {
+	if epoch == 0 || epoch > uint64(len(t.sets)) {
+		return nil, fmt.Errorf("epoch %d is unknown: the newest known epoch is %d", epoch, len(t.sets))
+	}
+	return t.sets[epoch-1], nil
+}
+
+// ListHandoversSince returns the handovers that end epoch and every later epoch.
+func (t *Trust) ListHandoversSince(epoch uint64) []*api.Handover {
+	return t.handovers[min(max(epoch, 1)-1, uint64(len(t.handovers))):]
+}
