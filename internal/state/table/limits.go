@@ -1,0 +1,9 @@
+package table
+
+const (
+	// btreeDegree gives nodes of at most 15 entries. A block copies every node on the path to a written key,
+	// so small nodes cost less than shallow trees gain.
+	btreeDegree = 8
+	// MaxRecordBytes is the largest snapshot record that a Reader accepts.
+	MaxRecordBytes = 64 << 20
+)

@@ -1,0 +1,133 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+// Table is an ordered map of protobuf messages that records which keys were written, for the state hash.
+// The zero value is empty.
+type Table[K Key, V api.Message] struct {
+	rows Map[K, V]
+	// written lists the keys set or deleted since the last Flush, with duplicates.
+	written []K
+}
+
+// Fork returns an independent copy in O(1). It inherits the writes that have not been flushed.
+func (t *Table[K, V]) Fork() Table[K, V] {
+	return Table[K, V]{rows: t.rows.Fork(), written: slices.Clip(t.written)}
+}
+
+// Len returns the number of rows.
+func (t *Table[K, V]) Len() int { return t.rows.Len() }
+
+// Get returns the row of key, which the caller must not modify.
+func (t *Table[K, V]) Get(key K) (V, bool) { return t.rows.Get(key) }
+
+// Has reports whether key is present.
+func (t *Table[K, V]) Has(key K) bool { return t.rows.Has(key) }
+
+// Min returns the row with the lowest key.
+func (t *Table[K, V]) Min() (K, V, bool) { return t.rows.Min() }
+
+// Max returns the row with the highest key.
+func (t *Table[K, V]) Max() (K, V, bool) { return t.rows.Max() }
+
+// All iterates over the rows in key order. The table must not be written during any iteration.
+func (t *Table[K, V]) All() iter.Seq2[K, V] { return t.rows.All() }
+
+// Ascend iterates in key order over the rows whose key is at least first.
+func (t *Table[K, V]) Ascend(first K) iter.Seq2[K, V] { return t.rows.Ascend(first) }
+
+// Descend iterates in reverse key order over the rows whose key is at most last.
+func (t *Table[K, V]) Descend(last K) iter.Seq2[K, V] { return t.rows.Descend(last) }
+
+// Set stores row under key. The caller must not modify row afterwards.
+func (t *Table[K, V]) Set(key K, row V) {
+	t.rows.Set(key, row)
+	t.written = append(t.written, key)
+}
+
+// Delete removes key, and reports whether it was present.
+func (t *Table[K, V]) Delete(key K) bool {
+	found := t.rows.Delete(key)
+	if found {
+		t.written = append(t.written, key)
+	}
+	return found
+}
+
+// Flush writes the number of keys written since the last Flush, then each of them in order with its row or a
+// tombstone, to hasher, which must not fail. The output is self-delimiting: flush all tables in a fixed order.
+func (t *Table[K, V]) Flush(hasher io.Writer) {
+	keys := slices.Clone(t.written)
+	t.written = nil
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	buffer := binary.AppendUvarint(nil, uint64(len(keys)))
+	for _, key := range keys {
+		_, _ = hasher.Write(buffer)
+		buffer = appendKey(buffer[:0], key)
+		if row, found := t.rows.Get(key); found {
+			buffer = api.AppendEncoded(binary.AppendUvarint(buffer, uint64(row.SizeVT())+1), row)
+		} else {
+			buffer = append(buffer, 0)
+		}
+	}
+	_, _ = hasher.Write(buffer)
+}
+
+// WriteSnapshot writes the row count and all rows in key order.
+func (t *Table[K, V]) WriteSnapshot(writer *Writer) {
+	writer.WriteUint(uint64(t.Len()))
+	var buffer []byte
+	for key, row := range t.All() {
+		buffer = appendKey(buffer[:0], key)
+		writer.write(buffer)
+		writer.WriteMessage(row)
+	}
+}
+
+// ReadSnapshot replaces the content of t by the rows that WriteSnapshot wrote. Failures are kept in reader.
+func ReadSnapshot[K Key, T any, V interface {
+	*T
+	api.Message
+}](reader *Reader, t *Table[K, V]) {
+	*t = Table[K, V]{}
+	for range reader.Records() {
+		key, row := readKey[K](reader), V(new(T))
+		reader.ReadMessage(row)
+		if previous, _, found := t.rows.Max(); found && key <= previous {
+			reader.Fail(fmt.Errorf("key %#v follows key %#v", key, previous))
+		}
+		t.rows.Set(key, row)
+	}
+}
+
+func appendKey[K Key](buffer []byte, key K) []byte {
+	switch key := any(key).(type) {
+	case string:
+		return append(binary.AppendUvarint(buffer, uint64(len(key))), key...)
+	case uint32:
+		return binary.AppendUvarint(buffer, uint64(key))
+	default:
+		return binary.AppendUvarint(buffer, key.(uint64))
+	}
+}
+
+func readKey[K Key](reader *Reader) (key K) {
+	switch target := any(&key).(type) {
+	case *string:
+		*target = string(reader.ReadBytes())
+	case *uint32:
+		*target = uint32(reader.ReadUint())
+	case *uint64:
+		*target = reader.ReadUint()
+	}
+	return key
+}
