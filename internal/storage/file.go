@@ -1,0 +1,156 @@
+// Package storage provides the durable primitives of managers and workers: an append-only log, a small
+// crash-atomic value, atomic file replacement and checksummed snapshot files.
+//
+// Everything is synchronous and runs on a vfs.FS, so that a simulator can cut power at any write. The package
+// assumes that a write interrupted by power loss changes no byte outside its own range.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// TemporarySuffix ends the name of a file that is still being written. A crash can leave one behind.
+const TemporarySuffix = ".tmp"
+
+// ErrDamaged reports that data which had been synced is missing or fails its checksum.
+var ErrDamaged = errors.New("stored data is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// CreateDirectory durably creates directory and its missing parents, with mode 0700.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	_, err := fs.Stat(directory)
+	parent := fs.PathDir(directory)
+	if !errors.Is(err, os.ErrNotExist) || parent == directory {
+		return err
+	}
+	if err := CreateDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+func syncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// ReadFile returns the content of the file at path. A missing file gives an error that matches os.ErrNotExist.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readContent(file, nil)
+}
+
+// readContent reads all of file, into buffer if that is large enough.
+func readContent(file vfs.File, buffer []byte) ([]byte, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if int64(cap(buffer)) < info.Size() {
+		buffer = make([]byte, info.Size())
+	}
+	buffer = buffer[:info.Size()]
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size()), buffer)
+	return buffer, err
+}
+
+// WriteFile atomically and durably replaces the file at path with content, with mode 0600.
+func WriteFile(fs vfs.FS, path string, content []byte) error {
+	pending, err := createPendingFile(fs, path)
+	if err != nil {
+		return err
+	}
+	defer pending.abort()
+	if _, err := pending.file.WriteAt(content, 0); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return pending.commit()
+}
+
+// RemoveFile durably removes the file at path. A missing file is not an error.
+func RemoveFile(fs vfs.FS, path string) error {
+	if err := fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return syncDirectory(fs, fs.PathDir(path))
+}
+
+// pendingFile is a temporary file that commit renames to path.
+type pendingFile struct {
+	fs     vfs.FS
+	path   string
+	file   vfs.File
+	closed bool
+}
+
+func createPendingFile(fs vfs.FS, path string) (*pendingFile, error) {
+	file, err := fs.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	pending := &pendingFile{fs: fs, path: path, file: file}
+	if isOnDisk(file) {
+		if err := unix.Fchmod(int(file.Fd()), 0o600); err != nil {
+			pending.abort()
+			return nil, fmt.Errorf("chmod %s: %w", path, err)
+		}
+	}
+	return pending, nil
+}
+
+func isOnDisk(file vfs.File) bool { return file.Fd() != vfs.InvalidFd }
+
+func (p *pendingFile) commit() error {
+	if err := p.file.Sync(); err != nil {
+		return fmt.Errorf("sync %s: %w", p.path, err)
+	}
+	p.closed = true
+	if err := p.file.Close(); err != nil {
+		return err
+	}
+	if err := p.fs.Rename(p.path+TemporarySuffix, p.path); err != nil {
+		return err
+	}
+	return syncDirectory(p.fs, p.fs.PathDir(p.path))
+}
+
+// abort discards the temporary file. After commit it does nothing.
+func (p *pendingFile) abort() {
+	if !p.closed {
+		p.closed = true
+		_ = p.file.Close()
+		_ = p.fs.Remove(p.path + TemporarySuffix)
+	}
+}
+
+// readExactly fills buffer from offset. A file that ends earlier is damaged.
+func readExactly(file vfs.File, buffer []byte, offset int64) error {
+	count, err := file.ReadAt(buffer, offset)
+	switch {
+	case count == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: file ends before offset %d", ErrDamaged, offset+int64(len(buffer)))
+	}
+	return err
+}

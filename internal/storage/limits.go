@@ -1,0 +1,17 @@
+package storage
+
+const (
+	// MaxRecordBytes is the largest log record.
+	MaxRecordBytes = 64 << 20
+	// MaxMarkBytes is the largest value of a Mark. With its header it fits one 512-byte sector.
+	MaxMarkBytes = 512 - markHeaderSize
+
+	// diskSegmentBytes is the size past which Append starts a new segment.
+	diskSegmentBytes = 64 << 20
+	// diskPreallocationBytes is how far past the last record a segment is filled with zeros.
+	diskPreallocationBytes = 1 << 20
+	// memorySegmentBytes replaces diskSegmentBytes on vfs.MemFS, where every sync copies the whole file.
+	memorySegmentBytes = 32 << 10
+	// snapshotWritebackBytes is the interval at which a snapshot file starts writeback.
+	snapshotWritebackBytes = 1 << 20
+)
