@@ -1,0 +1,18 @@
+package link
+
+import "time"
+
+const (
+	// ProtocolVersion is the version of the stream protocols that this release speaks.
+	ProtocolVersion = 1
+
+	// dialTimeout bounds the TCP connection and the TLS handshake.
+	dialTimeout = 5 * time.Second
+	// greetingTimeout bounds the wait for Hello and for Welcome.
+	greetingTimeout = 5 * time.Second
+	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
+	minBackoff = 25 * time.Millisecond
+	maxBackoff = time.Second
+	// maxRemoteTextBytes is how much of a peer's text QuoteRemoteText keeps.
+	maxRemoteTextBytes = 256
+)
