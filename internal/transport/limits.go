@@ -1,0 +1,44 @@
+package transport
+
+import "time"
+
+const (
+	// maxFirstMessageBytes limits the first message of an accepted stream, which precedes authorization.
+	maxFirstMessageBytes = 4 << 10
+	// maxQueuedBytes limits the messages that Send has accepted and the connection has not.
+	maxQueuedBytes = 64 << 20
+	// maxPooledBufferBytes is the largest buffer that is reused.
+	maxPooledBufferBytes = 1 << 20
+	// maxPendingConnections limits the accepted connections that have not delivered their first message.
+	maxPendingConnections = 1024
+	// acceptRetryDelay follows a temporary failure of Accept, such as too many open files.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// limits holds the values that tests reduce.
+type limits struct {
+	// keepaliveInterval is the time without a write after which a stream sends a keepalive.
+	keepaliveInterval time.Duration
+	// idleTimeout is how long a read waits for one byte before the peer counts as dead.
+	idleTimeout time.Duration
+	// handshakeTimeout bounds Dial, and the time from accepting a connection to its first message.
+	handshakeTimeout time.Duration
+	// evictionAge is the age from which a pending connection is closed if a new one needs its slot.
+	evictionAge time.Duration
+	// closeTimeout bounds the delivery of queued messages after Close.
+	closeTimeout time.Duration
+
+	maxPendingConnections int
+	maxQueuedBytes        int
+}
+
+var defaultLimits = limits{
+	// Above api.HeartbeatInterval, so that a worker's streams need no keepalives.
+	keepaliveInterval:     2500 * time.Millisecond,
+	idleTimeout:           6 * time.Second,
+	handshakeTimeout:      10 * time.Second,
+	evictionAge:           time.Second,
+	closeTimeout:          time.Second,
+	maxPendingConnections: maxPendingConnections,
+	maxQueuedBytes:        maxQueuedBytes,
+}

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// socket is the connection below TLS. It measures liveness in bytes, not messages, so that a large message on a slow
+// link does not look like a dead peer.
+type socket struct {
+	net.Conn
+	idleTimeout time.Duration
+	interrupted atomic.Bool
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
+	return &socket{Conn: connection, idleTimeout: idleTimeout, closed: make(chan struct{})}
+}
+
+func (s *socket) Close() error {
+	s.closeOnce.Do(func() { close(s.closed) })
+	return s.Conn.Close()
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
+		return 0, err
+	}
+	// Checked after the deadline is set, which would otherwise undo a concurrent interruptReads.
+	if s.interrupted.Load() {
+		return 0, ErrClosed
+	}
+	count, err := s.Conn.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
+	}
+	return count, err
+}
+
+// interruptReads makes the current Read and all later ones fail, and leaves the connection writable.
+func (s *socket) interruptReads() {
+	s.interrupted.Store(true)
+	_ = s.SetReadDeadline(time.Unix(1, 0))
+}
