@@ -1,0 +1,104 @@
+package certificate
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+)
+
+// EvidenceVersion is the format version of api.Evidence.
+const EvidenceVersion = 1
+
+// Misbehavior is what verified evidence proves.
+type Misbehavior struct {
+	// Culprit is an index in the manager set of Epoch.
+	Culprit     int
+	Epoch       uint64
+	View        uint64
+	Description string
+}
+
+// VerifyEvidence checks an encoded api.Evidence against the manager set of its epoch.
+func (t *Trust) VerifyEvidence(encoded []byte) (Misbehavior, error) {
+	evidence := &api.Evidence{}
+	if err := evidence.UnmarshalVT(encoded); err != nil {
+		return Misbehavior{}, fmt.Errorf("evidence: %w", err)
+	}
+	managers, err := t.GetManagers(evidence.Epoch)
+	if err != nil {
+		return Misbehavior{}, fmt.Errorf("evidence: %w", err)
+	}
+	return CheckEvidence(evidence, managers.VerifySignature)
+}
+
+// CheckEvidence returns what evidence proves. verifySignature is that of the manager set of evidence.Epoch.
+func CheckEvidence(
+	evidence *api.Evidence, verifySignature func(signer uint32, domain Domain, message, signature []byte) bool,
+) (Misbehavior, error) {
+	if evidence.FormatVersion != EvidenceVersion {
+		return Misbehavior{}, fmt.Errorf("evidence has format version %d, expected %d", evidence.FormatVersion, EvidenceVersion)
+	}
+	var views [2]uint64
+	for index, statement := range []*api.SignedStatement{evidence.First, evidence.Second} {
+		var err error
+		if views[index], err = decodeStatementView(statement); err != nil {
+			return Misbehavior{}, fmt.Errorf("evidence statement %d: %w", index+1, err)
+		}
+		if !verifySignature(evidence.Signer, Domain(statement.Domain), statement.Message, statement.Signature) {
+			return Misbehavior{}, fmt.Errorf("evidence statement %d is not signed by manager %d", index+1, evidence.Signer)
+		}
+	}
+	if views[0] != views[1] {
+		return Misbehavior{}, fmt.Errorf("evidence statements are for different views, %d and %d", views[0], views[1])
+	}
+	conflict := describeConflict(evidence.First, evidence.Second)
+	if conflict == "" {
+		return Misbehavior{}, fmt.Errorf("evidence statements for view %d do not conflict", views[0])
+	}
+	return Misbehavior{
+		Culprit: int(evidence.Signer), Epoch: evidence.Epoch, View: views[0],
+		Description: fmt.Sprintf("signed %s in view %d", conflict, views[0]),
+	}, nil
+}
+
+func decodeStatementView(statement *api.SignedStatement) (uint64, error) {
+	switch message := statement.GetMessage(); Domain(statement.GetDomain()) {
+	case DomainProposal:
+		header, err := DecodeHeader(message)
+		return header.View, err
+	case DomainBlockVote:
+		checkpoint, err := DecodeCheckpoint(message)
+		return checkpoint.View, err
+	case DomainSkipVote:
+		if len(message) != 8 {
+			return 0, fmt.Errorf("skip vote has %d bytes, expected 8", len(message))
+		}
+		return binary.BigEndian.Uint64(message), nil
+	default:
+		return 0, fmt.Errorf("domain %.64q is not that of a proposal or a vote", statement.GetDomain())
+	}
+}
+
+// describeConflict returns "" if an honest manager may sign both statements in one view.
+func describeConflict(first, second *api.SignedStatement) string {
+	if Domain(first.Domain) == DomainSkipVote {
+		first, second = second, first
+	}
+	isProposal := Domain(first.Domain) == DomainProposal
+	switch {
+	case first.Domain == second.Domain && bytes.Equal(first.Message, second.Message):
+		return ""
+	case first.Domain == second.Domain && isProposal:
+		return "two different proposals"
+	case first.Domain == second.Domain:
+		return "two different block votes"
+	case Domain(second.Domain) != DomainSkipVote:
+		return ""
+	case isProposal:
+		return "a proposal and a skip vote"
+	default:
+		return "a block vote and a skip vote"
+	}
+}

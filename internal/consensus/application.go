@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"io"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// State is the immutable application state after a block.
+type State = any
+
+// Execution is the outcome of executing a block.
+type Execution struct {
+	State                                   State
+	StateHash, AssignmentsRoot, ResultsRoot certificate.Hash
+	// NextManagers is nil unless the block ends the epoch.
+	NextManagers *api.ManagerSet
+	// Effects is opaque. It is nil for the descendants of a block that ends the epoch, which are not executed.
+	Effects any
+}
+
+// Committed is a final block.
+type Committed struct {
+	Checkpoint   certificate.Checkpoint
+	Proof        *api.CheckpointProof
+	Execution    Execution
+	PayloadBytes int
+}
+
+// Application is the replicated state machine with its pool of pending work. All methods must be safe for
+// concurrent use.
+type Application interface {
+	// BuildPayload returns everything pending that applies on parent. An empty payload is always valid.
+	BuildPayload(parent State) []byte
+	// HasWork reports whether a leader should propose on top of parent. It is called after most events.
+	HasWork(parent State) bool
+	// GetOldestPending returns the arrival time of the oldest work on top of parent that the leader must have too.
+	// The view timer starts then, so a future time postpones it. It is called after most events.
+	GetOldestPending(parent State) (arrival time.Time, found bool)
+	// GetOldestOmitted returns the arrival time of the oldest pending command that the block which led to after,
+	// with a payload of payloadBytes, could have included and did not.
+	GetOldestOmitted(after State, payloadBytes int) (arrival time.Time, found bool)
+	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
+	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error)
+	// EnterEpoch returns the state, with the same hashes, from which the epoch of managers starts.
+	EnterEpoch(handover State, managers *certificate.Managers) State
+	// Commit receives final blocks in order, once each, also during replay and catch-up. It must return quickly.
+	// The proof of the last block has no ancestors. The descendants of a block that ends the epoch repeat its height.
+	Commit(blocks []Committed)
+	// Install replaces the committed state at start-up, or on a jump to a snapshot. commit is nil at height 0,
+	// and if the block became final through a descendant. The replica is then not ready before the next Commit.
+	Install(state State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint)
+	// GetGenesisState returns the state at height 0. If it fails, the replica starts from a peer's snapshot.
+	GetGenesisState() (State, error)
+	// WriteSnapshot writes the deterministic encoding of state. It is called in the background.
+	WriteSnapshot(state State, w io.Writer) error
+	// ReadSnapshot reverses WriteSnapshot. It sets the state and its two hashes.
+	ReadSnapshot(r io.Reader) (Execution, error)
+}

@@ -1,0 +1,2 @@
+// Package consensus is the deterministic core of Quorate's Byzantine fault-tolerant replication.
+package consensus
