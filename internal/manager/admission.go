@@ -1,0 +1,130 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// verifierCache holds the precomputed keys of signers. Only keys that a state has authorized reach it.
+type verifierCache struct{ verifiers sync.Map }
+
+func (c *verifierCache) getVerifier(key certificate.PublicKey) (*certificate.Verifier, error) {
+	if cached, found := c.verifiers.Load(key); found {
+		return cached.(*certificate.Verifier), nil
+	}
+	verifier, err := certificate.NewVerifier(key)
+	if err == nil {
+		c.verifiers.Store(key, verifier)
+	}
+	return verifier, err
+}
+
+// verifyCommands returns an error if any signature is invalid.
+func (m *Manager) verifyCommands(commands []*state.Command) error {
+	m.metrics.commandVerifications.Add(float64(len(commands)))
+	scope := certificate.CommandScope(m.clusterID)
+	var invalid atomic.Pointer[state.Command]
+	processChunks(commands, func(chunk []*state.Command) {
+		for _, command := range chunk {
+			verifier, err := m.verifiers.getVerifier(command.Signer)
+			if err != nil || !verifier.Verify(scope, command.Signed.Command, command.Signed.Signature) {
+				invalid.Store(command)
+				return
+			}
+		}
+	})
+	if command := invalid.Load(); command != nil {
+		return fmt.Errorf("command %s is not signed by %s", command.ID, command.Signer)
+	}
+	return nil
+}
+
+// admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
+// After an error it has added nothing.
+func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber) error {
+	arrival := time.Now()
+	commands := m.pool.FindVerified(signed)
+	var unverified []*state.Command
+	for index, known := range commands {
+		if known != nil {
+			continue
+		}
+		command, err := state.DecodeCommand(m.clusterID, signed[index])
+		if err != nil {
+			return err
+		}
+		if isAllowed(command.Signer) {
+			commands[index], unverified = command, append(unverified, command)
+		}
+	}
+	if err := m.verifyCommands(unverified); err != nil {
+		return err
+	}
+	commands = slices.DeleteFunc(commands, func(command *state.Command) bool { return command == nil || !isAllowed(command.Signer) })
+	if m.pool.Add(commands, subscriber, arrival) {
+		m.replica.NotifyWork()
+	}
+	return nil
+}
+
+// canSignCommands reports whether key belongs to an operator or a join token in the committed state.
+func (m *Manager) canSignCommands(key certificate.PublicKey) bool {
+	committed := m.history.getLatest()
+	if committed == nil {
+		return false
+	}
+	_, isOperator := committed.state.FindOperator(key)
+	return isOperator || committed.state.IsJoinToken(key)
+}
+
+// gossipLimits bounds the signatures that one peer can make the manager verify.
+type gossipLimits struct{ reports, commands *rate.Limiter }
+
+func newGossipLimits() (limits [certificate.ManagerCount]gossipLimits) {
+	for index := range limits {
+		limits[index].reports = rate.NewLimiter(peerReportsPerSecond, peerReportsPerSecond)
+		limits[index].commands = rate.NewLimiter(peerCommandsPerSecond, api.MaxPayloadCommands)
+	}
+	return limits
+}
+
+func (a application) ReceiveGossip(from int, encoded []byte) {
+	if err := a.receiveGossip(from, encoded); err != nil {
+		a.metrics.invalidGossip.Inc()
+		a.config.Logger.Debug("dropped gossip", "peer", from, "error", err)
+	}
+}
+
+func (m *Manager) receiveGossip(from int, encoded []byte) error {
+	if len(encoded) > api.MaxPayloadBytes {
+		return fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
+	}
+	gossip := &api.Gossip{}
+	if err := gossip.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	limits := &m.peerLimits[from]
+	if gossip.Report != nil && limits.reports.Allow() {
+		if int(gossip.Report.Signer) != from {
+			return fmt.Errorf("report names signer %d", gossip.Report.Signer)
+		}
+		if err := m.reports.addFromPeer(m.replica.GetStatus().Trust.Current(), gossip.Report); err != nil {
+			return err
+		}
+		m.replica.NotifyWork()
+	}
+	if len(gossip.Commands) > 0 && limits.commands.AllowN(time.Now(), len(gossip.Commands)) {
+		return m.admitCommands(gossip.Commands, m.canSignCommands, nil)
+	}
+	return nil
+}

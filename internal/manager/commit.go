@@ -1,0 +1,120 @@
+package manager
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// queuedCommit is a committed block, or an installed state if effects is nil.
+type queuedCommit struct {
+	state   *state.State
+	effects *blockEffects
+	block   replica.Committed
+}
+
+// commitQueue moves commits off the replica's goroutine.
+type commitQueue struct {
+	mutex   sync.Mutex
+	commits []queuedCommit
+}
+
+func (q *commitQueue) push(commit queuedCommit) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.commits = append(q.commits, commit)
+}
+
+func (q *commitQueue) drain() []queuedCommit {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	commits := q.commits
+	q.commits = nil
+	return commits
+}
+
+func (a application) Install(opaque replica.State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
+	installed := getState(opaque)
+	a.history.retain(checkpoint.Height, installed, time.Now())
+	a.history.publish(&committedState{installed, checkpoint, commit})
+	a.commits.push(queuedCommit{state: installed})
+	a.receiptSignal.notify()
+	for index := range installed.Fleet().ListWorkers() {
+		a.changedWorkers.add(index)
+	}
+	a.orderSignal.notify()
+}
+
+func (a application) Commit(blocks []replica.Committed) {
+	now := time.Now()
+	for _, block := range blocks {
+		a.history.retain(block.Checkpoint.Height, getState(block.Execution.State), now)
+	}
+	last := blocks[len(blocks)-1]
+	a.history.publish(&committedState{getState(last.Execution.State), last.Checkpoint, last.Proof.Certificate})
+	for _, block := range blocks {
+		// A descendant of the block that ends an epoch executes nothing, and has no effects.
+		if executed, _ := block.Execution.Effects.(*blockEffects); executed != nil {
+			a.commits.push(queuedCommit{getState(block.Execution.State), executed, block})
+			a.changedWorkers.add(executed.effects.ChangedWorkers...)
+		}
+	}
+	a.orderSignal.notify()
+	a.receiptSignal.notify()
+}
+
+// runReceiptLoop sends receipts. It also closes the streams that a commit has made invalid, after their receipts.
+func (m *Manager) runReceiptLoop(ctx context.Context) {
+	var epoch uint64
+	for m.receiptSignal.wait(ctx) {
+		currentEpoch := m.replica.GetStatus().Trust.Current().Epoch()
+		mustRecheckStreams := currentEpoch != epoch
+		epoch = currentEpoch
+		for _, commit := range m.commits.drain() {
+			if commit.effects == nil {
+				m.pool.Install(commit.state)
+				mustRecheckStreams = true
+				continue
+			}
+			m.finishBlock(commit)
+			mustRecheckStreams = mustRecheckStreams || commit.effects.effects.AccessRevoked
+		}
+		if mustRecheckStreams {
+			m.verifiers.verifiers.Clear()
+			m.closeInvalidStreams(epoch)
+		}
+		if m.witness.HasUnsettledWorkers() {
+			m.reportSignal.notify()
+		}
+	}
+}
+
+func (m *Manager) finishBlock(commit queuedCommit) {
+	effects := commit.effects.effects
+	m.pool.Commit(pool.Block{State: commit.state, Commands: commit.effects.block.Commands, Effects: effects, Proof: commit.block.Proof}, time.Now())
+	m.metrics.recordBlock(effects)
+	if m.config.OnCommit != nil {
+		m.config.OnCommit(Commit{Checkpoint: commit.block.Checkpoint, Effects: effects, PayloadBytes: commit.block.PayloadBytes})
+	}
+}
+
+// closeInvalidStreams ends the streams of revoked keys, and those bound to this manager's key of an earlier
+// epoch. Their dialers learn the handover when they reconnect.
+func (m *Manager) closeInvalidStreams(epoch uint64) {
+	for _, client := range m.clients.list() {
+		if client.epoch < epoch || !m.canSignCommands(client.stream.PeerKey()) {
+			client.stream.Close()
+		}
+	}
+	for _, worker := range m.workers.list() {
+		if index, err := m.findWorker(worker.stream.PeerKey()); worker.epoch < epoch || err != nil || index != worker.index {
+			worker.stream.Close()
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package manager
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+// restoredSnapshotName is the file that holds the first state of a restored cluster. It belongs to the genesis,
+// so it is in the key directory and survives the loss of the data directory.
+const restoredSnapshotName = "restored-snapshot"
+
+// Init prepares a manager of a new cluster, whose keys and trust chain are already in keyDirectory.
+// restoredSnapshotPath is the state snapshot that the genesis names, or empty if it names none.
+// The newcomer of a replacement needs no Init: it starts with an empty data directory.
+func Init(keyDirectory, dataDirectory, restoredSnapshotPath string) error {
+	keys, err := keystore.Open(keyDirectory)
+	if err != nil {
+		return err
+	}
+	trust, err := keys.LoadTrust()
+	if err != nil {
+		return err
+	}
+	if restoredSnapshotPath != "" {
+		snapshot, err := os.ReadFile(restoredSnapshotPath)
+		if err != nil {
+			return err
+		}
+		if _, err := restoreState(trust, snapshot); err != nil {
+			return fmt.Errorf("%s: %w", restoredSnapshotPath, err)
+		}
+		if err := storage.WriteFile(vfs.Default, filepath.Join(keyDirectory, restoredSnapshotName), snapshot); err != nil {
+			return err
+		}
+	} else if len(trust.Genesis().RestoredSnapshotDigest) > 0 {
+		return fmt.Errorf("cluster %s is restored from a backup, but no backup was given", trust.ClusterID())
+	}
+	return replica.Init(keys, dataDirectory)
+}
+
+func restoreState(trust *certificate.Trust, snapshot []byte) (*state.State, error) {
+	if digest, expected := sha256.Sum256(snapshot), trust.Genesis().RestoredSnapshotDigest; !bytes.Equal(digest[:], expected) {
+		return nil, fmt.Errorf("snapshot has digest %x, but the genesis names %x", digest, expected)
+	}
+	return state.Restore(trust, bytes.NewReader(snapshot))
+}
+
+func (m *Manager) loadGenesisState() (*state.State, error) {
+	trust, err := m.keys.LoadTrust()
+	if err != nil {
+		return nil, err
+	}
+	if len(trust.Genesis().RestoredSnapshotDigest) == 0 {
+		return state.New(trust)
+	}
+	snapshot, err := storage.ReadFile(vfs.Default, filepath.Join(m.config.KeyDirectory, restoredSnapshotName))
+	if err != nil {
+		return nil, err
+	}
+	return restoreState(trust, snapshot)
+}

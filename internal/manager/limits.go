@@ -1,0 +1,54 @@
+package manager
+
+import "time"
+
+const (
+	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
+	clockReportInterval = 250 * time.Millisecond
+	// factReportInterval is the shortest time between two reports.
+	factReportInterval = 20 * time.Millisecond
+	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
+	// holds one needs no second verification.
+	recentReportCount = 8
+	// Gossip beyond these rates, for each peer, is dropped before any signature is verified.
+	peerReportsPerSecond  = 100
+	peerCommandsPerSecond = 4096
+
+	// historyDuration is how long every committed state stays available to pinned reads.
+	historyDuration = 2 * time.Second
+	// maxRecentStates bounds those states while the manager catches up faster than real time.
+	maxRecentStates = 2048
+	// pinDuration is how long a state stays available after a request has named its height.
+	pinDuration = 10 * time.Second
+	// maxPinnedStates bounds the states that are held beyond historyDuration.
+	maxPinnedStates = 64
+	// requestTimeout bounds the wait for a read barrier, a height or a relayed answer.
+	requestTimeout = 10 * time.Second
+
+	// maxOperatorStreams bounds the open streams of one operator or join token.
+	maxOperatorStreams = 1024
+	// maxClientRequests bounds the unanswered requests of one client stream, commands aside.
+	maxClientRequests = 256
+	// maxConcurrentQueries leaves processors to consensus while large pages are built.
+	maxConcurrentQueries = 2
+	// A client stream is read no faster than this many commands and requests a second.
+	clientItemsPerSecond = 20000
+
+	// A worker stream is read no faster than this many messages a second.
+	workerMessagesPerSecond = 500
+	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.
+	maxWorkerRequests = 64
+	// maxWorkerRelays bounds the relayed requests that one worker has not answered.
+	maxWorkerRelays = 64
+	// maxRelayRequestBytes and maxRelayReplyBytes bound the body of a relayed message.
+	maxRelayRequestBytes = 256 << 10
+	maxRelayReplyBytes   = 2 << 20
+
+	// parallelThreshold is the number of signatures or orders from which they are spread over all processors.
+	parallelThreshold = 32
+
+	// backupChunkBytes is the size of one BackupReply.
+	backupChunkBytes = 1 << 20
+	// backupDuration is how long the file of a backup outlives the last request for it.
+	backupDuration = time.Minute
+)

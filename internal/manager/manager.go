@@ -1,0 +1,210 @@
+// Package manager joins the replica and the state machine into one manager process: it admits commands, reports
+// what workers say, pushes assignments and receipts, and answers reads.
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// Config configures a Manager.
+type Config struct {
+	KeyDirectory  string
+	DataDirectory string
+	// Listener accepts peers, workers and clients. Run closes it.
+	Listener net.Listener
+	Network  transport.Network
+	Logger   *slog.Logger
+	// Now is the wall clock that the manager reports. Timeouts do not use it. Default: time.Now.
+	Now func() time.Time
+	// Metrics is optional.
+	Metrics prometheus.Registerer
+	Version string
+	// OnCommit, if set, is called for each committed block, in order, also when the log is replayed.
+	OnCommit func(Commit)
+}
+
+// Commit describes a committed block to Config.OnCommit.
+type Commit struct {
+	Checkpoint   certificate.Checkpoint
+	Effects      *state.Effects
+	PayloadBytes int
+}
+
+// Manager is one of the four managers of a cluster.
+type Manager struct {
+	config    Config
+	clusterID certificate.Hash
+	keys      *keystore.Store
+	lock      *flock.Flock
+	replica   *replica.Replica
+	metrics   *metrics
+
+	pool       *pool.Pool
+	witness    *witness.Witness
+	reports    *reportInbox
+	verifiers  verifierCache
+	peerLimits [certificate.ManagerCount]gossipLimits
+	history    *history
+	backup     backupFile
+	// querySlots is a semaphore of maxConcurrentQueries.
+	querySlots chan struct{}
+
+	clients *clientRegistry
+	workers *workerRegistry
+
+	commits        commitQueue
+	changedWorkers workerSet
+	// Each signal wakes one of the loops that Run starts.
+	receiptSignal, orderSignal, reportSignal, statusSignal signal
+}
+
+// New opens the manager's directories. Only one manager can have a key directory open.
+func New(config Config) (*Manager, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	keys, err := keystore.Open(config.KeyDirectory)
+	if err != nil {
+		return nil, err
+	}
+	trust, err := keys.LoadTrust()
+	if err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(config.KeyDirectory, "lock"))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock key directory %s: %w", config.KeyDirectory, err)
+	} else if !locked {
+		return nil, fmt.Errorf("another manager is running with key directory %s", config.KeyDirectory)
+	}
+	m := &Manager{
+		config:        config,
+		clusterID:     trust.ClusterID(),
+		keys:          keys,
+		lock:          lock,
+		pool:          pool.New(),
+		witness:       witness.New(),
+		reports:       newReportInbox(),
+		peerLimits:    newGossipLimits(),
+		history:       newHistory(),
+		querySlots:    make(chan struct{}, maxConcurrentQueries),
+		clients:       newClientRegistry(),
+		workers:       newWorkerRegistry(),
+		receiptSignal: newSignal(),
+		orderSignal:   newSignal(),
+		reportSignal:  newSignal(),
+		statusSignal:  newSignal(),
+	}
+	m.metrics = newMetrics(m)
+	m.replica, err = replica.New(replica.Config{
+		Keys:          keys,
+		DataDirectory: config.DataDirectory,
+		Network:       config.Network,
+		Application:   application{m},
+		Logger:        config.Logger,
+		Metrics:       config.Metrics,
+	})
+	if err == nil && config.Metrics != nil {
+		err = m.metrics.register(config.Metrics)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Unlock())
+	}
+	return m, nil
+}
+
+// Run serves until ctx ends or the replica fails. It can be called once.
+func (m *Manager) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.replica.Run(ctx) })
+	group.Go(func() error {
+		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
+		return m.config.Network.Serve(ctx, m.config.Listener, getKey, m.serveStream)
+	})
+	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runMaintenanceLoop} {
+		group.Go(func() error {
+			loop(ctx)
+			return nil
+		})
+	}
+	err := group.Wait()
+	m.backup.closeIfIdle(0)
+	return errors.Join(err, m.lock.Unlock())
+}
+
+func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, stream transport.Stream) {
+	var err error
+	switch channel {
+	case transport.ChannelClient:
+		err = m.serveClient(ctx, stream)
+	case transport.ChannelWorker:
+		err = m.serveWorker(ctx, stream)
+	case transport.ChannelPeer, transport.ChannelSync:
+		m.replica.ServeStream(ctx, channel, stream)
+	}
+	m.config.Logger.Debug("stream ended", "channel", channel, "key", stream.PeerKey(), "error", err)
+}
+
+// runMaintenanceLoop does the periodic work, and tells clients at once when readiness changes.
+func (m *Manager) runMaintenanceLoop(ctx context.Context) {
+	ticker := time.NewTicker(api.ReadinessInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.statusSignal:
+		case <-ticker.C:
+			now := time.Now()
+			m.pool.Sweep(now)
+			m.history.prune(now)
+			m.backup.closeIfIdle(backupDuration)
+			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
+				m.witness.ScanWorkers(committed.state, now)
+				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
+					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))
+				}
+			}
+		}
+		m.sendReadiness(m.clients.list()...)
+	}
+}
+
+// CheckReady returns why the manager cannot take part in commits, or nil if it can.
+func (m *Manager) CheckReady() error {
+	if status := m.replica.GetStatus(); !status.Ready {
+		return fmt.Errorf("manager is not ready: %s", status.Reason)
+	}
+	return nil
+}
+
+// GetStatus returns the manager's description of itself.
+func (m *Manager) GetStatus() *api.ManagerStatus {
+	status := m.replica.Describe()
+	status.Version = m.config.Version
+	status.ConnectedWorkers = uint64(m.workers.count())
+	status.PendingCommands = uint64(m.pool.Size())
+	return status
+}

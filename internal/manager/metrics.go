@@ -1,0 +1,99 @@
+package manager
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state"
+)
+
+type metrics struct {
+	collectors []prometheus.Collector
+
+	commands *prometheus.CounterVec
+
+	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
+	reports, reportBytes, invalidGossip                          prometheus.Counter
+	validationSeconds, executionSeconds                          prometheus.Histogram
+}
+
+const metricPrefix = "quorate_manager_"
+
+func newMetrics(manager *Manager) *metrics {
+	m := &metrics{}
+	m.commands = prometheus.NewCounterVec(
+		prometheus.CounterOpts{Name: metricPrefix + "commands_total", Help: "Committed commands, by result."}, []string{"result"})
+	m.collectors = append(m.collectors, m.commands)
+	m.commandVerifications = m.addCounter("command_verifications_total", "Command signatures verified.")
+	m.taskChanges = m.addCounter("task_changes_total", "Tasks that entered or left an assignment.")
+	m.orders = m.addCounter("orders_total", "Assignments pushed to workers.")
+	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
+	m.reads = m.addCounter("reads_total", "Query pages built.")
+	m.reports = m.addCounter("reports_total", "Reports signed.")
+	m.reportBytes = m.addCounter("report_bytes_total", "Bytes of the reports signed.")
+	m.invalidGossip = m.addCounter("invalid_gossip_total", "Malformed or forged reports and forwarded commands.")
+	m.validationSeconds = m.addHistogram("block_validation_seconds", "Time to decode and verify a payload.")
+	m.executionSeconds = m.addHistogram("block_execution_seconds", "Time to execute a block.")
+
+	m.addGauge("ready", "1 if the manager has caught up and is connected to two peers.", func() float64 {
+		if manager.CheckReady() != nil {
+			return 0
+		}
+		return 1
+	})
+	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.workers.count()) })
+	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
+	addFleetGauge := func(name, help string, getCount func(*api.FleetSummary) uint64) {
+		m.addGauge(name, help, func() float64 {
+			if committed := manager.history.getLatest(); committed != nil {
+				return float64(getCount(committed.state.Fleet().Summarize()))
+			}
+			return 0
+		})
+	}
+	addFleetGauge("workers", "Workers in the committed state.", (*api.FleetSummary).GetWorkers)
+	addFleetGauge("down_workers", "Workers that are down in the committed state.", (*api.FleetSummary).GetDownWorkers)
+	addFleetGauge("running_tasks", "Running tasks in the committed state.", (*api.FleetSummary).GetRunningTasks)
+	addFleetGauge("pending_tasks", "Replicas that fit on no worker.", (*api.FleetSummary).GetPendingTasks)
+	return m
+}
+
+func (m *metrics) addCounter(name, help string) prometheus.Counter {
+	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	m.collectors = append(m.collectors, counter)
+	return counter
+}
+
+func (m *metrics) addHistogram(name, help string) prometheus.Histogram {
+	histogram := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(25e-6, 2, 14),
+	})
+	m.collectors = append(m.collectors, histogram)
+	return histogram
+}
+
+func (m *metrics) addGauge(name, help string, getValue func() float64) {
+	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, getValue))
+}
+
+func (m *metrics) register(registerer prometheus.Registerer) error {
+	for _, collector := range m.collectors {
+		if err := registerer.Register(collector); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *metrics) recordBlock(effects *state.Effects) {
+	m.taskChanges.Add(float64(len(effects.TaskChanges)))
+	resultCounts := map[api.ResultCode]int{}
+	for _, result := range effects.Results {
+		resultCounts[result.Code]++
+	}
+	for code, count := range resultCounts {
+		m.commands.WithLabelValues(strings.ToLower(strings.TrimPrefix(code.String(), "RESULT_CODE_"))).Add(float64(count))
+	}
+}

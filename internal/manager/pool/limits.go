@@ -1,0 +1,34 @@
+package pool
+
+import "time"
+
+const (
+	// MaxSignerCommandsPerBlock bounds the execution time that one signer can add to another's block.
+	MaxSignerCommandsPerBlock = 256
+
+	// maxCredits and minCredits bound the commands without a result that a signer may have.
+	maxCredits = 2048
+	minCredits = 16
+	// creditBudget is the number of pending commands above which the largest backlogs lose credits.
+	creditBudget = 8192
+
+	// The pool drops commands beyond these limits, which a client that respects its credits does not reach.
+	// The client sends them again.
+	maxSignerCommands = 4 * maxCredits
+	maxSignerBytes    = 64 << 20
+	maxCommands       = 1 << 17
+	maxBytes          = 256 << 20
+
+	// maxSubscribers bounds the streams that wait for one command's receipt. The oldest is dropped.
+	maxSubscribers = 4
+
+	// forwardDelay is how long a session makes no progress before its commands are sent to the peers.
+	forwardDelay = 250 * time.Millisecond
+	// maxForwardBytes bounds one call of ListStalled, apart from its last command.
+	maxForwardBytes = 1 << 20
+	// gapTimeout is how long the pool keeps a session whose next command it lacks.
+	gapTimeout = time.Minute
+
+	// commandOverheadBytes covers the signature and the framing of a command in a payload.
+	commandOverheadBytes = 80
+)

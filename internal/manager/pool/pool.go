@@ -1,0 +1,239 @@
+// Package pool holds the commands that a manager has verified and that are not yet committed, and the receipts
+// that their clients have not yet acknowledged.
+package pool
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// Subscriber is a client stream that waits for receipts.
+type Subscriber interface {
+	Send(message api.Message)
+}
+
+type entry struct {
+	command     *state.Command
+	arrival     time.Time
+	subscribers []Subscriber
+}
+
+func (e *entry) subscribe(subscriber Subscriber) {
+	if subscriber == nil || slices.Contains(e.subscribers, subscriber) {
+		return
+	}
+	e.subscribers = append(e.subscribers[max(0, len(e.subscribers)+1-maxSubscribers):], subscriber)
+}
+
+// session holds at most one pending command for each sequence number.
+type session struct {
+	entries map[uint64]*entry
+	// progressAt is when the session entered the pool or last committed a command.
+	progressAt  time.Time
+	forwardedAt time.Time
+}
+
+// backlog holds the pending commands of one signer.
+type backlog struct {
+	sessions     map[state.SessionKey]*session
+	commandCount int
+	byteCount    int
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	mutex sync.Mutex
+	// committed is the state that entries and receipts agree with.
+	committed *state.State
+	backlogs  map[certificate.PublicKey]*backlog
+	entries   map[certificate.Hash]*entry
+	byteCount int
+	receipts  map[state.SessionKey]*sessionReceipts
+}
+
+// New returns an empty pool, which drops all commands until the first call of Install.
+func New() *Pool {
+	return &Pool{
+		backlogs: map[certificate.PublicKey]*backlog{},
+		entries:  map[certificate.Hash]*entry{},
+		receipts: map[state.SessionKey]*sessionReceipts{},
+	}
+}
+
+// Install replaces the committed state, after a start or a jump to a snapshot.
+func (p *Pool) Install(committed *state.State) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.committed = committed
+}
+
+// Size returns the number of pending commands.
+func (p *Pool) Size() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.entries)
+}
+
+// FindVerified returns, for each element of signed, the pending command with the same bytes and signature, or nil.
+func (p *Pool) FindVerified(signed []*api.SignedCommand) []*state.Command {
+	ids := make([]certificate.Hash, len(signed))
+	for index, command := range signed {
+		ids[index] = certificate.HashCommand(command.GetCommand())
+	}
+	commands := make([]*state.Command, len(signed))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, id := range ids {
+		if known := p.entries[id]; known != nil && bytes.Equal(known.command.Signed.Signature, signed[index].GetSignature()) {
+			commands[index] = known.command
+		}
+	}
+	return commands
+}
+
+// Add stores verified commands, and reports whether any was new. subscriber, which may be nil, gets their
+// receipts: at once for commands that have already been executed.
+func (p *Pool) Add(commands []*state.Command, subscriber Subscriber, now time.Time) bool {
+	added := false
+	var executed []*state.Command
+	p.mutex.Lock()
+	for _, command := range commands {
+		if known := p.entries[command.ID]; known != nil {
+			known.subscribe(subscriber)
+			continue
+		}
+		if p.committed == nil {
+			break
+		}
+		switch p.committed.Classify(command) {
+		case state.Executed:
+			executed = append(executed, command)
+		case state.Executable, state.Future:
+			added = p.insert(command, subscriber, now) || added
+		case state.Dead:
+		}
+	}
+	responses := p.buildRepeatedResponses(executed)
+	p.mutex.Unlock()
+	if subscriber != nil {
+		for _, response := range responses {
+			subscriber.Send(response)
+		}
+	}
+	return added
+}
+
+func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time) bool {
+	size := len(command.Signed.Command)
+	signer := p.backlogs[command.Signer]
+	if signer == nil {
+		signer = &backlog{sessions: map[state.SessionKey]*session{}}
+	}
+	pending := signer.sessions[command.Session]
+	if pending == nil {
+		pending = &session{entries: map[uint64]*entry{}, progressAt: now}
+	}
+	if pending.entries[command.Body.Sequence] != nil || !p.hasCapacity(signer, command, pending) {
+		return false
+	}
+	inserted := &entry{command: command, arrival: now}
+	inserted.subscribe(subscriber)
+	p.backlogs[command.Signer], signer.sessions[command.Session] = signer, pending
+	p.entries[command.ID], pending.entries[command.Body.Sequence] = inserted, inserted
+	signer.commandCount++
+	signer.byteCount += size
+	p.byteCount += size
+	return true
+}
+
+// hasCapacity applies the pool's limits. The next command of a session that is already waiting is exempt:
+// otherwise its successors could fill the pool and block it.
+func (p *Pool) hasCapacity(signer *backlog, command *state.Command, pending *session) bool {
+	size := len(command.Signed.Command)
+	if signer.commandCount < maxSignerCommands && signer.byteCount+size <= maxSignerBytes &&
+		len(p.entries) < maxCommands && p.byteCount+size <= maxBytes {
+		return true
+	}
+	return len(pending.entries) > 0 && p.byteCount+size <= 2*maxBytes && p.committed.Classify(command) == state.Executable
+}
+
+// remove deletes the pending command with the session and sequence number of command, and returns it, or nil.
+func (p *Pool) remove(command *state.Command, now time.Time) *entry {
+	signer := p.backlogs[command.Signer]
+	if signer == nil || signer.sessions[command.Session] == nil {
+		return nil
+	}
+	pending := signer.sessions[command.Session]
+	pending.progressAt = now
+	removed := pending.entries[command.Body.Sequence]
+	if removed == nil {
+		return nil
+	}
+	size := len(removed.command.Signed.Command)
+	delete(pending.entries, command.Body.Sequence)
+	delete(p.entries, removed.command.ID)
+	signer.commandCount--
+	signer.byteCount -= size
+	p.byteCount -= size
+	if len(pending.entries) == 0 {
+		delete(signer.sessions, command.Session)
+	}
+	if signer.commandCount == 0 {
+		delete(p.backlogs, command.Signer)
+	}
+	return removed
+}
+
+// Sweep drops commands that can no longer produce a result, and the receipts of expired sessions.
+func (p *Pool) Sweep(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var obsolete []*state.Command
+	for _, signer := range p.backlogs {
+		for key, pending := range signer.sessions {
+			if now.Sub(pending.progressAt) < forwardDelay {
+				continue
+			}
+			abandoned := now.Sub(pending.progressAt) > gapTimeout && findHead(p.committed, key, pending) == nil
+			for _, waiting := range pending.entries {
+				if class := p.committed.Classify(waiting.command); abandoned || class == state.Executed || class == state.Dead {
+					obsolete = append(obsolete, waiting.command)
+				}
+			}
+		}
+	}
+	for _, command := range obsolete {
+		p.remove(command, now)
+	}
+	for key, receipts := range p.receipts {
+		if receipts.expiresAtMs <= p.committed.TimeMs() {
+			delete(p.receipts, key)
+		}
+	}
+}
+
+// GetCredits returns how many commands without a result each signer may have. Under overload it is the max-min
+// fair share of creditBudget, so only the signers with the largest backlogs are refused.
+func (p *Pool) GetCredits() int {
+	p.mutex.Lock()
+	counts := make([]int, 0, len(p.backlogs))
+	for _, signer := range p.backlogs {
+		counts = append(counts, signer.commandCount)
+	}
+	p.mutex.Unlock()
+	slices.Sort(counts)
+	remaining := creditBudget
+	for index, count := range counts {
+		if share := remaining / (len(counts) - index); count > share {
+			return min(max(share, minCredits), maxCredits)
+		}
+		remaining -= count
+	}
+	return maxCredits
+}

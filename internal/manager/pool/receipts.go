@@ -1,0 +1,120 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+)
+
+type storedReceipt struct {
+	sequence  uint64
+	commandID certificate.Hash
+	// receipt has no checkpoint: the receipts of a block share proof.
+	receipt *api.Receipt
+	proof   *api.CheckpointProof
+}
+
+// sessionReceipts holds the receipts that a session has not acknowledged, by rising sequence number.
+type sessionReceipts struct {
+	expiresAtMs int64
+	stored      []storedReceipt
+}
+
+// Block is a committed block.
+type Block struct {
+	State    *state.State
+	Commands []*state.Command
+	Effects  *state.Effects
+	Proof    *api.CheckpointProof
+}
+
+// Commit removes the commands that block executed and sends their receipts, in one message for each subscriber.
+func (p *Pool) Commit(block Block, now time.Time) {
+	batches := map[Subscriber]*api.ReceiptBatch{}
+	results := block.Effects.Results
+	resultIndex := 0
+	p.mutex.Lock()
+	p.committed = block.State
+	for _, command := range block.Commands {
+		// Results are in the order of the commands, some of which produce none.
+		if resultIndex == len(results) || certificate.Hash(results[resultIndex].CommandId) != command.ID {
+			continue
+		}
+		receipt := &api.Receipt{
+			Result: block.Effects.EncodedResults[resultIndex],
+			Path:   block.Effects.ResultsTree.Prove(resultIndex),
+		}
+		resultIndex++
+		p.storeReceipt(command, receipt, block.Proof)
+		removed := p.remove(command, now)
+		if removed == nil || removed.command.ID != command.ID {
+			continue
+		}
+		for _, subscriber := range removed.subscribers {
+			if batches[subscriber] == nil {
+				batches[subscriber] = &api.ReceiptBatch{Checkpoint: block.Proof}
+			}
+			batches[subscriber].Receipts = append(batches[subscriber].Receipts, receipt)
+		}
+	}
+	p.mutex.Unlock()
+	for subscriber, batch := range batches {
+		subscriber.Send(&api.ClientResponse{Receipts: batch})
+	}
+}
+
+func (p *Pool) storeReceipt(command *state.Command, receipt *api.Receipt, proof *api.CheckpointProof) {
+	receipts := p.receipts[command.Session]
+	if receipts == nil {
+		receipts = &sessionReceipts{expiresAtMs: command.Body.SessionExpiresAtMs}
+		p.receipts[command.Session] = receipts
+	}
+	for len(receipts.stored) > 0 &&
+		(receipts.stored[0].sequence <= command.Body.AcknowledgedSequence || len(receipts.stored) >= api.MaxUnacknowledgedCommands) {
+		receipts.stored[0] = storedReceipt{}
+		receipts.stored = receipts.stored[1:]
+	}
+	receipts.stored = append(receipts.stored, storedReceipt{command.Body.Sequence, command.ID, receipt, proof})
+}
+
+func (p *Pool) findReceipt(command *state.Command) *storedReceipt {
+	receipts := p.receipts[command.Session]
+	if receipts == nil {
+		return nil
+	}
+	index, found := slices.BinarySearchFunc(receipts.stored, command.Body.Sequence, func(stored storedReceipt, sequence uint64) int {
+		return cmp.Compare(stored.sequence, sequence)
+	})
+	if !found || receipts.stored[index].commandID != command.ID {
+		return nil
+	}
+	return &receipts.stored[index]
+}
+
+// buildRepeatedResponses answers commands that arrived after their execution.
+func (p *Pool) buildRepeatedResponses(executed []*state.Command) []*api.ClientResponse {
+	var responses []*api.ClientResponse
+	var withoutReceipt [][]byte
+	for _, command := range executed {
+		stored := p.findReceipt(command)
+		if stored == nil {
+			if _, acknowledged := p.committed.GetSessionProgress(command.Session); command.Body.Sequence > acknowledged {
+				withoutReceipt = append(withoutReceipt, command.ID[:])
+			}
+			continue
+		}
+		if len(responses) == 0 || responses[len(responses)-1].Receipts.Checkpoint != stored.proof {
+			responses = append(responses, &api.ClientResponse{Receipts: &api.ReceiptBatch{Checkpoint: stored.proof}})
+		}
+		batch := responses[len(responses)-1].Receipts
+		batch.Receipts = append(batch.Receipts, stored.receipt)
+	}
+	if len(withoutReceipt) > 0 {
+		responses = append(responses, &api.ClientResponse{ExecutedCommands: withoutReceipt})
+	}
+	return responses
+}

@@ -1,0 +1,115 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// findHead returns the pending command that the session can execute next on parent, or nil.
+func findHead(parent *state.State, key state.SessionKey, pending *session) *entry {
+	nextSequence, _ := parent.GetSessionProgress(key)
+	if head := pending.entries[nextSequence]; head != nil && parent.Classify(head.command) == state.Executable {
+		return head
+	}
+	return nil
+}
+
+// listRunnable returns up to limit commands of signer that apply in this order on parent, oldest session first.
+func listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
+	var heads []*entry
+	for key, pending := range signer.sessions {
+		if head := findHead(parent, key, pending); head != nil {
+			heads = append(heads, head)
+		}
+	}
+	slices.SortFunc(heads, compareArrival)
+	var runnable []*entry
+	for _, next := range heads {
+		pending := signer.sessions[next.command.Session]
+		for ; next != nil && len(runnable) < limit; next = pending.entries[next.command.Body.Sequence+1] {
+			runnable = append(runnable, next)
+		}
+	}
+	return runnable
+}
+
+func compareArrival(left, right *entry) int { return left.arrival.Compare(right.arrival) }
+
+// Select returns the commands of a block on parent, within byteBudget. Signers take turns, so a large backlog
+// displaces only itself.
+func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand {
+	var queues [][]*entry
+	p.mutex.Lock()
+	for _, signer := range p.backlogs {
+		if runnable := listRunnable(parent, signer, MaxSignerCommandsPerBlock); len(runnable) > 0 {
+			queues = append(queues, runnable)
+		}
+	}
+	p.mutex.Unlock()
+	slices.SortFunc(queues, func(left, right []*entry) int { return compareArrival(left[0], right[0]) })
+
+	var selected []*api.SignedCommand
+	for len(queues) > 0 {
+		remaining := queues[:0]
+		for _, queue := range queues {
+			signed := queue[0].command.Signed
+			size := len(signed.Command) + commandOverheadBytes
+			if len(selected) == api.MaxPayloadCommands || size > byteBudget {
+				continue
+			}
+			selected, byteBudget = append(selected, signed), byteBudget-size
+			if len(queue) > 1 {
+				remaining = append(remaining, queue[1:])
+			}
+		}
+		queues = remaining
+	}
+	return selected
+}
+
+// GetOldestArrival returns when the oldest command that is executable on parent arrived. It ignores the signers
+// in excluded.
+func (p *Pool) GetOldestArrival(parent *state.State, excluded []certificate.PublicKey) (oldest time.Time, found bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for signerKey, signer := range p.backlogs {
+		if slices.Contains(excluded, signerKey) {
+			continue
+		}
+		for key, pending := range signer.sessions {
+			if head := findHead(parent, key, pending); head != nil && (!found || head.arrival.Before(oldest)) {
+				oldest, found = head.arrival, true
+			}
+		}
+	}
+	return oldest, found
+}
+
+// ListStalled returns executable commands of sessions that have made no progress for forwardDelay, which the
+// other managers may never have received. It returns a session at most once in that time.
+func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var stalled []*api.SignedCommand
+	byteCount := 0
+	for _, signer := range p.backlogs {
+		for key, pending := range signer.sessions {
+			if now.Sub(pending.progressAt) < forwardDelay || now.Sub(pending.forwardedAt) < forwardDelay {
+				continue
+			}
+			for next := findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
+				if byteCount >= maxForwardBytes || len(stalled) == api.MaxPayloadCommands {
+					return stalled
+				}
+				pending.forwardedAt = now
+				stalled = append(stalled, next.command.Signed)
+				byteCount += len(next.command.Signed.Command) + commandOverheadBytes
+			}
+		}
+	}
+	return stalled
+}

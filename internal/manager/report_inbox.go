@@ -1,0 +1,125 @@
+package manager
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/state"
+)
+
+type verifiedReport struct {
+	signed  *api.SignedReport
+	body    *api.Report
+	arrival time.Time
+}
+
+// reportInbox holds the newest verified reports of each manager of one epoch. A report supersedes its signer's
+// earlier ones, so a block needs only the last.
+type reportInbox struct {
+	mutex sync.Mutex
+	epoch uint64
+	// ownIndex is the signer of this manager's reports, or -1 before the first of the epoch.
+	ownIndex int
+	// recent is in rising order of sequence.
+	recent [certificate.ManagerCount][]verifiedReport
+}
+
+func newReportInbox() *reportInbox { return &reportInbox{ownIndex: -1} }
+
+// verify returns the body of signed if it is a well-formed report of one of managers.
+func (r *reportInbox) verify(managers *certificate.Managers, signed *api.SignedReport) (*api.Report, error) {
+	if body := r.findVerified(managers.Epoch(), signed); body != nil {
+		return body, nil
+	}
+	if size := signed.SizeVT(); size > api.MaxReportBytes {
+		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, api.MaxReportBytes)
+	}
+	if !managers.VerifySignature(signed.Signer, certificate.DomainReport, signed.Report, signed.Signature) {
+		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())
+	}
+	body := &api.Report{}
+	if err := body.UnmarshalVT(signed.Report); err != nil {
+		return nil, fmt.Errorf("report of manager %d: %w", signed.Signer, err)
+	}
+	if len(body.Facts) > witness.MaxReportFacts || max(len(body.SilentWorkers), len(body.HeardWorkers)) > witness.MaxReportWorkers {
+		return nil, fmt.Errorf("report of manager %d has more than %d facts or %d workers", signed.Signer, witness.MaxReportFacts, witness.MaxReportWorkers)
+	}
+	return body, nil
+}
+
+func (r *reportInbox) findVerified(epoch uint64, signed *api.SignedReport) *api.Report {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if epoch != r.epoch || signed.Signer >= certificate.ManagerCount {
+		return nil
+	}
+	for _, known := range r.recent[signed.Signer] {
+		if known.signed.EqualVT(signed) {
+			return known.body
+		}
+	}
+	return nil
+}
+
+func (r *reportInbox) addFromPeer(managers *certificate.Managers, signed *api.SignedReport) error {
+	body, err := r.verify(managers, signed)
+	if err == nil {
+		r.add(managers.Epoch(), signed, body, false)
+	}
+	return err
+}
+
+func (r *reportInbox) add(epoch uint64, signed *api.SignedReport, body *api.Report, isOwn bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if epoch < r.epoch {
+		return
+	}
+	if epoch > r.epoch {
+		r.epoch, r.ownIndex = epoch, -1
+		clear(r.recent[:])
+	}
+	if isOwn {
+		r.ownIndex = int(signed.Signer)
+	}
+	recent := r.recent[signed.Signer]
+	// A sequence that falls means a restart with an earlier clock, so the signer's newest message wins.
+	for len(recent) > 0 && recent[len(recent)-1].body.Sequence >= body.Sequence {
+		recent = recent[:len(recent)-1]
+	}
+	r.recent[signed.Signer] = append(recent[max(0, len(recent)+1-recentReportCount):], verifiedReport{signed, body, time.Now()})
+}
+
+// listPending returns each manager's newest report, unless parent has applied it, in order of signers.
+func (r *reportInbox) listPending(parent *state.State) []*api.SignedReport {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if parent.Managers().Epoch != r.epoch {
+		return nil
+	}
+	var pending []*api.SignedReport
+	for signer, recent := range r.recent {
+		if len(recent) > 0 && recent[len(recent)-1].body.Sequence > parent.GetReportSequence(signer) {
+			pending = append(pending, recent[len(recent)-1].signed)
+		}
+	}
+	return pending
+}
+
+// getOwnArrival returns when this manager signed the oldest remembered report that parent lacks.
+func (r *reportInbox) getOwnArrival(parent *state.State) (time.Time, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if parent.Managers().Epoch == r.epoch && r.ownIndex >= 0 {
+		for _, report := range r.recent[r.ownIndex] {
+			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) {
+				return report.arrival, true
+			}
+		}
+	}
+	return time.Time{}, false
+}

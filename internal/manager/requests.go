@@ -1,0 +1,110 @@
+package manager
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+)
+
+func needsAnswer(request *api.ClientRequest) bool {
+	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil
+}
+
+// answerRequest serves everything in a client's request but its commands.
+func (m *Manager) answerRequest(ctx context.Context, key certificate.PublicKey, request *api.ClientRequest) *api.ClientResponse {
+	response := &api.ClientResponse{Id: request.Id}
+	err := m.authorizeRequest(key, request)
+	if err == nil && request.Read != nil {
+		response.Read, err = m.answerRead(ctx, key, request.Read)
+	}
+	if err == nil && request.Status {
+		response.Status = m.GetStatus()
+	}
+	if err == nil && request.KeyOffer {
+		response.KeyOffer, err = m.offerKeys()
+	}
+	if err == nil && request.Relay != nil {
+		response.Relay, err = m.relayToWorker(ctx, request.Relay)
+	}
+	if err == nil && request.Backup != nil {
+		response.Backup, err = m.answerBackup(ctx, request.Backup)
+	}
+	if err != nil {
+		return &api.ClientResponse{Id: request.Id, Error: err.Error()}
+	}
+	return response
+}
+
+func (m *Manager) authorizeRequest(key certificate.PublicKey, request *api.ClientRequest) error {
+	operator, found := m.history.getLatest().state.FindOperator(key)
+	if !found {
+		return fmt.Errorf("key %s is not the key of an operator", key)
+	}
+	if (request.KeyOffer || request.Backup != nil) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
+		return fmt.Errorf("operator %q is not an administrator of the whole cluster", operator.Name)
+	}
+	return nil
+}
+
+func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, request *api.ReadRequest) (*api.ReadReply, error) {
+	query := &api.Query{}
+	if err := query.UnmarshalVT(request.Query); err != nil {
+		return nil, fmt.Errorf("query: %w", err)
+	}
+	reply, height := &api.ReadReply{}, request.PinnedHeight
+	var source *state.State
+	if height == 0 {
+		committed, err := m.waitForRead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		source, height, reply.Certificate = committed.state, committed.checkpoint.Height, committed.certificate
+	} else {
+		var err error
+		if source, err = m.history.waitForHeight(ctx, height); err != nil {
+			return nil, err
+		}
+	}
+
+	select {
+	case m.querySlots <- struct{}{}:
+		defer func() { <-m.querySlots }()
+	case <-ctx.Done():
+		return nil, fmt.Errorf("wait for a query slot: %w", ctx.Err())
+	}
+	m.metrics.reads.Inc()
+	result := source.Query(key, query)
+	if len(result.NextPageToken) > 0 {
+		m.history.pin(height, source)
+	}
+	encoded := api.Encode(result)
+	digest := sha256.Sum256(encoded)
+	reply.Digest = digest[:]
+	if !request.DigestOnly {
+		reply.Result = encoded
+	}
+	return reply, nil
+}
+
+// offerKeys signs this manager's keys for the next epoch with its current key.
+func (m *Manager) offerKeys() (*api.KeyOffer, error) {
+	status, committed := m.replica.GetStatus(), m.history.getLatest().state
+	managers, replacement := status.Trust.Current(), committed.Replacement()
+	if replacement == nil || committed.Managers().Epoch != managers.Epoch() {
+		return nil, errors.New("no manager replacement is in progress")
+	}
+	if status.Index < 0 || status.Index == int(replacement.Index) {
+		return nil, errors.New("this manager is not a survivor of the replacement")
+	}
+	next, err := m.keys.GetNextKeys(managers.Epoch())
+	if err != nil {
+		return nil, err
+	}
+	signature := status.Keys.Signing.Sign(managers.Scope(certificate.DomainKeyOffer), certificate.EncodeManager(next.Identity))
+	return &api.KeyOffer{Manager: next.Identity, Signature: signature}, nil
+}

@@ -1,0 +1,26 @@
+package witness
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+const (
+	// MaxReportFacts bounds the execution time of one report.
+	MaxReportFacts = 4096
+	// MaxReportWorkers bounds each list of workers in a report. The lowest indexes come first, so that the
+	// truncated lists of different managers agree.
+	MaxReportWorkers = 16384
+	// maxReportFactBytes leaves room in api.MaxReportBytes for both lists of workers.
+	maxReportFactBytes = api.MaxReportBytes / 2
+
+	// maxWorkerTasks bounds the facts and the live task IDs held for one worker.
+	maxWorkerTasks = 1 << 15
+
+	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
+	recentHeartbeatAge = 2 * api.HeartbeatInterval
+	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
+	// After a longer gap the manager was paused or not ready, so the silence may be its own.
+	maxScanGap = 2 * time.Second
+)

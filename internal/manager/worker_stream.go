@@ -1,0 +1,207 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// workerStream is the stream of one worker, in one epoch.
+type workerStream struct {
+	stream transport.Stream
+	index  uint32
+	epoch  uint64
+	relays relayTable
+
+	orderMutex sync.Mutex
+	// sentSpecs holds the sorted spec hashes of the last order. It is nil before the first.
+	sentSpecs         []certificate.Hash
+	sentChangeCounter uint64
+}
+
+// workerRegistry holds the newest stream of each worker.
+type workerRegistry struct {
+	mutex   sync.RWMutex
+	streams map[uint32]*workerStream
+}
+
+func newWorkerRegistry() *workerRegistry { return &workerRegistry{streams: map[uint32]*workerStream{}} }
+
+func (r *workerRegistry) add(worker *workerStream) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if previous := r.streams[worker.index]; previous != nil {
+		previous.stream.Close()
+	}
+	r.streams[worker.index] = worker
+}
+
+func (r *workerRegistry) remove(worker *workerStream) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.streams[worker.index] == worker {
+		delete(r.streams, worker.index)
+	}
+}
+
+func (r *workerRegistry) find(index uint32) *workerStream {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.streams[index]
+}
+
+func (r *workerRegistry) list() []*workerStream {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return slices.Collect(maps.Values(r.streams))
+}
+
+func (r *workerRegistry) count() int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return len(r.streams)
+}
+
+var errStreamOutdated = errors.New("the key was revoked or the epoch changed while the stream opened")
+
+func (m *Manager) findWorker(key certificate.PublicKey) (uint32, error) {
+	if committed := m.history.getLatest(); committed != nil {
+		if index, found := committed.state.Fleet().FindWorkerByKey(key); found {
+			return index, nil
+		}
+	}
+	return 0, fmt.Errorf("key %s is not the key of a worker", key)
+}
+
+func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) error {
+	trust, key := m.replica.GetStatus().Trust, stream.PeerKey()
+	worker := &workerStream{stream: stream, epoch: trust.Current().Epoch()}
+	if err := link.Accept(stream, trust, func() (err error) {
+		worker.index, err = m.findWorker(key)
+		return err
+	}); err != nil {
+		return err
+	}
+	m.workers.add(worker)
+	defer m.workers.remove(worker)
+	// closeInvalidStreams may have run between the authorization and the registration.
+	if _, err := m.findWorker(key); err != nil || m.replica.GetStatus().Trust.Current().Epoch() != worker.epoch {
+		return errStreamOutdated
+	}
+	m.pushOrder(worker)
+
+	ctx, cancel := context.WithCancel(ctx)
+	requests := newRequestGroup(ctx, maxWorkerRequests)
+	defer requests.wait()
+	defer cancel()
+	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
+	for {
+		request := &api.WorkerRequest{}
+		if err := stream.Receive(request); err != nil {
+			return err
+		}
+		if err := m.handleWorkerRequest(worker, request, requests); err != nil {
+			return err
+		}
+		if err := limiter.Wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerRequest, requests requestGroup) error {
+	if request.Status != nil {
+		// A superseded stream must not overwrite the complete status of its successor.
+		if m.workers.find(worker.index) != worker {
+			return errors.New("the worker has opened a newer stream")
+		}
+		if err := m.witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
+			return err
+		}
+		m.reportSignal.notify()
+	}
+	if heartbeat := request.Heartbeat; heartbeat != nil {
+		m.metrics.heartbeats.Inc()
+		m.witness.RecordHeartbeat(worker.stream.PeerKey(), time.Now())
+		if heartbeat.Read {
+			requests.tryStart(func(ctx context.Context) { m.answerAssignmentRead(ctx, worker, heartbeat) })
+		} else if reply := m.confirmLease(worker, heartbeat); reply != nil {
+			worker.stream.Send(&api.WorkerResponse{Heartbeat: reply})
+		}
+	}
+	if request.Secret != nil && !requests.tryStart(func(ctx context.Context) { m.answerSecretRequest(ctx, worker, request.Secret) }) {
+		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
+		worker.stream.Send(&api.WorkerResponse{Secret: &api.SecretReply{Id: request.Secret.Id, Error: refusal}})
+	}
+	if request.Relay != nil {
+		return worker.relays.deliverReply(request.Relay)
+	}
+	return nil
+}
+
+// confirmLease returns nil unless this manager can vouch that the stream's epoch is current.
+func (m *Manager) confirmLease(worker *workerStream, heartbeat *api.Heartbeat) *api.HeartbeatReply {
+	status := m.replica.GetStatus()
+	if !status.Ready || status.EpochEnding || status.Trust.Current().Epoch() != worker.epoch {
+		return nil
+	}
+	return &api.HeartbeatReply{
+		Number:        heartbeat.Number,
+		Epoch:         worker.epoch,
+		ChangeCounter: m.history.getLatest().state.Fleet().GetChangeCounter(worker.index),
+		ClockMs:       m.config.Now().UnixMilli(),
+	}
+}
+
+func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *api.Heartbeat) {
+	if _, err := m.waitForRead(ctx); err != nil {
+		return
+	}
+	worker.orderMutex.Lock()
+	defer worker.orderMutex.Unlock()
+	// The latest state is loaded under the lock, so that orders on a stream never go back.
+	committed := m.history.getLatest()
+	if reply := m.confirmLease(worker, heartbeat); reply != nil && worker.canReceiveOrder(committed) {
+		worker.sentSpecs = nil
+		worker.stream.Send(&api.WorkerResponse{Heartbeat: reply, Order: worker.buildOrder(committed)})
+	}
+}
+
+func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream, request *api.SecretRequest) {
+	reply := &api.SecretReply{Id: request.Id}
+	var err error
+	if reply.Payload, reply.Share, err = m.openShare(ctx, worker, request); err != nil {
+		reply = &api.SecretReply{Id: request.Id, Error: err.Error()}
+	}
+	worker.stream.Send(&api.WorkerResponse{Secret: reply})
+}
+
+// openShare decrypts this manager's share only if, after the read wait, the worker has a task that uses the secret.
+func (m *Manager) openShare(ctx context.Context, worker *workerStream, request *api.SecretRequest) (*api.SecretPayload, []byte, error) {
+	committed, err := m.waitForRead(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	status := m.replica.GetStatus()
+	if !worker.canReceiveOrder(committed) || status.Index < 0 || status.Trust.Current().Epoch() != worker.epoch {
+		return nil, nil, errors.New("the worker was removed or the epoch has ended")
+	}
+	payload, sealed, err := committed.state.GetSecretForWorker(worker.index, request.Name, request.Version, status.Index)
+	if err != nil {
+		return nil, nil, err
+	}
+	share, err := secret.OpenShare(status.Keys.Sealing, status.Trust.Current(), status.Index, request.Name, secret.Digest(payload), sealed)
+	return payload, share, err
+}
