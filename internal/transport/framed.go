@@ -7,7 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
+	"sync"
 )
 
 // framedALPNPrefix, which ends in the protocol version, precedes the channel in the TLS application protocol.
@@ -36,6 +36,9 @@ func (framedProtocol) startAcceptor() (acceptFunc, func()) {
 type framedWire struct {
 	connection *tls.Conn
 	socket     *socket
+
+	readMutex  sync.Mutex
+	isDraining bool
 	header     [frameHeaderSize]byte
 }
 
@@ -50,6 +53,11 @@ func (w *framedWire) writeFrames(frames *buffer) error {
 }
 
 func (w *framedWire) readMessage(maxBytes int) (*buffer, error) {
+	w.readMutex.Lock()
+	defer w.readMutex.Unlock()
+	if w.isDraining {
+		return nil, ErrClosed
+	}
 	if _, err := io.ReadFull(w.connection, w.header[:]); err != nil {
 		return nil, err
 	}
@@ -73,10 +81,11 @@ func (w *framedWire) finishWrites() {
 	if w.connection.CloseWrite() != nil {
 		return
 	}
-	// This Read waits for the lock of an interrupted readMessage, which clearing the deadline would block again.
-	_, _ = w.connection.Read(make([]byte, 1))
-	_ = w.socket.SetReadDeadline(time.Time{})
-	_, _ = io.Copy(io.Discard, w.socket.Conn)
+	w.readMutex.Lock()
+	w.isDraining = true
+	w.readMutex.Unlock()
+	w.socket.resumeReads()
+	_, _ = io.Copy(io.Discard, w.connection)
 }
 
 func (w *framedWire) abort() { _ = w.socket.Close() }

@@ -35,17 +35,19 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	// Checked after the deadline is set, which would otherwise undo a concurrent interruptReads.
 	if s.interrupted.Load() {
-		return 0, ErrClosed
+		return 0, os.ErrDeadlineExceeded
 	}
 	count, err := s.Conn.Read(buffer)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, os.ErrDeadlineExceeded) && !s.interrupted.Load() {
 		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
 	}
 	return count, err
 }
 
-// interruptReads makes the current Read and all later ones fail, and leaves the connection writable.
+// interruptReads makes Read fail until resumeReads. The error is a bare timeout, after which TLS can read on.
 func (s *socket) interruptReads() {
 	s.interrupted.Store(true)
 	_ = s.SetReadDeadline(time.Unix(1, 0))
 }
+
+func (s *socket) resumeReads() { s.interrupted.Store(false) }

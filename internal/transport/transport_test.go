@@ -302,3 +302,17 @@ func TestDialContextDoesNotBoundTheStream(t *testing.T) {
 		expectEcho(t, stream, 1)
 	})
 }
+
+func TestSimultaneousCloseEndsWithoutTheCloseTimeout(t *testing.T) {
+	runOnEachNetwork(t, func(t *testing.T, n *network) {
+		n.limits.closeTimeout = time.Hour
+		for range 10 {
+			dialed, accepted := openPair(t, n)
+			startDraining(dialed)
+			dialed.Close()
+			accepted.Close()
+			waitForValue(t, dialed.(*stream).done)
+			waitForValue(t, accepted.(*stream).done)
+		}
+	})
+}

@@ -1,0 +1,243 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// cutPowerAtEveryWrite runs workload, and before each of its writes, and at its end, passes check several images
+// of the disk after a power loss: with none, some and all of the unsynced pages and directory entries.
+func cutPowerAtEveryWrite(memory *vfs.MemFS, workload func(vfs.FS), check func(*vfs.MemFS)) {
+	random := rand.New(rand.NewPCG(1, 2))
+	cutPower := func() {
+		for _, percent := range []int{0, 30, 50, 80, 100} {
+			check(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+		}
+	}
+	workload(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			cutPower()
+		}
+		return nil
+	})))
+	cutPower()
+}
+
+func TestLogKeepsSyncedRecordsAcrossPowerLossAtEveryWrite(t *testing.T) {
+	for seed := range uint64(3) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var appended [][]byte
+		syncedCount, removableCount := 0, 0
+		workload := func(fs vfs.FS) {
+			log, err := CreateLog(fs, logDirectory)
+			requireNoError(t, err)
+			for range 80 {
+				appended = append(appended, newRecord(len(appended), 8+random.IntN(1<<random.IntN(15))))
+				position, err := log.Append(appended[len(appended)-1])
+				requireNoError(t, err)
+				switch random.IntN(12) {
+				case 0:
+					requireNoError(t, log.Rotate())
+				case 1:
+					removableCount = len(appended) - 1
+					requireNoError(t, log.RemoveBefore(position))
+				case 2:
+					requireNoError(t, log.Close())
+					log, _, err = openRecords(fs)
+					requireNoError(t, err)
+				case 3, 4, 5:
+					requireNoError(t, log.Sync())
+				default:
+					continue
+				}
+				syncedCount = len(appended)
+			}
+		}
+		cutPowerAtEveryWrite(vfs.NewCrashableMem(), workload, func(fs *vfs.MemFS) {
+			log, records, err := openRecords(fs)
+			if errors.Is(err, ErrEmpty) && syncedCount == 0 {
+				return
+			}
+			requireNoError(t, err)
+			first := getRecordIndex(records[0])
+			if end := first + len(records); first > removableCount || end < syncedCount {
+				t.Fatalf("seed %d: recovered records [%d, %d), expected at least [%d, %d)", seed, first, end, removableCount, syncedCount)
+			}
+			expectRecords(t, records, appended[first:first+len(records)])
+			expectAppendSurvives(t, fs, log, records)
+		})
+	}
+}
+
+func expectAppendSurvives(t *testing.T, fs *vfs.MemFS, log *Log, records [][]byte) {
+	t.Helper()
+	record := newRecord(1<<20, 100)
+	_, err := log.Append(record)
+	requireNoError(t, errors.Join(err, log.Sync()))
+	_, recovered, err := openRecords(fs.CrashClone(vfs.CrashCloneCfg{}))
+	requireNoError(t, err)
+	expectRecords(t, recovered, append(slices.Clip(records), record))
+}
+
+func TestPowerLossDuringRecoveryKeepsTheSyncedPrefix(t *testing.T) {
+	fs, records, positions := createSingleSegment(t, 2, []int{5000, 5000, 9000, 9000, 9000})
+	editFile(t, fs, getSegmentPath(1), func(content []byte) []byte {
+		clear(content[positions[3].Offset+100:][:100])
+		return content
+	})
+	cutPowerAtEveryWrite(fs, func(fs vfs.FS) {
+		_, _, err := openRecords(fs)
+		requireNoError(t, err)
+	}, func(fs *vfs.MemFS) {
+		log, recovered, err := openRecords(fs)
+		requireNoError(t, err)
+		expectRecords(t, recovered, records[:3])
+		expectAppendSurvives(t, fs, log, recovered)
+	})
+}
+
+func TestLogFailsPermanentlyAfterAnyFailedWrite(t *testing.T) {
+	for failingIndex := 0; ; failingIndex++ {
+		memory, remaining := vfs.NewCrashableMem(), -1
+		log, err := CreateLog(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+				if remaining--; remaining == -1 {
+					return errorfs.ErrInjected
+				}
+			}
+			return nil
+		})), logDirectory)
+		requireNoError(t, err)
+		remaining = failingIndex
+		appendRecord := func() error {
+			_, err := log.Append(newRecord(0, 10))
+			return err
+		}
+		removeAll := func() error { return log.RemoveBefore(Position{Segment: 9}) }
+		operations := []func() error{appendRecord, log.Sync, log.Rotate, appendRecord, removeAll}
+		if !slices.ContainsFunc(operations, func(operation func() error) bool { return operation() != nil }) {
+			if remaining < 0 || failingIndex == 0 {
+				t.Fatalf("write %d failed without an error", failingIndex)
+			}
+			return
+		}
+		for index, operation := range operations {
+			if err := operation(); !errors.Is(err, errorfs.ErrInjected) {
+				t.Fatalf("operation %d after failed write %d returned %v, expected the first error", index, failingIndex, err)
+			}
+		}
+	}
+}
+
+func TestMarkIsOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
+	var durable, pending []byte
+	cutPowerAtEveryWrite(vfs.NewCrashableMem(), func(fs vfs.FS) {
+		for round := range 4 {
+			mark, err := OpenMark(fs, "mark")
+			requireNoError(t, err)
+			for index := range 3 {
+				pending = newRecord(round*3+index, MaxMarkBytes>>index)
+				requireNoError(t, mark.Store(pending))
+				durable = pending
+			}
+			requireNoError(t, mark.Close())
+		}
+	}, func(fs *vfs.MemFS) {
+		value := loadMark(t, fs)
+		if !bytes.Equal(value, durable) && !bytes.Equal(value, pending) {
+			t.Fatalf("mark is %x, expected %x or %x", value, durable, pending)
+		}
+	})
+}
+
+func TestMarkReadAfterAProcessCrashIsDurable(t *testing.T) {
+	memory, toggle := vfs.NewCrashableMem(), &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})}
+	mark, err := OpenMark(errorfs.Wrap(memory, toggle), "mark")
+	requireNoError(t, err)
+	toggle.On()
+	firstErr := mark.Store([]byte("unsynced"))
+	toggle.Off()
+	if secondErr := mark.Store([]byte("refused")); firstErr == nil || secondErr == nil || len(mark.Load()) != 0 {
+		t.Fatalf("Store returned %v and then %v with value %q, expected two errors and no value", firstErr, secondErr, mark.Load())
+	}
+	observed := loadMark(t, memory)
+	if value := loadMark(t, memory.CrashClone(vfs.CrashCloneCfg{})); !bytes.Equal(value, observed) {
+		t.Errorf("mark is %q after power loss, expected %q", value, observed)
+	}
+}
+
+func TestFilesAreOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
+	const path = "parent/child/file"
+	for name, format := range map[string]struct {
+		write func(vfs.FS, string, []byte) error
+		read  func(vfs.FS, string) ([]byte, error)
+	}{"plain": {WriteFile, ReadFile}, "snapshot": {writeSnapshot, readSnapshot}} {
+		t.Run(name, func(t *testing.T) {
+			var durable, pending []byte
+			cutPowerAtEveryWrite(vfs.NewCrashableMem(), func(fs vfs.FS) {
+				requireNoError(t, CreateDirectory(fs, "parent/child"))
+				for index, size := range []int{100, 100_000, 9000} {
+					pending = newRecord(index, size)
+					requireNoError(t, format.write(fs, path, pending))
+					durable = pending
+				}
+				pending = nil
+				requireNoError(t, RemoveFile(fs, path))
+				durable = nil
+			}, func(fs *vfs.MemFS) {
+				content, err := format.read(fs, path)
+				if err != nil && !errors.Is(err, os.ErrNotExist) {
+					t.Fatal(err)
+				}
+				if !bytes.Equal(content, durable) && !bytes.Equal(content, pending) {
+					t.Fatalf("file has %d bytes, expected the content of %d or %d bytes", len(content), len(durable), len(pending))
+				}
+			})
+		})
+	}
+}
+
+// editFile durably replaces the file at path with the result of edit.
+func editFile(t testing.TB, fs vfs.FS, path string, edit func(content []byte) []byte) {
+	t.Helper()
+	content, err := ReadFile(fs, path)
+	requireNoError(t, err)
+	requireNoError(t, WriteFile(fs, path, edit(content)))
+}
+
+// forEachBitFlip passes check a copy of fs for each bit of the given byte range of the file at path.
+func forEachBitFlip(t *testing.T, fs *vfs.MemFS, path string, start, end int, check func(damaged *vfs.MemFS, description string)) {
+	t.Helper()
+	for bit := 8 * start; bit < 8*end; bit++ {
+		damaged := cloneFS(fs)
+		editFile(t, damaged, path, func(content []byte) []byte {
+			content[bit/8] ^= 1 << (bit % 8)
+			return content
+		})
+		check(damaged, fmt.Sprintf("%s with bit %d of byte %d flipped", path, bit%8, bit/8))
+	}
+}
+
+func cloneFS(fs *vfs.MemFS) *vfs.MemFS {
+	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
