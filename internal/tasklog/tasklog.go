@@ -1,0 +1,138 @@
+// Package tasklog is the protocol by which an operator reads task output from a worker through an untrusted manager.
+//
+// A request carries the receipt of a log grant, which names a service and the operator's reader key. The worker seals
+// its reply to that key, and signs it together with the hash of the request, which holds a nonce. The relaying manager
+// can therefore drop a reply and see its size, but cannot read, alter or replay it.
+package tasklog
+
+import (
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+const formatVersion = 1
+
+// Source holds the output of tasks. Every task driver is one.
+type Source interface {
+	ReadLog(service string, taskID uint64, offset int64, maxBytes int) (data []byte, dataOffset int64, err error)
+}
+
+// EncodeRequest returns a request with a fresh nonce.
+func EncodeRequest(grant *api.Receipt, cursors []*api.LogCursor) []byte {
+	nonce := make([]byte, 16)
+	rand.Read(nonce)
+	return api.Encode(&api.LogRequest{FormatVersion: formatVersion, Grant: grant, Nonce: nonce, Cursors: cursors})
+}
+
+// AnswerRequest returns the encoded reply to encodedRequest, if managers certified its grant and the grant is valid at
+// the cluster time nowMs.
+func AnswerRequest(
+	encodedRequest []byte, managers *certificate.Managers, nowMs int64, workerKey *certificate.PrivateKey, source Source,
+) ([]byte, error) {
+	request, err := decodeRequest(encodedRequest)
+	if err != nil {
+		return nil, err
+	}
+	grant, err := verifyGrant(request.Grant, managers, nowMs)
+	if err != nil {
+		return nil, err
+	}
+	chunks := &api.LogChunks{}
+	for _, cursor := range request.Cursors {
+		maxBytes := MaxReplyDataBytes / len(request.Cursors)
+		data, offset, err := source.ReadLog(grant.Service, cursor.TaskId, cursor.Offset, maxBytes)
+		chunk := &api.LogChunk{Offset: offset, Data: data, AtEnd: len(data) < maxBytes}
+		if err != nil {
+			chunk = &api.LogChunk{Error: err.Error()}
+		}
+		chunks.Chunks = append(chunks.Chunks, chunk)
+	}
+	requestHash := hashRequest(encodedRequest)
+	sealed, err := secret.SealTo(grant.ReaderKey, getSealingInfo(requestHash, workerKey.Public()), api.Encode(chunks))
+	if err != nil {
+		return nil, fmt.Errorf("seal the log reply: %w", err)
+	}
+	signature := workerKey.Sign(getScope(managers.ClusterID()), append(requestHash[:], sealed...))
+	return api.Encode(&api.LogReply{SealedChunks: sealed, Signature: signature}), nil
+}
+
+// OpenReply returns one chunk for each cursor of encodedRequest, if workerKey signed encodedReply for that request.
+func OpenReply(
+	encodedReply, encodedRequest []byte, clusterID certificate.Hash, workerKey certificate.PublicKey, readerKey hpke.PrivateKey,
+) ([]*api.LogChunk, error) {
+	request, err := decodeRequest(encodedRequest)
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.LogReply{}
+	if err := reply.UnmarshalVT(encodedReply); err != nil {
+		return nil, fmt.Errorf("log reply: %w", err)
+	}
+	requestHash := hashRequest(encodedRequest)
+	if !workerKey.Verify(getScope(clusterID), append(requestHash[:], reply.SealedChunks...), reply.Signature) {
+		return nil, errors.New("the worker has not signed the log reply for this request")
+	}
+	plaintext, err := secret.OpenFrom(readerKey, getSealingInfo(requestHash, workerKey), reply.SealedChunks)
+	if err != nil {
+		return nil, fmt.Errorf("log reply: %w", err)
+	}
+	chunks := &api.LogChunks{}
+	if err := chunks.UnmarshalVT(plaintext); err != nil {
+		return nil, fmt.Errorf("log reply: %w", err)
+	}
+	if len(chunks.Chunks) != len(request.Cursors) {
+		return nil, fmt.Errorf("log reply has %d chunks, expected %d", len(chunks.Chunks), len(request.Cursors))
+	}
+	return chunks.Chunks, nil
+}
+
+func decodeRequest(encoded []byte) (*api.LogRequest, error) {
+	if len(encoded) > maxRequestBytes {
+		return nil, fmt.Errorf("log request has %d bytes, limit %d", len(encoded), maxRequestBytes)
+	}
+	request := &api.LogRequest{}
+	if err := request.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("log request: %w", err)
+	}
+	if request.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("log request has format version %d, expected %d", request.FormatVersion, formatVersion)
+	}
+	if len(request.Cursors) > MaxCursors {
+		return nil, fmt.Errorf("log request has %d cursors, limit %d", len(request.Cursors), MaxCursors)
+	}
+	return request, nil
+}
+
+func verifyGrant(receipt *api.Receipt, managers *certificate.Managers, nowMs int64) (*api.LogGrant, error) {
+	result, err := managers.VerifyReceipt(receipt)
+	if err != nil {
+		return nil, fmt.Errorf("log grant: %w", err)
+	}
+	grant := result.LogGrant
+	if result.Code != api.ResultCode_RESULT_CODE_APPLIED || grant == nil {
+		return nil, errors.New("the receipt grants no log access")
+	}
+	if nowMs >= grant.ExpiresAtMs {
+		return nil, fmt.Errorf("the log grant expired %d ms ago", nowMs-grant.ExpiresAtMs)
+	}
+	return grant, nil
+}
+
+func hashRequest(encoded []byte) certificate.Hash {
+	return certificate.HashTagged("quorate/log-request/v1", encoded)
+}
+
+func getScope(clusterID certificate.Hash) certificate.Scope {
+	return certificate.Scope{Domain: certificate.DomainLogReply, ClusterID: clusterID}
+}
+
+// getSealingInfo includes the worker's key, so that another worker cannot sign the ciphertext as its own.
+func getSealingInfo(requestHash certificate.Hash, workerKey certificate.PublicKey) string {
+	return "quorate/log-chunks/v1 " + requestHash.String() + " " + workerKey.String()
+}

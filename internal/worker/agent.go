@@ -1,0 +1,212 @@
+// Package worker is the agent that runs a worker's certified assignment.
+//
+// guard.go decides which assignment is authorized, and reconcile.go holds the only calls that start or stop a task.
+// The other files move messages: session.go those of one manager, heartbeat.go the lease and reads, status.go task
+// facts, secrets.go secret shares, and logs.go log requests.
+//
+// An idle agent has one timer, and one goroutine per manager besides the caller of Run.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// Config configures an Agent.
+type Config struct {
+	Key *certificate.PrivateKey
+	// Trust is the pinned chain. A longer chain of the same cluster in DataDirectory takes precedence.
+	Trust *certificate.Trust
+	// DataDirectory holds the trust chain and the mark. It is created if necessary.
+	DataDirectory string
+	Driver        driver.Driver
+	Network       transport.Network
+	// Logger is optional.
+	Logger *slog.Logger
+	// Metrics is optional.
+	Metrics prometheus.Registerer
+	// OnOrder, if set, is called when the agent has acted on an assignment, with the height at which it was verified.
+	// Tasks that wait for a spec or a secret start later. Calls never overlap, and may repeat a height.
+	OnOrder func(height uint64)
+}
+
+// Agent connects one worker to its managers.
+type Agent struct {
+	config Config
+	// background counts the goroutines that reconcile and that write the mark.
+	background sync.WaitGroup
+
+	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
+	mutex   sync.Mutex
+	running bool
+	guard   guard
+	// sessions holds the open streams by manager index, and dialErrors why the others are nil.
+	sessions   [certificate.ManagerCount]*session
+	dialErrors [certificate.ManagerCount]error
+
+	heartbeatTimer    *time.Timer
+	heartbeatInterval time.Duration
+	// wasAuthorized is the state that was last logged.
+	wasAuthorized bool
+
+	// tasks holds every task that the driver knows or that failed before it reached the driver.
+	tasks map[uint64]*task
+	// needsReconcile makes the reconciling goroutine, which exists while isReconciling is set, run another pass.
+	needsReconcile, isReconciling bool
+	// lacksSpec is set while an assigned task waits for its spec.
+	lacksSpec bool
+	status    statusBatch
+
+	fetches     map[secretKey]*secretFetch
+	lastFetchID uint64
+
+	markFile markFile
+	counters counters
+}
+
+// New returns an agent that has not connected yet.
+func New(config Config) (*Agent, error) {
+	if config.Key == nil || config.Trust == nil || config.DataDirectory == "" || config.Driver == nil || config.Network == nil {
+		return nil, errors.New("worker.Config needs Key, Trust, DataDirectory, Driver and Network")
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	stored, err := loadTrust(config.DataDirectory)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case stored.ClusterID() == config.Trust.ClusterID() && stored.Current().Epoch() > config.Trust.Current().Epoch():
+		config.Trust = stored
+	}
+	agent := &Agent{config: config, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
+	agent.guard = guard{workerKey: config.Key.Public(), managers: config.Trust.Current()}
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(newCollector(agent)); err != nil {
+			return nil, fmt.Errorf("register the worker's metrics: %w", err)
+		}
+	}
+	return agent, nil
+}
+
+// Run adopts the driver's tasks and follows the assignment until ctx ends. It then returns nil and leaves the tasks
+// running. It may be called once.
+func (a *Agent) Run(ctx context.Context) error {
+	mark, err := a.openMark()
+	if err != nil {
+		return err
+	}
+	defer a.markFile.file.Close()
+	records, err := a.config.Driver.Attach(a.receiveStatus)
+	if err != nil {
+		return fmt.Errorf("attach to the driver: %w", err)
+	}
+	defer a.config.Driver.Detach()
+
+	a.mutex.Lock()
+	a.guard.mark, a.markFile.saved = mark, mark
+	a.adoptTasks(records)
+	a.running = true
+	a.heartbeatInterval = api.HeartbeatInterval
+	a.heartbeatTimer = time.AfterFunc(addJitter(a.heartbeatInterval), a.sendHeartbeats)
+	a.mutex.Unlock()
+
+	link.Maintain(ctx, link.Config{
+		Network:   a.config.Network,
+		Channel:   transport.ChannelWorker,
+		GetKey:    func() *certificate.PrivateKey { return a.config.Key },
+		Trust:     a.config.Trust,
+		SaveTrust: a.enterEpoch,
+		Serve:     a.serveManager,
+		OnError:   a.recordDialError,
+	})
+
+	a.mutex.Lock()
+	a.running = false
+	a.heartbeatTimer.Stop()
+	a.cancelMarkWrite()
+	a.mutex.Unlock()
+	a.background.Wait()
+	a.mutex.Lock()
+	a.discardFetches(nil)
+	a.mutex.Unlock()
+	a.saveMark()
+	return nil
+}
+
+// enterEpoch ends the old set's lease at once, and persists the handovers before the new set is dialed.
+func (a *Agent) enterEpoch(trust *certificate.Trust) error {
+	a.mutex.Lock()
+	a.guard.setManagers(trust.Current())
+	a.discardShares()
+	clear(a.dialErrors[:])
+	a.mutex.Unlock()
+	a.config.Logger.Info("following a manager replacement", "epoch", trust.Current().Epoch())
+	return SaveTrust(a.config.DataDirectory, trust)
+}
+
+func (a *Agent) recordDialError(index int, err error) {
+	a.mutex.Lock()
+	isFirst := a.dialErrors[index] == nil
+	a.dialErrors[index] = err
+	name := a.getManager(index).Name
+	a.mutex.Unlock()
+	if isFirst {
+		a.config.Logger.Warn("cannot connect to a manager; retrying", "manager", name, "error", err)
+	}
+}
+
+func (a *Agent) getManager(index int) *api.Manager { return a.guard.managers.Set().Managers[index] }
+
+// CheckReady returns nil while the agent may act on its assignment. Otherwise it says why, and what to do about it.
+func (a *Agent) CheckReady() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.checkReadyLocked(time.Now())
+}
+
+func (a *Agent) checkReadyLocked(now time.Time) error {
+	if !a.running {
+		return errors.New("the agent is not running")
+	}
+	_, err := a.guard.authorize(now)
+	if err == nil {
+		return nil
+	}
+	var causes []string
+	for index, dialError := range a.dialErrors {
+		if dialError != nil {
+			manager := a.getManager(index)
+			causes = append(causes, fmt.Sprintf("manager %q at %q: %v", manager.Name, manager.Address, dialError))
+		}
+	}
+	if len(causes) > certificate.ManagerCount-certificate.Quorum {
+		causes = append(causes, rejoinAdvice)
+	}
+	if len(causes) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w; %s", err, strings.Join(causes, "; "))
+}
+
+const rejoinAdvice = "if this worker was removed, these managers were all replaced, or the cluster was restored " +
+	"from a backup, restart the worker with a new join token: it keeps its key and its tasks"

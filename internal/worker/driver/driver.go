@@ -1,0 +1,80 @@
+// Package driver defines the interface between a worker's agent and whatever runs its tasks.
+package driver
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// Driver runs the tasks of one worker. Tasks outlive the agent: a later agent attaches and adopts them.
+// An agent makes one call at a time, except for ReadLog, which may overlap any call.
+type Driver interface {
+	// Attach returns every task that has been started and not removed. Until Detach, the driver then calls
+	// report, from any goroutine, when a task becomes healthy or exits. report does not block or call the driver.
+	Attach(report func(Status)) ([]Record, error)
+	// Detach stops the reports. Tasks keep running.
+	Detach()
+	// Start returns when task runs or has failed to start. It never runs an ID that has not been removed again.
+	Start(task Task) Status
+	// Stop sends the task's stop signal, and kills the task after its grace period. It does not wait for the exit.
+	Stop(taskID uint64)
+	// Remove discards the record of a task that has exited.
+	Remove(taskID uint64)
+	// ReadLog returns at most maxBytes of the output of a task of service, and their offset in that output.
+	// It starts at offset or at the oldest byte that is retained. A negative offset counts from the end.
+	ReadLog(service string, taskID uint64, offset int64, maxBytes int) (data []byte, dataOffset int64, err error)
+}
+
+// Identity is a task's entry in an assignment.
+type Identity struct {
+	ID       uint64
+	Service  string
+	Slot     uint32
+	SpecHash certificate.Hash
+}
+
+// Task is all that a driver needs to start a task.
+type Task struct {
+	Identity
+	// Spec is shared between tasks and must not be modified.
+	Spec *api.TaskSpec
+	// Secrets holds the value of each of Spec.Secrets. The caller erases the values when Start returns.
+	Secrets [][]byte
+}
+
+// Record is what a driver knows of a task.
+type Record struct {
+	Identity
+	Status Status
+}
+
+// ExitCodeUnknown is the exit code of a task that failed without an exit status of its own.
+const ExitCodeUnknown = -1
+
+// Status is everything that has happened to a task. Each flag, once set, stays set.
+type Status struct {
+	TaskID  uint64
+	Started bool
+	// Healthy is set together with Started for a task that has no health check.
+	Healthy bool
+	Exited  bool
+	// ExitCode is not 0 for every failure, a failed start and a failed health check included.
+	ExitCode int32
+	// Message is the cause of the exit.
+	Message string
+}
+
+// NewFailedStatus returns the status of a task that could not start.
+func NewFailedStatus(taskID uint64, cause error) Status {
+	return Status{TaskID: taskID, Exited: true, ExitCode: ExitCodeUnknown, Message: cause.Error()}
+}
+
+// Merge returns the union of s and other, so that the order in which they were observed does not matter.
+func (s Status) Merge(other Status) Status {
+	s.Started = s.Started || other.Started
+	s.Healthy = s.Healthy || other.Healthy
+	if other.Exited && !s.Exited {
+		s.Exited, s.ExitCode, s.Message = true, other.ExitCode, other.Message
+	}
+	return s
+}

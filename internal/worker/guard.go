@@ -1,0 +1,168 @@
+package worker
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// This file and package certificate are all that decides which tasks a worker runs. It does no I/O.
+
+var (
+	// errStaleOrder is no sign of a fault: every manager pushes each order, and an honest one may lag.
+	errStaleOrder = errors.New("the order is not newer than the verified assignment")
+	errEpochEnded = errors.New("the checkpoint names a next manager set")
+	errNoLease    = errors.New("fewer than three managers have confirmed the epoch within the lease duration")
+	errNotRead    = errors.New("fewer than three managers have answered the read of the assignment")
+)
+
+// position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the handover
+// block, even if the old epoch committed descendants of it.
+type position struct{ epoch, height uint64 }
+
+func (p position) isBefore(other position) bool {
+	return p.epoch < other.epoch || p.epoch == other.epoch && p.height < other.height
+}
+
+// unverifiedOrder is an order that has only been decoded.
+type unverifiedOrder struct {
+	*api.Order
+	assignment *api.Assignment
+	checkpoint certificate.Checkpoint
+}
+
+func decodeOrder(order *api.Order) (unverifiedOrder, error) {
+	if size := len(order.GetAssignment()); size > maxAssignmentBytes {
+		return unverifiedOrder{}, fmt.Errorf("assignment has %d bytes, limit %d", size, maxAssignmentBytes)
+	}
+	assignment := &api.Assignment{}
+	if err := assignment.UnmarshalVT(order.GetAssignment()); err != nil {
+		return unverifiedOrder{}, fmt.Errorf("assignment: %w", err)
+	}
+	for _, task := range assignment.Tasks {
+		if len(task.SpecHash) != len(certificate.Hash{}) {
+			return unverifiedOrder{}, fmt.Errorf("task %d has a spec hash of %d bytes", task.Id, len(task.SpecHash))
+		}
+	}
+	checkpoint, err := certificate.DecodeCheckpoint(order.GetCertificate().GetCheckpoint())
+	return unverifiedOrder{Order: order, assignment: assignment, checkpoint: checkpoint}, err
+}
+
+// guard holds the newest verified assignment, and releases it only under a lease that began with a read.
+type guard struct {
+	workerKey certificate.PublicKey
+	managers  *certificate.Managers
+	// mark is the position of the newest checkpoint verified for this worker's assignment. It survives restarts.
+	mark position
+	// assignment is the one at mark, or nil before the first order since the start.
+	assignment *api.Assignment
+	// verifiedCheckpoint is the last checkpoint whose signatures were verified.
+	verifiedCheckpoint certificate.Checkpoint
+	verifiedCount      uint64
+
+	// confirmedAt and readAt hold, by manager index, when the newest answered heartbeat and read were SENT.
+	confirmedAt, readAt [certificate.ManagerCount]time.Time
+	// hasRead is set when a read completes, and cleared when the lease lapses.
+	hasRead    bool
+	epochEnded bool
+}
+
+// setManagers enters the epoch of managers, in which the worker has no lease yet.
+func (g *guard) setManagers(managers *certificate.Managers) {
+	*g = guard{
+		workerKey: g.workerKey, managers: managers, mark: g.mark, assignment: g.assignment, verifiedCount: g.verifiedCount,
+	}
+}
+
+// authorize returns the assignment that the worker may act on at now. Every call of the driver depends on it.
+func (g *guard) authorize(now time.Time) (*api.Assignment, error) {
+	switch {
+	case !hasRecentQuorum(g.confirmedAt, now):
+		return nil, errNoLease
+	case !g.hasRead:
+		return nil, errNotRead
+	}
+	return g.assignment, nil
+}
+
+// acceptOrder is the only writer of g.assignment. The cheap checks come first, so that only the first copy of a
+// pushed order costs signature checks. The answer to a read is verified, and raises the mark, even if it changes nothing.
+func (g *guard) acceptOrder(order *unverifiedOrder, answersRead bool) error {
+	checkpoint, assignment := &order.checkpoint, order.assignment
+	orderPosition := position{checkpoint.Epoch, checkpoint.Height}
+	isOlder := orderPosition.isBefore(g.mark)
+	isChange := g.assignment == nil || assignment.ChangeCounter > g.assignment.ChangeCounter
+	if checkpoint.Epoch < g.managers.Epoch() || !answersRead && (isOlder || !isChange) {
+		return errStaleOrder
+	}
+	if !bytes.Equal(assignment.WorkerKey, g.workerKey[:]) {
+		return errors.New("the assignment is another worker's")
+	}
+	if err := certificate.VerifyMerkleProof(checkpoint.AssignmentsRoot, order.Assignment, order.Path); err != nil {
+		return err
+	}
+	if *checkpoint != g.verifiedCheckpoint {
+		g.verifiedCount++
+		if _, err := g.managers.VerifyCommit(order.Certificate); err != nil {
+			return err
+		}
+		g.verifiedCheckpoint = *checkpoint
+	}
+	g.epochEnded = g.epochEnded || checkpoint.EndsEpoch()
+	if !isOlder {
+		g.mark, g.assignment = orderPosition, assignment
+	}
+	return nil
+}
+
+// confirmEpoch records that manager index has confirmed epoch in answer to a heartbeat sent at sentAt.
+func (g *guard) confirmEpoch(index int, epoch uint64, sentAt, now time.Time) {
+	if !hasRecentQuorum(g.confirmedAt, now) {
+		g.hasRead = false
+	}
+	if epoch == g.managers.Epoch() && sentAt.After(g.confirmedAt[index]) {
+		g.confirmedAt[index] = sentAt
+	}
+}
+
+// acceptRead records the answer of manager index to a read sent at sentAt. One of any three managers is an honest
+// signer of every committed block, so after three answers the mark is at or past all that committed before they were sent.
+func (g *guard) acceptRead(index int, order *unverifiedOrder, sentAt, now time.Time) error {
+	if err := g.acceptOrder(order, true); err != nil {
+		return err
+	}
+	if g.epochEnded {
+		return errEpochEnded
+	}
+	if sentAt.After(g.readAt[index]) {
+		g.readAt[index] = sentAt
+	}
+	g.hasRead = g.hasRead || g.assignment != nil && hasRecentQuorum(g.readAt, now)
+	return nil
+}
+
+// needsRead reports whether the worker lacks authority and a read from manager index would help to gain it.
+func (g *guard) needsRead(index int, now time.Time) bool {
+	_, err := g.authorize(now)
+	return err != nil && (g.assignment == nil || getAge(g.readAt[index], now) >= api.LeaseDuration/2)
+}
+
+func hasRecentQuorum(sentAt [certificate.ManagerCount]time.Time, now time.Time) bool {
+	recentCount := 0
+	for _, instant := range sentAt {
+		if getAge(instant, now) < api.LeaseDuration {
+			recentCount++
+		}
+	}
+	return recentCount >= certificate.Quorum
+}
+
+// getAge returns the larger of the elapsed monotonic and wall-clock times. The monotonic clock stands still while the
+// machine is suspended. A step of the wall clock can only end a lease early.
+func getAge(instant, now time.Time) time.Duration {
+	return max(now.Sub(instant), now.Round(0).Sub(instant.Round(0)))
+}

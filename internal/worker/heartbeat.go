@@ -1,0 +1,80 @@
+package worker
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+// sentHeartbeat is a heartbeat that has not been answered.
+type sentHeartbeat struct {
+	number uint64
+	sentAt time.Time
+	read   bool
+}
+
+func (s *session) createHeartbeat(read bool, now time.Time) *api.Heartbeat {
+	s.lastHeartbeatNumber++
+	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{number: s.lastHeartbeatNumber, sentAt: now, read: read}
+	return &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read}
+}
+
+// receiveHeartbeatReply returns the heartbeat that reply answers. Each can be answered once. reply may be nil.
+func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
+	slot := &s.heartbeats[reply.GetNumber()%heartbeatWindow]
+	sent := *slot
+	if sent.number == 0 || sent.number != reply.GetNumber() {
+		return sentHeartbeat{}, false
+	}
+	*slot = sentHeartbeat{}
+	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
+	a.guard.confirmEpoch(s.index, reply.Epoch, sent.sentAt, now)
+	return sent, true
+}
+
+// sendHeartbeats runs on the agent's timer, which also drives every retry.
+func (a *Agent) sendHeartbeats() {
+	a.mutex.Lock()
+	if !a.running {
+		a.mutex.Unlock()
+		return
+	}
+	now := time.Now()
+	for _, s := range a.sessions {
+		if s == nil {
+			continue
+		}
+		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
+		read := a.guard.needsRead(s.index, now) || s.claimedCounter > a.guard.assignment.GetChangeCounter()
+		s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(read, now)})
+	}
+	a.retryFetches(now)
+
+	readyError := a.checkReadyLocked(now)
+	a.heartbeatInterval = min(2*a.heartbeatInterval, api.HeartbeatInterval)
+	if readyError == nil && len(a.fetches) == 0 {
+		a.heartbeatInterval = api.HeartbeatInterval
+	}
+	a.heartbeatTimer.Reset(addJitter(a.heartbeatInterval))
+	hasChanged := a.wasAuthorized != (readyError == nil)
+	a.wasAuthorized = readyError == nil
+	a.mutex.Unlock()
+
+	if hasChanged && readyError == nil {
+		a.config.Logger.Info("holding a lease")
+	} else if hasChanged {
+		a.config.Logger.Warn("lost the lease; running tasks are kept, and none starts or stops", "error", readyError)
+	}
+}
+
+// retrySoon brings the next heartbeat forward. A manager that is not ready drops requests without an answer.
+func (a *Agent) retrySoon() {
+	if a.running && a.heartbeatInterval > minRetryInterval {
+		a.heartbeatInterval = minRetryInterval
+		a.heartbeatTimer.Reset(addJitter(minRetryInterval))
+	}
+}
+
+// addJitter varies interval by up to 10%, so that workers that started together drift apart.
+func addJitter(interval time.Duration) time.Duration { return interval*9/10 + rand.N(interval/5) }

@@ -1,0 +1,99 @@
+package worker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+const (
+	identityFileName = "identity.json"
+	trustFileName    = "trust"
+	identityVersion  = 1
+)
+
+// Identity is what a worker keeps in its data directory in order to connect.
+type Identity struct {
+	Name  string
+	Key   *certificate.PrivateKey
+	Trust *certificate.Trust
+}
+
+type identityFile struct {
+	FormatVersion int    `json:"format_version"`
+	Name          string `json:"name"`
+	KeySeed       []byte `json:"key_seed"`
+}
+
+// SaveIdentity stores identity durably in directory, which it creates if necessary.
+func SaveIdentity(directory string, identity Identity) error {
+	if err := storage.CreateDirectory(vfs.Default, directory); err != nil {
+		return err
+	}
+	// The trust chain comes first, so that an identity file is never without one.
+	if err := SaveTrust(directory, identity.Trust); err != nil {
+		return err
+	}
+	seed := identity.Key.Seed()
+	encoded, err := json.Marshal(identityFile{FormatVersion: identityVersion, Name: identity.Name, KeySeed: seed[:]})
+	if err != nil {
+		return err
+	}
+	return storage.WriteFile(vfs.Default, filepath.Join(directory, identityFileName), encoded)
+}
+
+// LoadIdentity reverses SaveIdentity. If directory holds no identity, the error wraps fs.ErrNotExist.
+func LoadIdentity(directory string) (Identity, error) {
+	path := filepath.Join(directory, identityFileName)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	var file identityFile
+	if err := json.Unmarshal(encoded, &file); err != nil {
+		return Identity{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if file.FormatVersion != identityVersion {
+		return Identity{}, fmt.Errorf("%s has format version %d, expected %d", path, file.FormatVersion, identityVersion)
+	}
+	if len(file.KeySeed) != certificate.SeedSize {
+		return Identity{}, fmt.Errorf("%s: key_seed has %d bytes, expected %d", path, len(file.KeySeed), certificate.SeedSize)
+	}
+	trust, err := loadTrust(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		// This must not wrap fs.ErrNotExist, or the caller would replace the key.
+		return Identity{}, fmt.Errorf("%s holds %s but no file named %s", directory, identityFileName, trustFileName)
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	key := certificate.NewKeyFromSeed([certificate.SeedSize]byte(file.KeySeed))
+	return Identity{Name: file.Name, Key: key, Trust: trust}, nil
+}
+
+// SaveTrust replaces the trust chain in directory. Called while the agent is stopped, it points the worker at a
+// restored cluster or a newer manager set, and keeps the worker's key and tasks.
+func SaveTrust(directory string, trust *certificate.Trust) error {
+	return storage.WriteFile(vfs.Default, filepath.Join(directory, trustFileName), trust.Encode())
+}
+
+func loadTrust(directory string) (*certificate.Trust, error) {
+	path := filepath.Join(directory, trustFileName)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	trust, err := certificate.DecodeTrust(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return trust, nil
+}

@@ -1,0 +1,33 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+const (
+	// maxAssignmentBytes is the largest encoded assignment: about 40,000 tasks.
+	maxAssignmentBytes = 4 << 20
+	// maxStreamSpecBytes bounds the specs held for one stream. The answer to a read carries them all in one message.
+	maxStreamSpecBytes = api.MaxMessageBytes
+	// invalidOrderPenalty is how long a stream is not read after an invalid order, which no honest manager sends.
+	invalidOrderPenalty = time.Second
+
+	// heartbeatWindow is how many of a stream's newest heartbeats can still be answered.
+	heartbeatWindow = 8
+	// minRetryInterval is the first heartbeat interval while a read or a secret is outstanding. It then doubles.
+	minRetryInterval = 250 * time.Millisecond
+	// maxStatusDelay is how long task facts are batched during a long sequence of driver calls.
+	maxStatusDelay = 5 * time.Millisecond
+	// markDelay coalesces the writes of the mark.
+	markDelay = time.Second
+
+	// secretReplyTimeout is the time after which an unanswered secret request is repeated.
+	secretReplyTimeout = 10 * time.Second
+	// secretTimeout is the time after which the tasks that wait for a secret fail.
+	secretTimeout = 30 * time.Second
+
+	// logRequestsPerSecond bounds the log requests that one manager may relay. It is also the burst size.
+	logRequestsPerSecond = 50
+)

@@ -1,0 +1,60 @@
+package worker
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/tasklog"
+)
+
+// receiveLogRequest answers an operator's request that the manager of s has relayed. It runs on that stream's
+// goroutine, so a flood or a slow disk delays only that manager's messages.
+func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) {
+	reply := &api.RelayMessage{Id: request.Id}
+	var err error
+	if reply.Body, err = a.answerLogRequest(s, request.Body); err != nil {
+		reply.Error = err.Error()
+	}
+	s.stream.Send(&api.WorkerRequest{Relay: reply})
+}
+
+func (a *Agent) answerLogRequest(s *session, request []byte) ([]byte, error) {
+	if s.logLimiter == nil {
+		s.logLimiter = rate.NewLimiter(logRequestsPerSecond, logRequestsPerSecond)
+	}
+	if !s.logLimiter.Allow() {
+		return nil, errors.New("the worker receives too many log requests through this manager")
+	}
+	a.mutex.Lock()
+	managers := a.guard.managers
+	nowMs, err := a.getMedianClock(time.Now())
+	a.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return tasklog.AnswerRequest(request, managers, nowMs, a.config.Key, a.config.Driver)
+}
+
+// getMedianClock returns a time that lies between the clocks of two honest managers. It requires a lease, so that a
+// replaced manager set cannot grant access.
+func (a *Agent) getMedianClock(now time.Time) (int64, error) {
+	if _, err := a.guard.authorize(now); err != nil {
+		return 0, err
+	}
+	var clocksMs []int64
+	for _, s := range a.sessions {
+		if s != nil && getAge(s.clockReceivedAt, now) < api.LeaseDuration {
+			clocksMs = append(clocksMs, s.clockMs+now.Sub(s.clockReceivedAt).Milliseconds())
+		}
+	}
+	if len(clocksMs) < certificate.Quorum {
+		return 0, errors.New("the worker knows the clocks of fewer than three managers")
+	}
+	slices.Sort(clocksMs)
+	return clocksMs[len(clocksMs)/2], nil
+}

@@ -1,0 +1,65 @@
+package worker
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorate/quorate/certificate"
+)
+
+// counters are plain integers under Agent.mutex, so that an agent without a registry pays nothing for them.
+type counters struct {
+	starts, stops, failures, staleOrders uint64
+	invalidOrders                        [certificate.ManagerCount]uint64
+}
+
+func newCollector(agent *Agent) prometheus.Collector {
+	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		for _, metric := range agent.listMetrics() {
+			output <- metric
+		}
+	})
+}
+
+func (a *Agent) listMetrics() []prometheus.Metric {
+	var metrics []prometheus.Metric
+	add := func(kind prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
+		description := prometheus.NewDesc("quorate_worker_"+name, help, nil, labels)
+		metrics = append(metrics, prometheus.MustNewConstMetric(description, kind, float64(value)))
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var ready, connectedCount, runningCount uint64
+	if a.checkReadyLocked(time.Now()) == nil {
+		ready = 1
+	}
+	for index, s := range a.sessions {
+		if s != nil {
+			connectedCount++
+		}
+		add(counter, "invalid_orders_total", "Orders that failed verification, by the index of the manager that sent them.",
+			a.counters.invalidOrders[index], prometheus.Labels{"manager": strconv.Itoa(index)})
+	}
+	for _, known := range a.tasks {
+		if known.Status.Started && !known.Status.Exited {
+			runningCount++
+		}
+	}
+	add(gauge, "ready", "1 while the worker holds a lease and has read its assignment.", ready, nil)
+	add(gauge, "connected_managers", "Managers to which a stream is open.", connectedCount, nil)
+	add(gauge, "epoch", "Epoch of the current manager set.", a.guard.managers.Epoch(), nil)
+	add(gauge, "verified_height", "Height of the newest checkpoint verified for the assignment.", a.guard.mark.height, nil)
+	add(gauge, "assigned_tasks", "Tasks in the verified assignment.", uint64(len(a.guard.assignment.GetTasks())), nil)
+	add(gauge, "running_tasks", "Tasks that have started and not exited.", runningCount, nil)
+	add(gauge, "pending_secrets", "Secrets needed by tasks that have not started.", uint64(len(a.fetches)), nil)
+	add(counter, "task_starts_total", "Attempts to start a task.", a.counters.starts, nil)
+	add(counter, "task_stops_total", "Tasks that were told to stop.", a.counters.stops, nil)
+	add(counter, "task_failures_total", "Tasks that failed without being told to stop.", a.counters.failures, nil)
+	add(counter, "certificate_checks_total", "Certificates whose signatures were checked.", a.guard.verifiedCount, nil)
+	add(counter, "stale_orders_total", "Copies and old orders dropped without a signature check.", a.counters.staleOrders, nil)
+	return metrics
+}

@@ -1,0 +1,28 @@
+package process
+
+import "time"
+
+const (
+	defaultStopGracePeriod = 10 * time.Second
+	// killTimeout bounds the wait for tasks that StopAll has sent SIGKILL.
+	killTimeout = 5 * time.Second
+
+	// The defaults of a health check are Docker's.
+	defaultProbeInterval = 30 * time.Second
+	defaultProbeTimeout  = 30 * time.Second
+	defaultProbeRetries  = 3
+	// Until a task is healthy, extra probes run at an interval that doubles between these two. Their failures do not count.
+	minStartupProbeInterval = 50 * time.Millisecond
+	maxStartupProbeInterval = time.Second
+
+	// maxLogBytes is how much of a task's newest output is retained.
+	maxLogBytes = 8 << 20
+	// maxRetiredLogs is how many logs of removed tasks are retained.
+	maxRetiredLogs = 32
+	// A log is trimmed at the idle interval, and at the busy interval while it has older output to discard.
+	idleTrimInterval = 500 * time.Millisecond
+	busyTrimInterval = 20 * time.Millisecond
+
+	// maxObsoleteRecords is how many records the ledger may hold, beyond four per task, before it is compacted.
+	maxObsoleteRecords = 1024
+)

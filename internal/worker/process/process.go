@@ -1,0 +1,353 @@
+// Package process is a driver that runs each task as a child process, in a session of its own. It needs Linux 5.10.
+//
+// It is no sandbox: tasks run as the agent's user, and reservations are not enforced.
+package process
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// Config configures a Driver.
+type Config struct {
+	// Directory holds the ledger and the logs. It is created if necessary, and one Driver at a time can use it.
+	Directory string
+	// AllowCommands lets a spec's command, environment and health check run. Without it, and for a spec without a
+	// command, the task is a sleeping process.
+	AllowCommands bool
+	// SecretsDirectory is where the tasks' secret directories are created. It must be on tmpfs. Default: /dev/shm.
+	SecretsDirectory string
+	// Logger is optional.
+	Logger *slog.Logger
+}
+
+// Driver implements driver.Driver.
+type Driver struct {
+	config Config
+	bootID string
+	// background counts the goroutines that probe tasks, trim logs and watch adopted processes.
+	background sync.WaitGroup
+
+	// mutex guards all fields below, and the tasks.
+	mutex       sync.Mutex
+	isClosed    bool
+	ledger      *ledger
+	tasks       map[uint64]*task
+	retiredLogs []string
+	report      func(driver.Status)
+}
+
+// task is a ledger entry and, until it exits, its process.
+type task struct {
+	entry
+	spec    *api.TaskSpec
+	process processGroup
+	// stopSupervision ends the task's goroutines. It is nil if there are none.
+	stopSupervision context.CancelFunc
+	// killTimer is set once the stop signal has been sent.
+	killTimer *time.Timer
+	// failure, if set, is why the driver stopped the task by itself. The task then fails whatever its exit code.
+	failure string
+	// exited is closed at the exit.
+	exited chan struct{}
+}
+
+// processGroup is a task's main process together with its descendants.
+type processGroup interface {
+	// signal does nothing after the main process has exited, so it never reaches a process that has reused the PID.
+	signal(syscall.Signal)
+	// release stops watching the process and leaves it running.
+	release()
+}
+
+// Open locks config.Directory and adopts the processes that an earlier Driver has left running.
+func Open(config Config) (*Driver, error) {
+	if config.Directory == "" {
+		return nil, errors.New("process.Config needs Directory")
+	}
+	config.SecretsDirectory = cmp.Or(config.SecretsDirectory, "/dev/shm")
+	for _, path := range []*string{&config.Directory, &config.SecretsDirectory} {
+		var err error
+		if *path, err = filepath.Abs(*path); err != nil {
+			return nil, err
+		}
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	bootID, err := readBootID()
+	if err != nil {
+		return nil, err
+	}
+	d := &Driver{config: config, bootID: bootID, tasks: map[uint64]*task{}}
+	var entries map[uint64]entry
+	if d.ledger, entries, err = openLedger(filepath.Join(config.Directory, "ledger")); err != nil {
+		return nil, err
+	}
+	d.mutex.Lock()
+	if err = d.adoptTasks(entries); err == nil {
+		err = d.loadRetiredLogs()
+	}
+	d.mutex.Unlock()
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// Close releases the directory. The tasks keep running, and the next Open adopts them.
+func (d *Driver) Close() error {
+	d.mutex.Lock()
+	if d.isClosed {
+		d.mutex.Unlock()
+		return nil
+	}
+	d.isClosed = true
+	for _, t := range d.tasks {
+		t.releaseProcess()
+	}
+	err := d.ledger.close()
+	d.mutex.Unlock()
+	d.background.Wait()
+	return err
+}
+
+// Attach implements driver.Driver.
+func (d *Driver) Attach(report func(driver.Status)) ([]driver.Record, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return nil, errClosed
+	}
+	d.report = report
+	var records []driver.Record
+	for _, t := range d.tasks {
+		records = append(records, t.getRecord())
+	}
+	return records, nil
+}
+
+var errClosed = errors.New("the process driver is closed")
+
+// Detach implements driver.Driver.
+func (d *Driver) Detach() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.report = nil
+}
+
+// Start implements driver.Driver. The task's entry is durable before its process exists, so no crash makes it run twice.
+func (d *Driver) Start(request driver.Task) driver.Status {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed {
+		return driver.NewFailedStatus(request.ID, errClosed)
+	}
+	if known, found := d.tasks[request.ID]; found {
+		return known.getStatus()
+	}
+	t := &task{spec: request.Spec, exited: make(chan struct{}), entry: entry{
+		ID: request.ID, Service: request.Service, Slot: request.Slot, SpecHash: request.SpecHash,
+		Spec: api.Encode(request.Spec), Token: rand.Text(), BootID: d.bootID,
+		RunsCommand: d.config.AllowCommands && len(request.Spec.Command) > 0,
+	}}
+	if len(request.Spec.Secrets) > 0 {
+		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, "quorate-"+t.Token)
+	}
+	d.tasks[t.ID] = t
+	err := d.writeEntry(&t.entry, true)
+	if err == nil {
+		err = d.startProcess(t, request.Secrets)
+	}
+	if err != nil {
+		d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "cannot start: " + err.Error()})
+		return t.getStatus()
+	}
+	d.superviseTask(t)
+	d.saveEntry(&t.entry)
+	return t.getStatus()
+}
+
+// superviseTask marks t as started, and starts its health check and the trimming of its log.
+func (d *Driver) superviseTask(t *task) {
+	// A sleeping process is not the program that the health check was written for.
+	isProbed := t.RunsCommand && d.config.AllowCommands && t.spec.HealthCheck != nil
+	t.Started, t.Healthy = true, t.Healthy || !isProbed
+	if !t.RunsCommand {
+		return
+	}
+	var ctx context.Context
+	ctx, t.stopSupervision = context.WithCancel(context.Background())
+	d.background.Go(func() { d.trimLogPeriodically(ctx, d.getLogPath(t.Service, t.ID)) })
+	if isProbed {
+		isHealthy, environment := t.Healthy, d.createEnvironment(t)
+		d.background.Go(func() {
+			err := runHealthCheck(ctx, t.spec, environment, isHealthy, func() { d.markHealthy(t) })
+			if err != nil {
+				d.mutex.Lock()
+				defer d.mutex.Unlock()
+				d.stopTask(t, "unhealthy: "+err.Error())
+			}
+		})
+	}
+}
+
+func (d *Driver) markHealthy(t *task) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if t.process != nil {
+		t.Healthy = true
+		d.publishStatus(t)
+	}
+}
+
+// Stop implements driver.Driver.
+func (d *Driver) Stop(taskID uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if t, found := d.tasks[taskID]; found {
+		d.stopTask(t, "")
+	}
+}
+
+func (d *Driver) stopTask(t *task, failure string) {
+	if t.process == nil || t.killTimer != nil {
+		return
+	}
+	// startProcess has validated the signal.
+	stopSignal, _ := parseStopSignal(t.spec.StopSignal)
+	gracePeriod := defaultStopGracePeriod
+	if t.spec.StopGracePeriodMs != nil {
+		gracePeriod = time.Duration(*t.spec.StopGracePeriodMs) * time.Millisecond
+	}
+	process := t.process
+	process.signal(stopSignal)
+	t.failure, t.killTimer = failure, time.AfterFunc(gracePeriod, func() { process.signal(syscall.SIGKILL) })
+}
+
+// receiveExit is called when the main process of t has exited.
+func (d *Driver) receiveExit(t *task, outcome exit) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isClosed {
+		d.finishTask(t, outcome)
+	}
+}
+
+func (d *Driver) finishTask(t *task, outcome exit) {
+	t.releaseProcess()
+	if t.failure != "" {
+		outcome = exit{code: cmp.Or(outcome.code, driver.ExitCodeUnknown), message: t.failure}
+	}
+	if err := removeSecrets(t.SecretsPath); err != nil {
+		d.config.Logger.Error("cannot remove the secrets of a task", "task", t.ID, "error", err)
+	}
+	if t.RunsCommand {
+		d.trimLog(d.getLogPath(t.Service, t.ID))
+	}
+	t.Exited, t.ExitCode, t.Message, t.Spec = true, outcome.code, outcome.message, nil
+	d.publishStatus(t)
+	close(t.exited)
+}
+
+func (t *task) releaseProcess() {
+	if t.process != nil {
+		t.process.release()
+		t.process = nil
+	}
+	if t.stopSupervision != nil {
+		t.stopSupervision()
+	}
+	if t.killTimer != nil {
+		t.killTimer.Stop()
+	}
+}
+
+func (d *Driver) publishStatus(t *task) {
+	d.saveEntry(&t.entry)
+	if d.report != nil {
+		d.report(t.getStatus())
+	}
+}
+
+// Remove implements driver.Driver.
+func (d *Driver) Remove(taskID uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	t, found := d.tasks[taskID]
+	if !found || !t.Exited || d.isClosed {
+		return
+	}
+	delete(d.tasks, taskID)
+	d.saveEntry(&entry{ID: taskID, Removed: true})
+	if t.RunsCommand {
+		d.retireLog(d.getLogPath(t.Service, t.ID))
+	}
+}
+
+// ListRunning returns the IDs of the tasks that have a process, in ascending order.
+func (d *Driver) ListRunning() []uint64 {
+	return d.forEachRunning(func(*task) {})
+}
+
+// CrashTasks sends SIGKILL to every running task, and returns their IDs.
+func (d *Driver) CrashTasks() []uint64 {
+	return d.forEachRunning(func(t *task) { t.process.signal(syscall.SIGKILL) })
+}
+
+// StopAll stops every task, as a failure, and waits for the exits. If ctx ends first, it kills the remaining tasks.
+// Call it after the agent has returned.
+func (d *Driver) StopAll(ctx context.Context) error {
+	var exits []chan struct{}
+	d.forEachRunning(func(t *task) {
+		d.stopTask(t, "stopped because the worker shut down")
+		exits = append(exits, t.exited)
+	})
+	if waitForExits(ctx, exits) {
+		return nil
+	}
+	d.CrashTasks()
+	killCtx, cancel := context.WithTimeout(context.Background(), killTimeout)
+	defer cancel()
+	if !waitForExits(killCtx, exits) {
+		return fmt.Errorf("%d tasks still run %v after SIGKILL", len(d.ListRunning()), killTimeout)
+	}
+	return nil
+}
+
+func waitForExits(ctx context.Context, exits []chan struct{}) bool {
+	for _, exited := range exits {
+		select {
+		case <-exited:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Driver) forEachRunning(visit func(*task)) []uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var taskIDs []uint64
+	for taskID, t := range d.tasks {
+		if t.process != nil {
+			visit(t)
+			taskIDs = append(taskIDs, taskID)
+		}
+	}
+	slices.Sort(taskIDs)
+	return taskIDs
+}

@@ -1,0 +1,161 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+// secretKey identifies a secret value. All of it comes from a certified spec.
+type secretKey struct {
+	name    string
+	version uint64
+	digest  string
+}
+
+// secretFetch collects the shares of one secret for the tasks that wait for it. No goroutine waits with it.
+type secretFetch struct {
+	id        uint64
+	key       secretKey
+	startedAt time.Time
+	// requestedAt is when the outstanding request to each manager was sent, or zero.
+	requestedAt [certificate.ManagerCount]time.Time
+	shares      [certificate.ManagerCount][]byte
+	// payload has the certified digest.
+	payload *api.SecretPayload
+	// refusal is the newest error from a manager. It is unverified, and serves only as a hint.
+	refusal string
+
+	// isDone is set together with value or err.
+	isDone bool
+	value  []byte
+	err    error
+}
+
+// fetchSecrets returns the fetch of each of references, and starts those that do not exist yet.
+func (a *Agent) fetchSecrets(references []*api.SecretReference) []*secretFetch {
+	var fetches []*secretFetch
+	for _, reference := range references {
+		key := secretKey{reference.Name, reference.Version, string(reference.Digest)}
+		fetch, found := a.fetches[key]
+		if !found {
+			a.lastFetchID++
+			fetch = &secretFetch{id: a.lastFetchID, key: key, startedAt: time.Now()}
+			a.fetches[key] = fetch
+			a.requestShares(fetch, fetch.startedAt)
+			a.retrySoon()
+		}
+		fetches = append(fetches, fetch)
+	}
+	return fetches
+}
+
+// listSecretValues returns the values of the fetches that have completed, or the first failure.
+func listSecretValues(fetches []*secretFetch) ([][]byte, error) {
+	var values [][]byte
+	for _, fetch := range fetches {
+		if fetch.err != nil {
+			return nil, fmt.Errorf("secret %q, version %d: %w", fetch.key.name, fetch.key.version, fetch.err)
+		}
+		if fetch.isDone {
+			values = append(values, fetch.value)
+		}
+	}
+	return values, nil
+}
+
+// requestShares asks every manager that has not given its share and has no recent request outstanding.
+func (a *Agent) requestShares(fetch *secretFetch, now time.Time) {
+	request := &api.WorkerRequest{Secret: &api.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}}
+	for index, s := range a.sessions {
+		if s != nil && fetch.shares[index] == nil && now.Sub(fetch.requestedAt[index]) >= secretReplyTimeout {
+			fetch.requestedAt[index] = now
+			s.stream.Send(request)
+		}
+	}
+}
+
+func (a *Agent) retryFetches(now time.Time) {
+	_, authorityError := a.guard.authorize(now)
+	for _, fetch := range a.fetches {
+		if fetch.isDone {
+			continue
+		}
+		if authorityError != nil {
+			// An outage of the managers fails no task.
+			fetch.startedAt = now
+		}
+		if now.Sub(fetch.startedAt) < secretTimeout {
+			a.requestShares(fetch, now)
+			continue
+		}
+		fetch.isDone, fetch.err = true, fmt.Errorf("%w within %v%s", secret.ErrTooFewShares, secretTimeout, fetch.refusal)
+		a.requestReconcile()
+	}
+}
+
+// receiveSecretReply accepts one reply per request, and hashes and decrypts without the mutex.
+func (a *Agent) receiveSecretReply(s *session, reply *api.SecretReply) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	fetch := a.findOutstandingFetch(s.index, reply.Id)
+	if fetch == nil {
+		return
+	}
+	fetch.requestedAt[s.index] = time.Time{}
+	if reply.Error != "" {
+		fetch.refusal = "; a manager says " + link.QuoteRemoteText(reply.Error)
+		return
+	}
+	if fetch.payload == nil {
+		a.mutex.Unlock()
+		digest := secret.Digest(reply.Payload)
+		a.mutex.Lock()
+		if string(digest[:]) != fetch.key.digest {
+			return
+		}
+		fetch.payload = reply.Payload
+	}
+	fetch.shares[s.index] = reply.Share
+	payload, shares := fetch.payload, fetch.shares
+	a.mutex.Unlock()
+	value, err := secret.Combine(fetch.key.name, payload, []byte(fetch.key.digest), shares)
+	a.mutex.Lock()
+	if errors.Is(err, secret.ErrTooFewShares) || fetch.isDone || a.fetches[fetch.key] != fetch {
+		clear(value)
+		return
+	}
+	*fetch = secretFetch{id: fetch.id, key: fetch.key, isDone: true, value: value, err: err}
+	a.requestReconcile()
+}
+
+func (a *Agent) findOutstandingFetch(index int, id uint64) *secretFetch {
+	for _, fetch := range a.fetches {
+		if fetch.id == id && !fetch.isDone && !fetch.requestedAt[index].IsZero() {
+			return fetch
+		}
+	}
+	return nil
+}
+
+// discardFetches erases every secret that is not in used. No start may be in progress.
+func (a *Agent) discardFetches(used map[*secretFetch]bool) {
+	for key, fetch := range a.fetches {
+		if !used[fetch] {
+			clear(fetch.value)
+			delete(a.fetches, key)
+		}
+	}
+}
+
+// discardShares forgets the shares of a replaced manager set, which do not combine with those of the next.
+func (a *Agent) discardShares() {
+	for _, fetch := range a.fetches {
+		clear(fetch.shares[:])
+	}
+}

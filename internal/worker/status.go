@@ -1,0 +1,94 @@
+package worker
+
+import (
+	"strings"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// statusBatch holds what the managers have not been told yet.
+type statusBatch struct {
+	facts []*api.TaskFact
+	// oldestAt is when the first of facts was added.
+	oldestAt time.Time
+	// changeCounter is that of the assignment that the agent has acted on. It is 0 until the first read completes.
+	changeCounter, sentChangeCounter uint64
+}
+
+// receiveStatus is the driver's callback.
+func (a *Agent) receiveStatus(status driver.Status) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if _, found := a.tasks[status.TaskID]; !found && !a.running {
+		// The report has overtaken the return of Attach. adoptTasks adds the identity.
+		a.tasks[status.TaskID] = &task{Record: driver.Record{Status: status}}
+		return
+	}
+	a.recordStatus(status)
+	a.requestReconcile()
+}
+
+func (a *Agent) recordStatus(status driver.Status) {
+	known, found := a.tasks[status.TaskID]
+	if !found {
+		return
+	}
+	merged := known.Status.Merge(status)
+	if merged == known.Status {
+		return
+	}
+	if merged.Exited && !known.Status.Exited && merged.ExitCode != 0 && !known.isStopping {
+		a.counters.failures++
+	}
+	known.Status = merged
+	if len(a.status.facts) == 0 {
+		a.status.oldestAt = time.Now()
+	}
+	a.status.facts = append(a.status.facts, createFact(merged))
+}
+
+func createFact(status driver.Status) *api.TaskFact {
+	message := strings.ToValidUTF8(status.Message, "?")
+	if len(message) > api.MaxFactMessageBytes {
+		message = strings.ToValidUTF8(message[:api.MaxFactMessageBytes], "")
+	}
+	return &api.TaskFact{
+		TaskId: status.TaskID, Started: status.Started, Healthy: status.Healthy, Exited: status.Exited,
+		ExitCode: status.ExitCode, Message: message,
+	}
+}
+
+// sendStatus sends the batch to every manager. The facts and the counter travel together, so no manager learns of an
+// assignment that omits a task before it learns that the task has started.
+func (a *Agent) sendStatus() {
+	batch := &a.status
+	if len(batch.facts) == 0 && batch.changeCounter == batch.sentChangeCounter {
+		return
+	}
+	request := &api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: batch.changeCounter, Facts: batch.facts}}
+	for _, s := range a.sessions {
+		if s != nil {
+			s.stream.Send(request)
+		}
+	}
+	batch.facts, batch.sentChangeCounter = nil, batch.changeCounter
+}
+
+func (a *Agent) sendOverdueStatus(now time.Time) {
+	if len(a.status.facts) > 0 && now.Sub(a.status.oldestAt) >= maxStatusDelay {
+		a.sendStatus()
+	}
+}
+
+// getCompleteStatus returns the first status of a stream. A task to which nothing has happened yet has no fact.
+func (a *Agent) getCompleteStatus() *api.WorkerStatus {
+	status := &api.WorkerStatus{Complete: true, ChangeCounter: a.status.changeCounter}
+	for _, known := range a.tasks {
+		if known.Status.Started || known.Status.Exited {
+			status.Facts = append(status.Facts, createFact(known.Status))
+		}
+	}
+	return status
+}
