@@ -100,6 +100,12 @@ func greetManager(ctx context.Context, stream transport.Stream, trust *certifica
 	if err := receiveGreeting(ctx, stream, welcome); err != nil {
 		return fmt.Errorf("receive Welcome: %w", err)
 	}
+	for _, handover := range welcome.Handovers {
+		// A valid handover can be padded, and would be persisted with its padding.
+		if size := handover.SizeVT(); size > maxHandoverBytes {
+			return fmt.Errorf("handover has %d bytes, limit %d", size, maxHandoverBytes)
+		}
+	}
 	// A survivor of a replacement has a new key, so its handovers are read before its key is compared.
 	extended, err := trust.Extend(welcome.Handovers...)
 	if err != nil {
@@ -119,11 +125,11 @@ func greetManager(ctx context.Context, stream transport.Stream, trust *certifica
 }
 
 // receiveGreeting receives one message, and closes stream if ctx or greetingTimeout ends first.
-func receiveGreeting(ctx context.Context, stream transport.Stream, message api.Message) error {
+func receiveGreeting(ctx context.Context, stream transport.Stream, message Message) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, greetingTimeout, errGreetingTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, stream.Close)
-	err := stream.Receive(message)
+	_, err := ReceiveBounded(stream, message)
 	if !stop() {
 		return context.Cause(ctx)
 	}

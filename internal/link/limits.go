@@ -13,6 +13,10 @@ const (
 	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
+	// maxHandoverBytes is the largest encoded api.Handover. One with short names and addresses has about 900 bytes.
+	maxHandoverBytes = 8 << 10
+	// maxMessageFields is the most fields, nested ones included, in a message that ReceiveBounded accepts.
+	maxMessageFields = 1 << 17
 	// maxRemoteTextBytes is how much of a peer's text QuoteRemoteText keeps.
 	maxRemoteTextBytes = 256
 )

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// Status classifies an Outcome.
+type Status string
+
+// The statuses.
+const (
+	// StatusApplied means that the command is saved and has taken effect in the cluster state.
+	StatusApplied Status = "applied"
+	// StatusRejected means that the cluster executed the command and changed nothing.
+	StatusRejected Status = "rejected"
+	// StatusRefused means that the command was sent to nobody, and will never apply.
+	StatusRefused Status = "refused"
+	// StatusUnknown means that the command was sent and has no result yet.
+	StatusUnknown Status = "unknown"
+)
+
+// Outcome is what became of a command.
+type Outcome struct {
+	Status Status
+	// CommandID is zero for a refused command. GetCommandResult resolves an unknown outcome by it.
+	CommandID certificate.Hash
+	// Result is set for an applied or rejected command.
+	Result *api.Result
+	// Receipt proves Result offline. It is nil if the managers no longer held it, and Result came from a verified read.
+	// Receipts of one block share their Checkpoint, which must not be modified.
+	Receipt *api.Receipt
+	// Err is nil only for an applied command. Otherwise it is a *RejectedError, or matches ErrRefused or ErrUnknown.
+	Err error
+	// ResolvedAt is when the client reached the outcome, on the local clock.
+	ResolvedAt time.Time
+}
+
+func newRefusedOutcome(cause error) Outcome {
+	return Outcome{Status: StatusRefused, Err: wrapRefusal(cause), ResolvedAt: time.Now()}
+}
+
+func newUnknownOutcome(id certificate.Hash, cause error) Outcome {
+	err := fmt.Errorf("%w: command %s was sent and has no receipt: %w", ErrUnknown, id, cause)
+	return Outcome{Status: StatusUnknown, CommandID: id, Err: err, ResolvedAt: time.Now()}
+}
+
+func newExecutedOutcome(id certificate.Hash, result *api.Result, receipt *api.Receipt) Outcome {
+	outcome := Outcome{Status: StatusApplied, CommandID: id, Result: result, Receipt: receipt, ResolvedAt: time.Now()}
+	if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+		outcome.Status, outcome.Err = StatusRejected, &RejectedError{Code: result.Code, Message: result.Message}
+	}
+	return outcome
+}
+
+// Pending is a submitted command.
+type Pending struct {
+	client      *Client
+	operations  []*api.Operation
+	submittedAt time.Time
+	// done is closed after outcome has its final value.
+	done    chan struct{}
+	outcome Outcome
+
+	// id is zero until the command has a sequence number. From then on it can no longer be refused.
+	id   certificate.Hash
+	size int
+	// epoch is the client's epoch when the command got its sequence number. No earlier set can have executed it.
+	epoch uint64
+	// signed is set from the first send until the command is resolved.
+	signed *api.SignedCommand
+	// executedClaims has bit i set if manager i has said that the command was executed.
+	executedClaims uint8
+}
+
+// Submit queues a command whose operations apply atomically, and returns at once. Commands apply in the order of the
+// calls. The caller must not modify operations until the command is done.
+func (c *Client) Submit(operations ...*api.Operation) *Pending {
+	pending := &Pending{client: c, operations: operations, submittedAt: time.Now(), done: make(chan struct{})}
+	size := (&api.Command{Operations: operations}).SizeVT()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.ctx.Err() != nil:
+		pending.resolve(newRefusedOutcome(ErrClosed))
+	case len(operations) == 0:
+		pending.resolve(newRefusedOutcome(errors.New("the command has no operations")))
+	case size > maxOperationBytes:
+		pending.resolve(newRefusedOutcome(fmt.Errorf("%w: the operations have %d bytes, limit %d", ErrTooLarge, size, maxOperationBytes)))
+	case len(c.outbox.queue) >= maxQueuedCommands:
+		pending.resolve(newRefusedOutcome(fmt.Errorf("%w: %d commands wait to be sent", ErrOverloaded, maxQueuedCommands)))
+	default:
+		c.outbox.queue = append(c.outbox.queue, pending)
+		c.wakeDispatcher()
+	}
+	return pending
+}
+
+// Execute submits a command and waits for its outcome, as Pending.Wait does. It submits nothing if ctx has ended.
+func (c *Client) Execute(ctx context.Context, operations ...*api.Operation) Outcome {
+	if ctx.Err() != nil {
+		return newRefusedOutcome(context.Cause(ctx))
+	}
+	return c.Submit(operations...).Wait(ctx)
+}
+
+// Done returns a channel that is closed when Wait has a final outcome to return.
+func (p *Pending) Done() <-chan struct{} { return p.done }
+
+// Wait returns the command's outcome. If ctx ends first, a command that has not been sent is withdrawn and refused.
+// One that has been sent is reported as unknown; the client keeps resending it, and a later Wait may resolve it.
+func (p *Pending) Wait(ctx context.Context) Outcome {
+	select {
+	case <-p.done:
+		return p.outcome
+	case <-ctx.Done():
+	}
+	c, cause := p.client, context.Cause(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p.isResolved() {
+		return p.outcome
+	}
+	if !p.id.IsZero() {
+		return newUnknownOutcome(p.id, cause)
+	}
+	if _, ready := c.epoch.getGrant(time.Now()); !ready {
+		cause = joinCause(c.epoch.explainUnready(time.Now()), cause)
+	}
+	index := slices.Index(c.outbox.queue, p)
+	c.outbox.queue = slices.Delete(c.outbox.queue, index, index+1)
+	p.resolve(newRefusedOutcome(cause))
+	return p.outcome
+}
+
+// isResolved requires Client.mutex.
+func (p *Pending) isResolved() bool { return p.outcome.Status != "" }
+
+// resolve requires Client.mutex.
+func (p *Pending) resolve(outcome Outcome) {
+	p.outcome, p.operations, p.signed = outcome, nil, nil
+	close(p.done)
+}

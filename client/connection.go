@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// connection is an open stream to one manager.
+type connection struct {
+	stream transport.Stream
+	// calls holds the requests that wait for a response, by ID. Each channel has room for one, and is closed if the
+	// stream ends first.
+	calls         map[uint64]chan *api.ClientResponse
+	readiness     *api.Readiness
+	readinessAt   time.Time
+	notReadyError error
+	// resentAt is when the manager's return to readiness last caused a resend.
+	resentAt time.Time
+	// failure is the first reason to end the stream.
+	failure error
+}
+
+// fail ends the stream. The link redials it with backoff, which bounds the rate of invalid proofs from a liar.
+// It requires Client.mutex.
+func (c *connection) fail(reason error) {
+	if c.failure == nil {
+		c.failure = reason
+	}
+	c.stream.Close()
+}
+
+func (c *Client) recordDialError(index int, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.epoch.dialErrors[index] = err
+	c.notifyChanged()
+}
+
+func (c *Client) serveStream(ctx context.Context, managers *certificate.Managers, index int, stream transport.Stream) {
+	opened := &connection{stream: stream, calls: map[uint64]chan *api.ClientResponse{}}
+	c.mutex.Lock()
+	current := c.epoch
+	current.connections[index] = opened
+	sendCommands(stream, c.outbox.listUnresolved())
+	c.notifyChanged()
+	c.mutex.Unlock()
+
+	err := c.receiveResponses(ctx, current, index, opened)
+
+	c.mutex.Lock()
+	opened.fail(err)
+	current.connections[index], current.dialErrors[index] = nil, opened.failure
+	for _, call := range opened.calls {
+		close(call)
+	}
+	c.notifyChanged()
+	c.mutex.Unlock()
+	c.logger.Debug("stream ended", "manager", managers.Set().Managers[index].Name, "reason", opened.failure)
+}
+
+func (c *Client) receiveResponses(ctx context.Context, current *epoch, index int, source *connection) error {
+	limiter := rate.NewLimiter(receiveBytesPerSecond, 2*api.MaxMessageBytes)
+	for {
+		response := &api.ClientResponse{}
+		size, err := link.ReceiveBounded(source.stream, response)
+		if err != nil {
+			// The transport's error can hold text that the manager chose.
+			return fmt.Errorf("connection lost: %s", link.QuoteRemoteText(err.Error()))
+		}
+		if response.Receipts != nil {
+			if err := c.handleReceipts(current, response.Receipts); err != nil {
+				return fmt.Errorf("sent an invalid receipt: %w", err)
+			}
+		}
+		if response.Id != 0 || response.Readiness != nil || len(response.ExecutedCommands) > 0 {
+			c.handleResponse(index, source, response)
+		}
+		if err := limiter.WaitN(ctx, max(size, minMessageCostBytes)); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) handleResponse(index int, source *connection, response *api.ClientResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if call, found := source.calls[response.Id]; found {
+		delete(source.calls, response.Id)
+		call <- response
+	}
+	if readiness := response.Readiness; readiness != nil {
+		now := time.Now()
+		// A manager may have dropped the commands that it received while it was not ready.
+		if readiness.Ready && source.readiness != nil && !source.readiness.Ready && now.Sub(source.resentAt) >= minResendDelay {
+			source.resentAt = now
+			sendCommands(source.stream, c.outbox.listUnresolved())
+		}
+		if source.readiness, source.readinessAt = readiness, now; !readiness.Ready {
+			source.notReadyError = errors.New("says that it is not ready: " + link.QuoteRemoteText(readiness.Reason))
+		}
+		c.notifyChanged()
+	}
+	c.recordExecutedClaims(index, response.ExecutedCommands)
+}
+
+// callManager sends request to manager index, and returns its response. It waits for the first attempt to connect,
+// and fails at once if that has failed. It sets request.Id.
+func (c *Client) callManager(ctx context.Context, current *epoch, index int, request *api.ClientRequest) (*api.ClientResponse, error) {
+	var target *connection
+	var dialError error
+	responses := make(chan *api.ClientResponse, 1)
+	err := c.waitUntil(ctx, func() bool {
+		if target, dialError = current.connections[index], current.dialErrors[index]; target == nil {
+			return !errors.Is(dialError, errConnecting) || current != c.epoch
+		}
+		c.lastRequestID++
+		request.Id = c.lastRequestID
+		target.calls[request.Id] = responses
+		return true
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errConnecting, err)
+	}
+	if target == nil {
+		return nil, dialError
+	}
+	target.stream.Send(request)
+	select {
+	case response, ok := <-responses:
+		if !ok {
+			return nil, target.failure
+		}
+		if response.Error != "" {
+			return nil, errors.New("answered with the error " + link.QuoteRemoteText(response.Error))
+		}
+		return response, nil
+	case <-ctx.Done():
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(target.calls, request.Id)
+		return nil, context.Cause(ctx)
+	}
+}
+
+// disconnectManager ends the stream to manager index, if there is one.
+func (c *Client) disconnectManager(current *epoch, index int, reason error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if target := current.connections[index]; target != nil {
+		target.fail(reason)
+	}
+}
+
+// answer is the result of one attempt to get a value from a manager.
+type answer[T any] struct {
+	index int
+	value T
+	err   error
+}
+
+// askManager calls ask on a new goroutine, with backoff, until it succeeds or ctx ends. It sends the result of every
+// attempt to answers.
+func askManager[T any](ctx context.Context, index int, answers chan<- answer[T], ask func() (T, error)) {
+	go func() {
+		for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+			value, err := ask()
+			if ctx.Err() != nil {
+				return
+			}
+			select {
+			case answers <- answer[T]{index, value, err}:
+			case <-ctx.Done():
+				return
+			}
+			if err == nil || sleep(ctx, delay) != nil {
+				return
+			}
+		}
+	}()
+}
+
+// sleep waits for duration, and returns an error if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

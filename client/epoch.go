@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+)
+
+var (
+	errEpochEnded   = errors.New("the manager set has been replaced")
+	errConnecting   = errors.New("no connection yet")
+	errNoReadiness  = errors.New("connected, but silent")
+	errReadyTimeout = errors.New("no answer in time")
+)
+
+// epoch is what the client knows of one manager set.
+type epoch struct {
+	trust *certificate.Trust
+	// ctx ends when the client has verified a checkpoint that names a next set. Nothing that this set says counts
+	// afterwards, except receipts.
+	ctx context.Context
+	end context.CancelCauseFunc
+
+	// For each manager, either its connection or the reason why there is none.
+	connections [certificate.ManagerCount]*connection
+	dialErrors  [certificate.ManagerCount]error
+}
+
+func newEpoch(ctx context.Context, trust *certificate.Trust) *epoch {
+	e := &epoch{trust: trust}
+	e.ctx, e.end = context.WithCancelCause(ctx)
+	for index := range e.dialErrors {
+		e.dialErrors[index] = errConnecting
+	}
+	return e
+}
+
+// bindContext returns a context that ends with ctx or with the epoch.
+func (e *epoch) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(e.ctx, func() { cancel(context.Cause(e.ctx)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// getReadiness returns the current Readiness of manager index if it is ready, and otherwise why it is not.
+func (e *epoch) getReadiness(index int, now time.Time) (*api.Readiness, error) {
+	switch connection := e.connections[index]; {
+	case connection == nil:
+		return nil, e.dialErrors[index]
+	case connection.readiness == nil || now.Sub(connection.readinessAt) > readinessLifetime:
+		return nil, errNoReadiness
+	case !connection.readiness.Ready:
+		return nil, connection.notReadyError
+	default:
+		return connection.readiness, nil
+	}
+}
+
+// grant is what the ready managers say together.
+type grant struct {
+	clockMs int64
+	credits int
+}
+
+// getGrant reports whether three managers are ready. Each value is the second highest of theirs, which lies between
+// two honest values: one liar can neither raise nor lower it beyond them.
+func (e *epoch) getGrant(now time.Time) (grant, bool) {
+	clocks, credits := make([]int64, 0, certificate.ManagerCount), make([]uint32, 0, certificate.ManagerCount)
+	for index, connection := range e.connections {
+		if readiness, err := e.getReadiness(index, now); err == nil {
+			clocks = append(clocks, readiness.ClockMs+now.Sub(connection.readinessAt).Milliseconds())
+			credits = append(credits, min(readiness.Credits, api.MaxUnacknowledgedCommands))
+		}
+	}
+	if len(clocks) < certificate.Quorum || e.ctx.Err() != nil {
+		return grant{}, false
+	}
+	slices.Sort(clocks)
+	slices.Sort(credits)
+	return grant{clockMs: clocks[len(clocks)-2], credits: int(credits[len(credits)-2])}, true
+}
+
+// explainUnready says why getGrant fails.
+func (e *epoch) explainUnready(now time.Time) error {
+	managers := e.trust.Current()
+	var problems [certificate.ManagerCount]error
+	readyCount, answerCount := 0, 0
+	for index := range problems {
+		if _, problems[index] = e.getReadiness(index, now); problems[index] == nil {
+			readyCount++
+		}
+		if _, refused := errors.AsType[*link.RefusalError](problems[index]); refused || e.connections[index] != nil {
+			answerCount++
+		}
+	}
+	summary := fmt.Sprintf("%d of %d managers are ready, and %d are required", readyCount, certificate.ManagerCount, certificate.Quorum)
+	switch {
+	case e.ctx.Err() != nil:
+		summary = fmt.Sprintf("epoch %d has ended, and no manager has served the next manager set", managers.Epoch())
+	case answerCount == 0:
+		summary += " (if all four have been replaced, get a current config or join token from an administrator)"
+	}
+	return newQuorumError(summary, managers, problems)
+}
+
+// WaitUntilReady waits, for at most the ready timeout, until three managers are ready.
+func (c *Client) WaitUntilReady(ctx context.Context) error {
+	_, _, err := c.waitForGrant(ctx)
+	return err
+}
+
+// GetTime returns the managers' current time, by which the client dates its commands. One liar cannot move it.
+func (c *Client) GetTime(ctx context.Context) (time.Time, error) {
+	_, granted, err := c.waitForGrant(ctx)
+	return time.UnixMilli(granted.clockMs), err
+}
+
+func (c *Client) waitForGrant(ctx context.Context) (current *epoch, granted grant, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	defer cancel()
+	err = c.waitUntil(ctx, func() (ready bool) {
+		current = c.epoch
+		granted, ready = current.getGrant(time.Now())
+		return ready
+	})
+	if err != nil {
+		return nil, grant{}, c.explainWait(err)
+	}
+	return current, granted, nil
+}
+
+// waitForEpoch waits, for at most the ready timeout, for a manager set of at least number that has not ended.
+func (c *Client) waitForEpoch(ctx context.Context, number uint64) (current *epoch, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	defer cancel()
+	err = c.waitUntil(ctx, func() bool {
+		current = c.epoch
+		return current.trust.Current().Epoch() >= number && current.ctx.Err() == nil
+	})
+	if err != nil {
+		return nil, c.explainWait(err)
+	}
+	return current, nil
+}
+
+// explainWait turns the end of a wait for managers into a refusal that says what they lack.
+func (c *Client) explainWait(cause error) error {
+	if errors.Is(cause, ErrClosed) {
+		return wrapRefusal(cause)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return joinCause(c.epoch.explainUnready(time.Now()), cause)
+}
+
+// joinCause adds to a refusal the error of the caller's context, if that is what ended the wait.
+func joinCause(refusal, cause error) error {
+	if errors.Is(cause, errReadyTimeout) {
+		return refusal
+	}
+	return fmt.Errorf("%w: %w", refusal, cause)
+}

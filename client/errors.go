@@ -1,0 +1,85 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// Errors to test for with errors.Is.
+var (
+	// ErrRefused matches the error of a command that was sent to nobody and will never apply, and of a read that
+	// got no verified answer.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown matches the error of a command that was sent and has no receipt. It may have applied, or apply later.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrOverloaded matches the refusal of a command for which the managers have granted no credit.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrTooLarge matches the refusal of a command or a secret that exceeds a size limit.
+	ErrTooLarge = errors.New("too large")
+	// ErrClosed matches the error of an operation that Close interrupted or preceded.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// RejectedError is the cluster's verified rejection of a command or a query. Nothing changed.
+type RejectedError struct {
+	Code api.ResultCode
+	// Message may repeat text that an operator chose.
+	Message string
+}
+
+// Error implements error.
+func (e *RejectedError) Error() string {
+	code := strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(e.Code.String(), "RESULT_CODE_"), "_", " "))
+	return fmt.Sprintf("rejected (%s): %s", code, e.Message)
+}
+
+// GetResultCode returns the code of the RejectedError in err, or RESULT_CODE_UNSPECIFIED if it holds none.
+func GetResultCode(err error) api.ResultCode {
+	if rejection, ok := errors.AsType[*RejectedError](err); ok {
+		return rejection.Code
+	}
+	return api.ResultCode_RESULT_CODE_UNSPECIFIED
+}
+
+// QuorumError reports that too few managers took part. It matches ErrRefused.
+type QuorumError struct {
+	// Summary says what was missing.
+	Summary string
+	// Problems has one entry for each manager that did not take part. Text that a manager chose is quoted.
+	Problems []string
+}
+
+// Error implements error.
+func (e *QuorumError) Error() string {
+	return strings.Join(append([]string{"refused: " + e.Summary}, e.Problems...), "; ")
+}
+
+// Unwrap returns ErrRefused.
+func (e *QuorumError) Unwrap() error { return ErrRefused }
+
+func newQuorumError(summary string, managers *certificate.Managers, problems [certificate.ManagerCount]error) *QuorumError {
+	result := &QuorumError{Summary: summary}
+	for index, problem := range problems {
+		if problem != nil {
+			result.Problems = append(result.Problems, fmt.Sprintf("%s: %v", describeManager(managers, index), problem))
+		}
+	}
+	return result
+}
+
+func describeManager(managers *certificate.Managers, index int) string {
+	manager := managers.Set().Managers[index]
+	return fmt.Sprintf("manager %q at %s", manager.Name, manager.Address)
+}
+
+// wrapRefusal returns an error that matches both ErrRefused and cause.
+func wrapRefusal(cause error) error {
+	if errors.Is(cause, ErrRefused) {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrRefused, cause)
+}

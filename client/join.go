@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// joinTokenPrefix names the format of a token: the prefix, the private key, a dot and the trust chain.
+const joinTokenPrefix = "QUORATE1."
+
+// JoinTokenOptions describes a join token.
+type JoinTokenOptions struct {
+	Name string
+	// Lifetime is the time until the token expires.
+	Lifetime time.Duration
+	// Uses is the number of workers that may join.
+	Uses uint32
+	// Labels are given to every worker that joins.
+	Labels []*api.Label
+	// Region, if set, overrides the region that a worker states.
+	Region string
+}
+
+// CreateJoinToken registers a new token. The returned string is a secret: it holds the token's private key, which no
+// manager ever sees, and the trust chain. It is empty if the outcome is rejected or refused.
+func (c *Client) CreateJoinToken(ctx context.Context, options JoinTokenOptions) (string, Outcome) {
+	if options.Lifetime <= 0 {
+		return "", newRefusedOutcome(fmt.Errorf("the token's lifetime is %s, expected a positive duration", options.Lifetime))
+	}
+	now, err := c.GetTime(ctx)
+	if err != nil {
+		return "", newRefusedOutcome(err)
+	}
+	key := certificate.GenerateKey()
+	publicKey := key.Public()
+	outcome := c.Execute(ctx, &api.Operation{Kind: &api.Operation_CreateJoinToken{CreateJoinToken: &api.JoinToken{
+		Name:          options.Name,
+		Key:           publicKey[:],
+		ExpiresAtMs:   now.Add(options.Lifetime).UnixMilli(),
+		RemainingUses: options.Uses,
+		Labels:        options.Labels,
+		Region:        options.Region,
+	}}})
+	if outcome.Status == StatusRejected || outcome.Status == StatusRefused {
+		return "", outcome
+	}
+	trust, _ := c.Trust().MarshalText() // Encoding a chain cannot fail.
+	return joinTokenPrefix + encodePrivateKey(key) + "." + string(trust), outcome
+}
+
+// ParseJoinToken returns the key and the trust chain in token. It ignores white space, which a terminal or an email
+// may have added to so long a line.
+func ParseJoinToken(token string) (Config, error) {
+	token = strings.Join(strings.Fields(strings.TrimPrefix(token, "\ufeff")), "")
+	fields, hasPrefix := strings.CutPrefix(token, joinTokenPrefix)
+	keyText, trustText, hasTrust := strings.Cut(fields, ".")
+	if !hasPrefix || !hasTrust {
+		return Config{}, fmt.Errorf("invalid join token: expected the form %sKEY.TRUST", joinTokenPrefix)
+	}
+	key, err := decodePrivateKey(keyText)
+	if err != nil {
+		return Config{}, fmt.Errorf("invalid join token: key: %w", err)
+	}
+	trust := &certificate.Trust{}
+	if err := trust.UnmarshalText([]byte(trustText)); err != nil {
+		return Config{}, fmt.Errorf("invalid or truncated join token: %w", err)
+	}
+	return Config{Key: key, Trust: trust}, nil
+}
+
+// JoinWorker enrols the worker of spec with token. It returns the trust chain for the worker to pin, which is nil only
+// if the token or an option is invalid.
+func JoinWorker(ctx context.Context, token string, spec *api.WorkerSpec, options ...Option) (*certificate.Trust, Outcome) {
+	config, err := ParseJoinToken(token)
+	if err != nil {
+		return nil, newRefusedOutcome(err)
+	}
+	c, err := Dial(ctx, config, append([]Option{WithSessionLifetime(OneShotSessionLifetime)}, options...)...)
+	if err != nil {
+		return nil, newRefusedOutcome(err)
+	}
+	defer c.Close()
+	outcome := c.Execute(ctx, &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: spec}}})
+	return c.Trust(), outcome
+}

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+// Defaults of the options.
+const (
+	// DefaultReadyTimeout is how long a command or a read waits for three managers before it is refused.
+	// It outlasts a handover and a restart.
+	DefaultReadyTimeout = 5 * time.Second
+	// DefaultCommandLifetime is the time from sending a command to its deadline.
+	DefaultCommandLifetime = time.Minute
+	// DefaultSessionLifetime is the time from a session's first command to its expiry.
+	DefaultSessionLifetime = 30 * time.Minute
+	// OneShotSessionLifetime suits a process that sends a few commands and exits. The cluster keeps the session's
+	// record, and with it the result of its last command, for this long.
+	OneShotSessionLifetime = 10 * time.Minute
+)
+
+// Limits of commands.
+const (
+	// maxSessionLifetime leaves room for cluster time to lag the managers' clocks.
+	maxSessionLifetime = api.MaxSessionLifetime - 5*time.Minute
+	// maxOperationBytes leaves room in api.MaxCommandBytes for the other fields of a command.
+	maxOperationBytes = api.MaxCommandBytes - 256
+	// maxQueuedCommands is the most commands that wait to be sent.
+	maxQueuedCommands = 1 << 16
+	// maxInFlightBytes is the size of the commands without a result at which no more are sent.
+	maxInFlightBytes = 4 << 20
+	// maxBatchCommands is the most commands in one message, and the most that are signed before the first is sent.
+	maxBatchCommands = 64
+	// minResendDelay and maxResendDelay bound the time without progress after which commands are sent again.
+	minResendDelay = time.Second
+	maxResendDelay = 4 * time.Second
+	// dispatchInterval is the resolution of the timeouts of queued and sent commands. No command waits for it.
+	dispatchInterval = 50 * time.Millisecond
+	// maxConcurrentLookups is the most reads of command results that run at once.
+	maxConcurrentLookups = 16
+)
+
+// Limits on what one manager can make the client do.
+const (
+	// readinessLifetime is how long a Readiness message counts.
+	readinessLifetime = 8 * api.ReadinessInterval
+	// receiveBytesPerSecond throttles each stream. A message counts as at least minMessageCostBytes.
+	receiveBytesPerSecond = 128 << 20
+	minMessageCostBytes   = 4 << 10
+	// maxProofBytes is the largest api.CheckpointProof, which has room for 1,000 ancestors.
+	maxProofBytes = 256 << 10
+	// maxCachedCheckpoints is the most verified checkpoints that are remembered.
+	maxCachedCheckpoints = 128
+	// maxStatusBytes is the largest api.ManagerStatus.
+	maxStatusBytes = 1 << 20
+)
+
+// Timing of requests.
+const (
+	// minRetryDelay and maxRetryDelay bound the delay before a manager that failed a request is asked again.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// minBodyDelay is the least time that a read waits for the result from the preferred manager before it asks others.
+	minBodyDelay = 3 * time.Millisecond
+	// pinnedFailureDelay is how long a read goes on after two managers have failed to serve its height.
+	pinnedFailureDelay = time.Second
+	// statusTimeout bounds a request for a manager's status.
+	statusTimeout = 2 * time.Second
+)
+
+// Limits of the administrative flows.
+const (
+	// maxAttempts is how often a flow starts again after a concurrent change or a handover.
+	maxAttempts = 10
+	// maxReshareOperations is the most operations in one resharing command.
+	maxReshareOperations = 64
+	// catchUpInterval is the time between requests for a newcomer's status.
+	catchUpInterval = 100 * time.Millisecond
+	// maxNewcomerLag is how long a newcomer that has caught up may take to reach a height that was just read.
+	maxNewcomerLag = time.Second
+	// backupTimeout bounds the wait for a snapshot's digest, which a manager must first compute, and for each chunk.
+	backupTimeout = time.Minute
+	// maxBackupHeaderBytes is the largest header of a backup file.
+	maxBackupHeaderBytes = 16 << 20
+)

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"errors"
+	"math/bits"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+var errSessionExpired = errors.New("its session has expired, so it can no longer apply, and the cluster keeps no result of it")
+
+// recordExecutedClaims notes that manager index holds no receipts of the executed commands ids. Only a second claim
+// causes a read. It requires mutex.
+func (c *Client) recordExecutedClaims(index int, ids [][]byte) {
+	for _, id := range ids[:min(len(ids), api.MaxUnacknowledgedCommands)] {
+		if len(id) != len(certificate.Hash{}) {
+			continue
+		}
+		if pending := c.outbox.inFlight[certificate.Hash(id)]; pending != nil {
+			if pending.executedClaims |= 1 << index; pending.isWitnessedAsExecuted() {
+				sendSignal(c.lookupSignal)
+			}
+		}
+	}
+}
+
+func (p *Pending) isWitnessedAsExecuted() bool {
+	return bits.OnesCount8(p.executedClaims) >= certificate.Witnesses
+}
+
+// runLookups resolves, through verified reads, the commands for which no receipt will come.
+func (c *Client) runLookups() {
+	for {
+		select {
+		case <-c.lookupSignal:
+		case <-c.ctx.Done():
+			return
+		}
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentLookups)
+		for _, pending := range c.takeWitnessedCommands() {
+			group.Go(func() error {
+				c.lookUpResult(pending)
+				return nil
+			})
+		}
+		_ = group.Wait() // No lookup returns an error: after a failed one, the next resend renews the claims.
+		c.abandonExpiredSession()
+	}
+}
+
+func (c *Client) takeWitnessedCommands() (witnessed []*Pending) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, pending := range c.outbox.window {
+		if !pending.isResolved() && pending.isWitnessedAsExecuted() {
+			pending.executedClaims = 0
+			witnessed = append(witnessed, pending)
+		}
+	}
+	return witnessed
+}
+
+func (c *Client) lookUpResult(pending *Pending) {
+	select {
+	case <-pending.done:
+		return
+	default:
+	}
+	if result, err := c.GetCommandResult(c.ctx, pending.id); err == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.resolveSent(pending, newExecutedOutcome(pending.id, result, nil))
+	}
+}
+
+// abandonExpiredSession gives up the commands in flight once certified cluster time has passed their session's expiry.
+// The managers' clocks do not suffice: cluster time stands still during an outage, so the commands could still apply,
+// and after those of the next session.
+func (c *Client) abandonExpiredSession() {
+	c.mutex.Lock()
+	granted, ready := c.epoch.getGrant(time.Now())
+	expiresAtMs, inFlightCount := c.outbox.sessionExpiresAtMs, len(c.outbox.inFlight)
+	c.mutex.Unlock()
+	if !ready || inFlightCount == 0 || granted.clockMs <= expiresAtMs {
+		return
+	}
+	cluster, err := c.GetCluster(c.ctx)
+	if err != nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cluster.TimeMs > c.outbox.sessionExpiresAtMs {
+		c.abandonSession(errSessionExpired)
+	}
+}

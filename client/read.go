@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// Read returns the result of query. It reflects every command that was acknowledged before the call.
+//
+// If query.Limit is 0, Read merges all pages, which are of one state. Otherwise it returns one page.
+// The height is that of the newest certificate that the read saw. The result is that of a state no newer, and no older
+// than any acknowledged command. A query that the cluster rejects gives a *RejectedError, and one without a verified
+// answer an error that matches ErrRefused.
+func (c *Client) Read(ctx context.Context, query *api.Query) (result *api.QueryResult, height uint64, err error) {
+	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) (err error) {
+		result, height, err = c.readPages(ctx, current, query)
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return result, height, nil
+}
+
+// retryInEpoch calls attempt with a context that ends with the epoch. It calls it again after a handover, so that no
+// reply of the old set counts, and after the managers have discarded the height that attempt was reading.
+func (c *Client) retryInEpoch(ctx context.Context, attempt func(context.Context, *epoch) error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		current, err := c.waitForEpoch(ctx, 0)
+		if err != nil {
+			return err
+		}
+		epochCtx, cancel := current.bindContext(ctx)
+		err = attempt(epochCtx, current)
+		cancel()
+		// Each handover is certified, so a liar cannot repeat it.
+		if !errors.Is(err, errEpochEnded) && (!errors.Is(err, errHeightUnavailable) || attemptCount >= maxAttempts) {
+			return err
+		}
+	}
+}
+
+func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query) (*api.QueryResult, uint64, error) {
+	query = query.CloneVT()
+	if query == nil {
+		return nil, 0, errors.New("the query is nil")
+	}
+	result := &api.QueryResult{}
+	var height uint64
+	for {
+		page, err := c.readPage(ctx, current, query, height)
+		if err != nil {
+			return nil, 0, err
+		}
+		serviceCount := len(result.Services)
+		// Decoding appends to the repeated fields.
+		result.NextPageToken = nil
+		if err := result.UnmarshalVT(page.body); err != nil {
+			return nil, 0, fmt.Errorf("decode the query result: %w", err)
+		}
+		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+			return nil, 0, &RejectedError{Code: result.Code, Message: result.Message}
+		}
+		if query.Kind == api.QueryKind_QUERY_KIND_SERVICE && serviceCount > 0 {
+			result.Services = result.Services[:serviceCount]
+		}
+		height = page.height
+		if len(result.NextPageToken) == 0 || query.Limit != 0 {
+			return result, height, nil
+		}
+		query.PageToken = result.NextPageToken
+	}
+}
+
+// GetCluster returns the manager set, the cluster time and a summary of the fleet.
+func (c *Client) GetCluster(ctx context.Context) (*api.ClusterInfo, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})
+	if err == nil && result.Cluster == nil {
+		return nil, errors.New("the query result lacks the cluster")
+	}
+	return result.GetCluster(), err
+}
+
+// ListServices returns the services of stack, or all if it is empty.
+func (c *Client) ListServices(ctx context.Context, stack string) ([]*api.ServiceInfo, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: stack})
+	return result.GetServices(), err
+}
+
+// GetService returns a service with its revisions.
+func (c *Client) GetService(ctx context.Context, name string) (*api.ServiceInfo, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Services) == 0 {
+		return nil, fmt.Errorf("the query result lacks service %q", name)
+	}
+	return result.Services[0], nil
+}
+
+// ListTasks returns the tasks of service, or all if it is empty.
+func (c *Client) ListTasks(ctx context.Context, service string) ([]*api.TaskInfo, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: service})
+	return result.GetTasks(), err
+}
+
+// ListWorkers returns all workers.
+func (c *Client) ListWorkers(ctx context.Context) ([]*api.WorkerInfo, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})
+	return result.GetWorkers(), err
+}
+
+// ListEndpoints returns the running, healthy tasks of service, or of all services if it is empty.
+func (c *Client) ListEndpoints(ctx context.Context, service string) ([]*api.Endpoint, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS, Service: service})
+	return result.GetEndpoints(), err
+}
+
+// GetCommandResult returns the result of the command id. The cluster keeps a result until its session acknowledges it
+// or expires. RESULT_CODE_NOT_FOUND therefore does not show that the command failed.
+func (c *Client) GetCommandResult(ctx context.Context, id certificate.Hash) (*api.Result, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: id[:]})
+	if err == nil && result.CommandResult == nil {
+		return nil, fmt.Errorf("the query result lacks the result of command %s", id)
+	}
+	return result.GetCommandResult(), err
+}

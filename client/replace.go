@@ -1,0 +1,301 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/hpke"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// ReplaceOptions describes the replacement of one manager.
+type ReplaceOptions struct {
+	// OldName names the manager to retire. It takes no part, so it may be dead or hostile.
+	OldName string
+	// Newcomer is the identity of the new manager, obtained from its machine. The manager must be running.
+	Newcomer *api.Manager
+	// RecoveryKey is required if the cluster has secrets. It never leaves the process.
+	RecoveryKey hpke.PrivateKey
+	// Progress, if set, receives a line of text for each step.
+	Progress func(string)
+}
+
+// replacement is one run of ReplaceManager.
+type replacement struct {
+	ReplaceOptions
+	client *Client
+	// epoch is the epoch that the replacement ends, and index the position of the old manager in its set.
+	epoch *epoch
+	index int
+}
+
+// ReplaceManager replaces one manager while the cluster runs, and gives the other three fresh keys. It requires those
+// three to be ready, so it never costs the quorum. All progress is in the cluster state: after an error, a call with the
+// same options resumes. It returns one lease after the handover, when no worker accepts the old set's orders any more.
+func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) error {
+	if options.Progress == nil {
+		options.Progress = func(string) {}
+	}
+	if _, err := certificate.ParsePublicKey(options.Newcomer.GetSigningKey()); err != nil {
+		return fmt.Errorf("the newcomer's signing key: %w", err)
+	}
+	if err := secret.ValidatePublicKey(options.Newcomer.SealingKey); err != nil {
+		return fmt.Errorf("the newcomer's sealing key: %w", err)
+	}
+	cluster, err := c.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	r := &replacement{ReplaceOptions: options, client: c, epoch: c.getEpoch()}
+	if !r.isComplete() {
+		if err := r.handOver(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	// A read by the new set shows both that the handover has happened and that the new epoch works.
+	if _, err := c.GetCluster(ctx); err != nil {
+		return fmt.Errorf("the handover has committed, but the new manager set does not answer: %w", err)
+	}
+	r.Progress(fmt.Sprintf("epoch %d has begun; waiting %s for the old managers' leases to end", c.Trust().Current().Epoch(), api.LeaseDuration))
+	return sleep(ctx, api.LeaseDuration)
+}
+
+// isComplete reports whether the newest handover is this replacement.
+func (r *replacement) isComplete() bool {
+	current := r.epoch.trust.Current()
+	previous, err := r.epoch.trust.GetManagers(current.Epoch() - 1)
+	index := slices.IndexFunc(current.Set().Managers, r.Newcomer.EqualVT)
+	return err == nil && index >= 0 && previous.Set().Managers[index].Name == r.OldName
+}
+
+func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) error {
+	c := r.client
+	if err := r.begin(ctx, cluster); err != nil {
+		return err
+	}
+	if err := r.waitForNewcomer(ctx); err != nil {
+		return err
+	}
+	staged, err := r.stageManagers(ctx, cluster.Replacement.GetStagedManagers())
+	if err != nil {
+		return err
+	}
+	stagedHash := staged.Hash()
+	complete := &api.CompleteReplacement{ManagerSetHash: stagedHash[:]}
+	for attemptCount := 1; ; attemptCount++ {
+		count, err := c.reshareSecrets(ctx, r.RecoveryKey, staged)
+		if err != nil {
+			return err
+		}
+		r.Progress(fmt.Sprintf("split %d secret versions afresh", count))
+		if err := r.waitForSurvivors(ctx); err != nil {
+			return err
+		}
+		err = c.Execute(ctx, &api.Operation{Kind: &api.Operation_CompleteReplacement{CompleteReplacement: complete}}).Err
+		if err == nil {
+			return nil
+		}
+		// A secret that was written meanwhile lacks new shares.
+		if GetResultCode(err) != api.ResultCode_RESULT_CODE_CONFLICT || attemptCount == maxAttempts {
+			return fmt.Errorf("complete the replacement: %w", err)
+		}
+	}
+}
+
+// begin checks what can be checked before anything changes, and records the replacement unless cluster has it.
+func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error {
+	c, managers := r.client, r.epoch.trust.Current()
+	if cluster.Managers.GetEpoch() != managers.Epoch() {
+		return errors.New("another replacement has just completed: check the manager set and try again")
+	}
+	r.index = slices.IndexFunc(managers.Set().Managers, func(manager *api.Manager) bool { return manager.Name == r.OldName })
+	if r.index < 0 {
+		return fmt.Errorf("the manager set of epoch %d has no manager %q", managers.Epoch(), r.OldName)
+	}
+	secrets, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Limit: 1})
+	if err != nil {
+		return fmt.Errorf("list the secrets: %w", err)
+	}
+	if len(secrets.Secrets) > 0 || r.RecoveryKey != nil {
+		if err := c.checkRecoveryKey(r.RecoveryKey); err != nil {
+			return err
+		}
+	}
+	if err := r.waitForSurvivors(ctx); err != nil {
+		return err
+	}
+	if begun := cluster.Replacement; begun != nil {
+		if int(begun.Index) != r.index || !begun.Newcomer.EqualVT(r.Newcomer) {
+			return fmt.Errorf("another replacement, by %q, is in progress: resume or cancel it first", begun.Newcomer.GetName())
+		}
+		r.Progress(fmt.Sprintf("resuming the replacement of %q by %q", r.OldName, r.Newcomer.Name))
+		return nil
+	}
+	begin := &api.BeginReplacement{Index: uint32(r.index), Newcomer: r.Newcomer}
+	if err := c.Execute(ctx, &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: begin}}).Err; err != nil {
+		return fmt.Errorf("begin the replacement: %w", err)
+	}
+	r.Progress(fmt.Sprintf("began the replacement of %q by %q", r.OldName, r.Newcomer.Name))
+	return nil
+}
+
+// waitForSurvivors waits, for at most the ready timeout, until the three other managers are ready.
+func (r *replacement) waitForSurvivors(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.client.readyTimeout, errReadyTimeout)
+	defer cancel()
+	var problems [certificate.ManagerCount]error
+	err := r.client.waitUntil(ctx, func() bool {
+		for index := range problems {
+			if index != r.index {
+				_, problems[index] = r.epoch.getReadiness(index, time.Now())
+			}
+		}
+		return errors.Join(problems[:]...) == nil
+	})
+	if err != nil {
+		summary := fmt.Sprintf("replacing %q is unsafe unless the other three managers are ready", r.OldName)
+		return joinCause(newQuorumError(summary, r.epoch.trust.Current(), problems), err)
+	}
+	return nil
+}
+
+// waitForNewcomer waits until the newcomer follows the commits closely. It takes the newcomer's word: one that lies
+// about it is the one faulty manager of the new set.
+func (r *replacement) waitForNewcomer(ctx context.Context) error {
+	r.Progress(fmt.Sprintf("waiting for %q at %s to catch up", r.Newcomer.Name, r.Newcomer.Address))
+	for lastProblem := ""; ; {
+		_, height, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})
+		if err != nil {
+			return fmt.Errorf("wait for the newcomer%s: %w", lastProblem, err)
+		}
+		if err = r.waitForNewcomerHeight(ctx, height); err == nil {
+			return nil
+		}
+		if problem := fmt.Sprintf(" (%v)", err); problem != lastProblem && ctx.Err() == nil {
+			lastProblem = problem
+			r.Progress("the newcomer is not ready" + problem)
+		}
+		if err := sleep(ctx, catchUpInterval); err != nil {
+			return fmt.Errorf("wait for the newcomer%s: %w", lastProblem, err)
+		}
+	}
+}
+
+// waitForNewcomerHeight fails unless the newcomer reaches height within maxNewcomerLag.
+func (r *replacement) waitForNewcomerHeight(ctx context.Context, height uint64) error {
+	c := r.client
+	stream, err := link.Dial(ctx, c.network, transport.ChannelClient, c.key, r.epoch.trust, r.Newcomer)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxNewcomerLag)
+	defer cancel()
+	context.AfterFunc(ctx, stream.Close)
+	problem := errReadyTimeout
+	for requestID := uint64(1); ctx.Err() == nil; requestID++ {
+		stream.Send(&api.ClientRequest{Id: requestID, Status: true})
+		response := &api.ClientResponse{}
+		for response.Id != requestID {
+			response = &api.ClientResponse{}
+			if _, err := link.ReceiveBounded(stream, response); err != nil {
+				return problem
+			}
+		}
+		if response.Status.GetHeight() >= height {
+			return nil
+		}
+		problem = errors.New("it lags, in phase " + link.QuoteRemoteText(response.Status.GetPhase()))
+		_ = sleep(ctx, catchUpInterval) // The loop's condition checks ctx.
+	}
+	return problem
+}
+
+// stageManagers fixes the next manager set, unless staged already is one.
+func (r *replacement) stageManagers(ctx context.Context, staged *api.ManagerSet) (*certificate.Managers, error) {
+	current := r.epoch.trust.Current()
+	if staged != nil {
+		return certificate.NewManagers(current.ClusterID(), staged)
+	}
+	offers, err := r.collectOffers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	staged = &api.ManagerSet{Epoch: current.Epoch() + 1}
+	for _, offer := range offers {
+		staged.Managers = append(staged.Managers, offer.Manager)
+	}
+	staged.Managers = slices.Insert(staged.Managers, r.index, r.Newcomer)
+	next, err := certificate.NewManagers(current.ClusterID(), staged)
+	if err != nil {
+		return nil, fmt.Errorf("the offered manager set is invalid: %w", err)
+	}
+	stage := &api.StageManagerSet{Offers: offers}
+	if err := r.client.Execute(ctx, &api.Operation{Kind: &api.Operation_StageManagerSet{StageManagerSet: stage}}).Err; err != nil {
+		return nil, fmt.Errorf("stage the next manager set: %w", err)
+	}
+	r.Progress(fmt.Sprintf("staged the manager set of epoch %d", next.Epoch()))
+	return next, nil
+}
+
+// collectOffers returns the three survivors' verified key offers, in index order.
+func (r *replacement) collectOffers(ctx context.Context) ([]*api.KeyOffer, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.client.readyTimeout, errReadyTimeout)
+	defer cancel()
+	managers := r.epoch.trust.Current()
+	answers := make(chan answer[*api.KeyOffer])
+	var offers [certificate.ManagerCount]*api.KeyOffer
+	var problems [certificate.ManagerCount]error
+	for index := range offers {
+		if index == r.index {
+			continue
+		}
+		problems[index] = errReadyTimeout
+		askManager(ctx, index, answers, func() (*api.KeyOffer, error) {
+			response, err := r.client.callManager(ctx, r.epoch, index, &api.ClientRequest{KeyOffer: true})
+			if err != nil {
+				return nil, err
+			}
+			return verifyOffer(managers, index, response.KeyOffer)
+		})
+	}
+	for errors.Join(problems[:]...) != nil {
+		select {
+		case received := <-answers:
+			offers[received.index], problems[received.index] = received.value, received.err
+		case <-ctx.Done():
+			summary := "a surviving manager offers no valid keys: cancel this replacement, and replace that manager first"
+			return nil, joinCause(newQuorumError(summary, managers, problems), context.Cause(ctx))
+		}
+	}
+	return slices.Delete(offers[:], r.index, r.index+1), nil
+}
+
+// verifyOffer returns the signed fields of offer if manager index offers usable fresh keys and changes nothing else.
+func verifyOffer(managers *certificate.Managers, index int, offer *api.KeyOffer) (*api.KeyOffer, error) {
+	if err := managers.VerifyKeyOffer(index, offer); err != nil {
+		return nil, err
+	}
+	current, offered := managers.Set().Managers[index], offer.GetManager()
+	if offered.GetName() != current.Name || offered.GetAddress() != current.Address {
+		return nil, errors.New("its key offer changes its name or address")
+	}
+	if bytes.Equal(offered.SigningKey, current.SigningKey) || bytes.Equal(offered.SealingKey, current.SealingKey) {
+		return nil, errors.New("its key offer repeats a current key")
+	}
+	if _, err := certificate.ParsePublicKey(offered.SigningKey); err != nil {
+		return nil, fmt.Errorf("its offered signing key: %w", err)
+	}
+	if err := secret.ValidatePublicKey(offered.SealingKey); err != nil {
+		return nil, fmt.Errorf("its offered sealing key: %w", err)
+	}
+	next := &api.Manager{Name: current.Name, Address: current.Address, SigningKey: offered.SigningKey, SealingKey: offered.SealingKey}
+	return &api.KeyOffer{Manager: next, Signature: offer.Signature}, nil
+}

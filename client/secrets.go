@@ -1,0 +1,123 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/hpke"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+// PutSecret encrypts value, and stores it as the newest version of the secret name. No manager sees the value.
+// If the manager set changes before the command executes, PutSecret seals the value again for the new set.
+func (c *Client) PutSecret(ctx context.Context, name string, value []byte, mode api.WriteMode, labels []*api.Label) Outcome {
+	for {
+		if err := c.WaitUntilReady(ctx); err != nil {
+			return newRefusedOutcome(err)
+		}
+		operation, err := c.SealSecret(name, value, mode, labels)
+		if err != nil {
+			return newRefusedOutcome(err)
+		}
+		outcome := c.Execute(ctx, operation)
+		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_WRONG_EPOCH {
+			return outcome
+		}
+		if _, err := c.waitForEpoch(ctx, operation.GetPutSecret().Shares.Epoch+1); err != nil {
+			return outcome
+		}
+	}
+}
+
+// SealSecret returns the operation of PutSecret, for a command with several operations. It is sealed to the newest
+// manager set that the client knows, and any other set rejects it with RESULT_CODE_WRONG_EPOCH.
+func (c *Client) SealSecret(name string, value []byte, mode api.WriteMode, labels []*api.Label) (*api.Operation, error) {
+	if len(value) > api.MaxSecretBytes {
+		return nil, fmt.Errorf("%w: secret %q has %d bytes, limit %d", ErrTooLarge, name, len(value), api.MaxSecretBytes)
+	}
+	trust := c.Trust()
+	payload, shares, err := secret.Seal(name, value, trust.Current(), trust.Genesis().RecoveryKey)
+	if err != nil {
+		return nil, err
+	}
+	put := &api.PutSecret{Name: name, Mode: mode, Payload: payload, Shares: shares, Labels: labels}
+	return &api.Operation{Kind: &api.Operation_PutSecret{PutSecret: put}}, nil
+}
+
+// ReshareSecrets gives the current managers shares of every secret version that has none for them, as after a
+// restore, and returns the number of those versions. recoveryKey never leaves the process.
+func (c *Client) ReshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey) (int, error) {
+	current, _, err := c.waitForGrant(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return c.reshareSecrets(ctx, recoveryKey, current.trust.Current())
+}
+
+// checkRecoveryKey checks that recoveryKey is the cluster's.
+func (c *Client) checkRecoveryKey(recoveryKey hpke.PrivateKey) error {
+	if recoveryKey == nil {
+		return errors.New("the cluster has secrets, and splitting them afresh requires the recovery key")
+	}
+	if trust := c.Trust(); !bytes.Equal(recoveryKey.PublicKey().Bytes(), trust.Genesis().RecoveryKey) {
+		return fmt.Errorf("the recovery key is not that of cluster %s", trust.ClusterID())
+	}
+	return nil
+}
+
+// reshareSecrets stores shares for managers. It lists the secrets again if one is removed meanwhile.
+func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey, managers *certificate.Managers) (count int, err error) {
+	for range maxAttempts {
+		result, _, readErr := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
+		if readErr != nil {
+			return count, fmt.Errorf("list the secrets: %w", readErr)
+		}
+		// One malformed secret must not keep the others unreadable.
+		operations, splitErr := c.splitSecrets(result.Secrets, recoveryKey, managers)
+		err = nil
+		for chunk := range slices.Chunk(operations, maxReshareOperations) {
+			if err = c.Execute(ctx, chunk...).Err; err != nil {
+				break
+			}
+			count += len(chunk)
+		}
+		if err == nil {
+			return count, splitErr
+		}
+		if code := GetResultCode(err); code != api.ResultCode_RESULT_CODE_NOT_FOUND && code != api.ResultCode_RESULT_CODE_CONFLICT {
+			break
+		}
+	}
+	return count, fmt.Errorf("store new shares: %w", err)
+}
+
+// splitSecrets returns an operation for each version that lacks shares for managers, and an error for those that
+// cannot be split.
+func (c *Client) splitSecrets(secrets []*api.SecretInfo, recoveryKey hpke.PrivateKey, managers *certificate.Managers) ([]*api.Operation, error) {
+	var operations []*api.Operation
+	var failures []error
+	setHash := managers.Hash()
+	for _, info := range secrets {
+		for _, version := range info.Versions {
+			if slices.ContainsFunc(version.ManagerSetHashes, func(hash []byte) bool { return bytes.Equal(hash, setHash[:]) }) {
+				continue
+			}
+			if err := c.checkRecoveryKey(recoveryKey); err != nil {
+				return nil, err
+			}
+			shares, err := secret.Reshare(recoveryKey, info.Name, version, managers)
+			if err != nil {
+				failures = append(failures, fmt.Errorf("%w: its writer stored it malformed, so remove it", err))
+				continue
+			}
+			reshare := &api.ReshareSecret{Name: info.Name, Version: version.Version, Shares: shares, Digest: version.Digest}
+			operations = append(operations, &api.Operation{Kind: &api.Operation_ReshareSecret{ReshareSecret: reshare}})
+		}
+	}
+	return operations, errors.Join(failures...)
+}
