@@ -1,0 +1,235 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state/fleet"
+)
+
+// signer is a key that may send commands.
+type signer struct {
+	name string
+	// operator is nil for a join token.
+	operator *api.Operator
+}
+
+// FindOperator returns the operator that has key.
+func (s *State) FindOperator(key certificate.PublicKey) (*api.Operator, bool) {
+	return s.operators.byKey.Get(string(key[:]))
+}
+
+// IsJoinToken reports whether key belongs to a join token. That includes a used-up or recently expired token, so
+// that its holder can resend a command for the receipt, or learn why it cannot join.
+func (s *State) IsJoinToken(key certificate.PublicKey) bool {
+	signer, found := s.findSigner(key)
+	return found && signer.operator == nil
+}
+
+func (s *State) findSigner(key certificate.PublicKey) (signer, bool) {
+	if operator, found := s.FindOperator(key); found {
+		return signer{name: operator.Name, operator: operator}, true
+	}
+	if token, found := s.joinTokens.byKey.Get(string(key[:])); found && !s.isPastRetention(token) {
+		return signer{name: token.Name}, true
+	}
+	return signer{}, false
+}
+
+func (s *State) isPastRetention(token *api.JoinToken) bool {
+	return token.ExpiresAtMs <= s.header.TimeMs-joinTokenRetentionMs
+}
+
+// checkKeyUnused validates a signing key that is about to gain rights. One key never has two kinds of rights, so
+// that a stolen manager or worker key is worth nothing else.
+func (s *State) checkKeyUnused(encoded []byte) error {
+	key, err := certificate.ParsePublicKey(encoded)
+	if err != nil {
+		return err
+	}
+	if holder := s.describeKeyHolder(key); holder != "" {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "key %s already belongs to %s", key, holder)
+	}
+	return nil
+}
+
+func (s *State) describeKeyHolder(key certificate.PublicKey) string {
+	if operator, found := s.FindOperator(key); found {
+		return fmt.Sprintf("operator %q", operator.Name)
+	}
+	if token, found := s.joinTokens.byKey.Get(string(key[:])); found {
+		return fmt.Sprintf("join token %q", token.Name)
+	}
+	if index, found := s.fleet.FindWorkerByKey(key); found {
+		return fmt.Sprintf("worker %q", s.fleet.GetWorkerSpec(index).GetName())
+	}
+	if retired, found := s.retiredKeys.Get(string(key[:])); found {
+		return fmt.Sprintf("a manager of epoch %d", retired.Epoch)
+	}
+	replacement := s.membership.Replacement
+	for _, manager := range slices.Concat(
+		s.membership.Managers.GetManagers(), replacement.GetStagedManagers().GetManagers(), []*api.Manager{replacement.GetNewcomer()},
+	) {
+		if bytes.Equal(manager.GetSigningKey(), key[:]) {
+			return fmt.Sprintf("manager %q", manager.Name)
+		}
+	}
+	return ""
+}
+
+func isAdministrator(operator *api.Operator) bool { return operator.Role == api.Role_ROLE_ADMIN }
+
+func (s *State) addOperator(operator *api.Operator) error {
+	if err := fleet.ValidateName("operator", operator.GetName()); err != nil {
+		return err
+	}
+	if operator.ServicePrefix != "" {
+		if err := fleet.ValidateName("service prefix", operator.ServicePrefix); err != nil {
+			return err
+		}
+	}
+	switch {
+	case operator.Role < api.Role_ROLE_VIEWER || operator.Role > api.Role_ROLE_ADMIN:
+		return fmt.Errorf("operator %q has role %d, expected viewer, scaler, deployer or admin", operator.Name, operator.Role)
+	case isAdministrator(operator) && operator.ServicePrefix != "":
+		return fmt.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
+	case s.operators.byName.Has(operator.Name):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
+	case s.joinTokens.byName.Has(operator.Name):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to a join token, and events name both as signers", operator.Name)
+	case s.operators.byName.Len() >= MaxOperators:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
+	}
+	if err := s.checkKeyUnused(operator.Key); err != nil {
+		return err
+	}
+	// Stored rows are built field by field, so that a command cannot store unknown fields of any size.
+	s.operators.set(&api.Operator{Name: operator.Name, Key: operator.Key, Role: operator.Role, ServicePrefix: operator.ServicePrefix})
+	return nil
+}
+
+func (s *State) removeOperator(name string) error {
+	operator, found := s.operators.byName.Get(name)
+	if !found {
+		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "operator %.64q does not exist", name)
+	}
+	if isAdministrator(operator) && len(s.operators.listMatching(isAdministrator)) == 1 {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q is the last admin: add another admin first", name)
+	}
+	s.operators.delete(operator)
+	return nil
+}
+
+func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
+	if err := fleet.ValidateName("join token", token.GetName()); err != nil {
+		return err
+	}
+	if token.Region != "" {
+		if err := fleet.ValidateName("region", token.Region); err != nil {
+			return err
+		}
+	}
+	labels, err := fleet.NormalizeLabels(token.Labels)
+	if err != nil {
+		return err
+	}
+	// The new token displaces those that are past retention, and an expired one of the same name.
+	displaced := s.joinTokens.listMatching(func(other *api.JoinToken) bool {
+		return s.isPastRetention(other) || other.Name == token.Name && other.ExpiresAtMs <= s.header.TimeMs
+	})
+	existing, exists := s.joinTokens.byName.Get(token.Name)
+	switch {
+	case token.ExpiresAtMs <= s.header.TimeMs:
+		return fmt.Errorf("join token %q has expires_at_ms %d, expected more than the cluster time %d", token.Name, token.ExpiresAtMs, s.header.TimeMs)
+	case token.RemainingUses == 0:
+		return fmt.Errorf("join token %q has 0 uses, expected at least 1", token.Name)
+	case exists && !slices.Contains(displaced, existing):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "join token %q already exists", token.Name)
+	case s.operators.byName.Has(token.Name):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to an operator, and events name both as signers", token.Name)
+	case s.joinTokens.byName.Len()-len(displaced) >= MaxJoinTokens:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d join tokens, which is the limit", MaxJoinTokens)
+	}
+	if err := s.checkKeyUnused(token.Key); err != nil {
+		return err
+	}
+	for _, other := range displaced {
+		s.joinTokens.delete(other)
+		request.accessRevoked = true
+	}
+	s.joinTokens.set(&api.JoinToken{
+		Name: token.Name, Key: token.Key, ExpiresAtMs: token.ExpiresAtMs, RemainingUses: token.RemainingUses, Labels: labels, Region: token.Region,
+	})
+	return nil
+}
+
+func (s *State) revokeJoinToken(name string) error {
+	token, found := s.joinTokens.byName.Get(name)
+	if !found {
+		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "join token %.64q does not exist", name)
+	}
+	s.joinTokens.delete(token)
+	return nil
+}
+
+func (s *State) joinWorker(request *request, spec *api.WorkerSpec) error {
+	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	token, _ := s.joinTokens.byName.Get(request.signer.name)
+	switch {
+	case token.ExpiresAtMs <= s.header.TimeMs:
+		return reject(denied, "join token %q has expired", token.Name)
+	case token.RemainingUses == 0:
+		return reject(denied, "join token %q has no uses left", token.Name)
+	case spec == nil:
+		return fmt.Errorf("worker.join has no worker spec")
+	case len(spec.Labels) > 0:
+		return reject(denied, "a joining worker cannot choose labels: it gets those of join token %q", token.Name)
+	}
+	spec = spec.CloneVT()
+	spec.Labels = token.Labels
+	if token.Region != "" {
+		spec.Region = token.Region
+	}
+	if err := s.addWorker(request.command.ID, spec); err != nil {
+		return err
+	}
+	token = token.CloneVT()
+	token.RemainingUses--
+	s.joinTokens.set(token)
+	return nil
+}
+
+func (s *State) addWorker(commandID certificate.Hash, spec *api.WorkerSpec) error {
+	if err := s.checkKeyUnused(spec.GetKey()); err != nil {
+		return fmt.Errorf("worker %.64q: %w", spec.GetName(), err)
+	}
+	_, err := s.fleet.AddWorker(commandID, spec)
+	return err
+}
+
+func (s *State) removeWorker(commandID certificate.Hash, operation *api.RemoveWorker) error {
+	index, err := s.fleet.RemoveWorker(commandID, operation)
+	if err == nil {
+		// The next worker with this index can be evicted only by claims that are signed after this block.
+		s.witnesses.suspects.Delete(index)
+	}
+	return err
+}
+
+func (s *State) grantLogAccess(request *request, operation *api.GrantLogAccess) error {
+	if request.logGrant != nil {
+		return fmt.Errorf("a command may hold only one service.logs operation")
+	}
+	if !s.fleet.HasService(operation.GetService()) {
+		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %.64q does not exist", operation.GetService())
+	}
+	if secret.ValidatePublicKey(operation.ReaderKey) != nil {
+		return fmt.Errorf("reader_key %.32x is not a valid X25519 key", operation.ReaderKey)
+	}
+	request.logGrant = &api.LogGrant{Service: operation.Service, ReaderKey: operation.ReaderKey, ExpiresAtMs: s.header.TimeMs + logGrantLifetimeMs}
+	return nil
+}

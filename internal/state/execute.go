@@ -1,0 +1,203 @@
+package state
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Report is a manager's report whose signature the caller has verified.
+type Report struct {
+	Signer int
+	Body   *api.Report
+}
+
+// Block is the decoded payload of a block whose signatures the caller has verified.
+type Block struct {
+	Height   uint64
+	Reports  []Report
+	Commands []*Command
+}
+
+// Effects is what a block did.
+type Effects struct {
+	// Results has one entry for each command that consumed a sequence number, in execution order.
+	Results        []*api.Result
+	EncodedResults [][]byte
+	// ResultsTree is the Merkle tree of EncodedResults. It is never nil.
+	ResultsTree *certificate.MerkleTree
+	// ChangedWorkers lists the indexes of the workers whose assignment changed.
+	ChangedWorkers []uint32
+	TaskChanges    []fleet.TaskChange
+	// NextManagers is set if the block ends the epoch.
+	NextManagers *api.ManagerSet
+	// AccessRevoked is set if the key of an operator, a join token or a worker was removed.
+	AccessRevoked bool
+}
+
+var emptyResultsTree = certificate.NewMerkleTree(nil)
+
+// Execute returns the state after block: reports first, then commands, then the fleet's reconciliation.
+// It modifies neither s nor block. After the block that ends an epoch, nothing executes until EnterEpoch.
+func (s *State) Execute(block Block) (*State, *Effects) {
+	effects := &Effects{ResultsTree: emptyResultsTree}
+	if s.membership.EpochEnded {
+		effects.NextManagers = s.NextManagers()
+		return s, effects
+	}
+	next := s.fork()
+	next.header.Height = block.Height
+	reports := next.acceptReports(block.Reports, s.header.Height)
+	next.fleet.BeginBlock(block.Height, next.header.TimeMs)
+	timeAdvanced := next.header.TimeMs > s.header.TimeMs
+	if len(reports) > 0 {
+		next.applyFacts(reports, timeAdvanced)
+		next.applyLivenessClaims()
+	}
+	for _, command := range block.Commands {
+		next.executeCommand(command, effects)
+	}
+	sessionRows := 2 * len(effects.Results)
+	if timeAdvanced {
+		sessionRows += sessionSweepRows
+		next.sweepSecrets()
+	}
+	next.sessions.sweepExpired(next.header.TimeMs, sessionRows)
+	if effects.NextManagers = next.NextManagers(); effects.NextManagers != nil {
+		next.endEpoch()
+	}
+	fleetEffects := next.finishBlock(s.hash, next.membership != s.membership)
+	effects.ChangedWorkers, effects.TaskChanges = fleetEffects.ChangedWorkers, fleetEffects.TaskChanges
+	if len(effects.Results) > 0 {
+		effects.ResultsTree = certificate.NewMerkleTree(effects.EncodedResults)
+	}
+	return next, effects
+}
+
+// executeCommand consumes the command's sequence number, if it is the session's next one.
+func (s *State) executeCommand(command *Command, effects *Effects) {
+	admitted := s.admitCommand(command)
+	if admitted.class != Executable {
+		return
+	}
+	s.sessions.acknowledgeResults(admitted.sessionKey, admitted.session, command.Body.AcknowledgedSequence)
+	request := &request{command: command, signer: admitted.signer}
+	result := &api.Result{
+		CommandId: command.ID[:], Code: api.ResultCode_RESULT_CODE_APPLIED,
+		Height: s.header.Height, Index: uint32(len(effects.Results)),
+	}
+	if err := s.applyCommand(request); err != nil {
+		result.Code, result.Message = getRejectionCode(err), truncateText(err.Error(), maxMessageBytes)
+	} else {
+		result.ServiceVersions, result.LogGrant = request.serviceVersions, request.logGrant
+		effects.AccessRevoked = effects.AccessRevoked || request.accessRevoked
+	}
+	encoded := api.Encode(result)
+	effects.Results, effects.EncodedResults = append(effects.Results, result), append(effects.EncodedResults, encoded)
+	s.sessions.recordResult(admitted.sessionKey, admitted.session, command.Body, result)
+	s.header.CommandCount++
+	s.recordCommandEvents(request, result)
+}
+
+// applyCommand applies all operations of the command, or returns an error and changes nothing.
+func (s *State) applyCommand(request *request) error {
+	body := request.command.Body
+	switch count := len(body.Operations); {
+	case body.DeadlineAtMs != 0 && body.DeadlineAtMs < s.header.TimeMs:
+		return reject(api.ResultCode_RESULT_CODE_EXPIRED, "deadline_at_ms %d is before the cluster time %d", body.DeadlineAtMs, s.header.TimeMs)
+	case s.sessions.exceedsUsage(request.command.Signer, signerQuotaBytes, clusterQuotaBytes):
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"the open sessions and unacknowledged results of %q exceed the quota of %d MiB per key or %d MiB per cluster: "+
+				"send more commands per session, or wait until sessions expire", request.signer.name, signerQuotaBytes>>20, clusterQuotaBytes>>20)
+	case count == 0 || count > MaxOperations:
+		return reject(api.ResultCode_RESULT_CODE_INVALID, "command has %d operations, expected 1 to %d", count, MaxOperations)
+	case count == 1:
+		// Every operation validates before it writes, so a single one needs no fork.
+		return s.applyOperation(request, body.Operations[0])
+	}
+	trial := s.fork()
+	for index, operation := range body.Operations {
+		request.operationIndex = index
+		if err := trial.applyOperation(request, operation); err != nil {
+			return fmt.Errorf("operation %d of %d: %w", index+1, len(body.Operations), err)
+		}
+	}
+	*s = *trial
+	return nil
+}
+
+// hashedTable is the part of table.Table that does not depend on its type parameters.
+type hashedTable interface {
+	Flush(hasher io.Writer)
+	WriteSnapshot(writer *table.Writer)
+}
+
+// listTables returns the tables outside the fleet in the order of the state hash and of snapshots.
+func (s *State) listTables() [14]hashedTable {
+	return [...]hashedTable{
+		&s.retiredKeys, &s.operators.byName, &s.joinTokens.byName, &s.sessions.sessions, &s.sessions.results,
+		&s.secrets, &s.payloads,
+		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
+		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
+	}
+}
+
+// hashBuffers batch the many small writes of a block for SHA-256.
+var hashBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
+
+// finishBlock runs the fleet's reconciliation, and sets the state hash: SHA-256 of a tag, the parent's hash, the
+// fleet's writes, the header, the membership if it changed, and the writes to each table.
+func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool) fleet.Effects {
+	hasher, buffered := sha256.New(), hashBuffers.Get().(*bufio.Writer)
+	defer hashBuffers.Put(buffered)
+	buffered.Reset(hasher)
+	// A hash never fails to write.
+	_, _ = buffered.Write(append(append(buffered.AvailableBuffer(), "quorate/state/v1\x00"...), parentHash[:]...))
+	effects := s.fleet.EndBlock(buffered)
+	for _, event := range effects.Events {
+		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
+	}
+	var membership *api.Membership
+	if membershipChanged {
+		membership = s.membership
+	}
+	for _, message := range [...]api.Message{s.header, membership} {
+		_, _ = buffered.Write(api.AppendEncoded(binary.AppendUvarint(buffered.AvailableBuffer(), uint64(message.SizeVT())), message))
+	}
+	for _, rows := range s.listTables() {
+		rows.Flush(buffered)
+	}
+	_ = buffered.Flush()
+	hasher.Sum(s.hash[:0])
+	return effects
+}
+
+func reject(code api.ResultCode, format string, arguments ...any) error {
+	return &fleet.Rejection{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// getRejectionCode returns the code of a *fleet.Rejection, and RESULT_CODE_INVALID for any other error.
+func getRejectionCode(err error) api.ResultCode {
+	if rejection, ok := errors.AsType[*fleet.Rejection](err); ok {
+		return rejection.Code
+	}
+	return api.ResultCode_RESULT_CODE_INVALID
+}
+
+// truncateText returns at most maxBytes of text as valid UTF-8, without retaining the memory of a longer text.
+func truncateText(text string, maxBytes int) string {
+	if len(text) > maxBytes {
+		text = strings.Clone(text[:maxBytes])
+	}
+	return strings.ToValidUTF8(text, "")
+}

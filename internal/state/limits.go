@@ -1,0 +1,58 @@
+package state
+
+// Limits and intervals of the state machine. They are part of its behavior: changing one needs a new feature level.
+const (
+	// MaxOperations is the largest number of operations in a command.
+	MaxOperations = 4096
+	// MaxOperators is the largest number of operators.
+	MaxOperators = 4096
+	// MaxJoinTokens is the largest number of join tokens.
+	MaxJoinTokens = 1024
+	// MaxSecrets is the largest number of secrets.
+	MaxSecrets = 10_000
+	// MaxSecretVersions is the largest number of versions of one secret that are in use at once.
+	MaxSecretVersions = 16
+	// MaxTotalSecretBytes is the largest size of all secret ciphertexts together.
+	MaxTotalSecretBytes = 256 << 20
+
+	maxMessageBytes = 512
+	maxTargetBytes  = 128
+	maxAddressBytes = 260
+	// maxClockMs keeps arithmetic on cluster time far from overflow.
+	maxClockMs = 1 << 53
+
+	// A signer is charged recordOverheadBytes for each session, and that plus the encoding for each stored result.
+	recordOverheadBytes = 256
+	// Above signerQuotaBytes a signer's commands are rejected. Rejections are stored too, so above
+	// signerLimitBytes its commands wait until it acknowledges results or sessions expire.
+	signerQuotaBytes = 32 << 20
+	signerLimitBytes = 40 << 20
+	// The same two thresholds for all signers together. They spare signers below signerReserveBytes, so that
+	// other keys cannot lock an administrator out.
+	clusterQuotaBytes  = 256 << 20
+	clusterLimitBytes  = 288 << 20
+	signerReserveBytes = 64 << 10
+
+	// joinTokenRetentionMs is how long after its expiry a token gets a rejection that says so.
+	joinTokenRetentionMs = 3_600_000
+	logGrantLifetimeMs   = 600_000
+
+	// A report is recent if it was signed after a block of the last reportLifetimeMs of cluster time committed.
+	reportLifetimeMs     = 5000
+	timeSampleIntervalMs = 500
+	// maxReportedWorkers bounds each worker list of a stored report, above the largest fleet.
+	maxReportedWorkers = 1 << 17
+
+	// Rows that the sweeps visit in a block that advances cluster time. The first two also visit two more for
+	// each row that a block adds, so that they keep up under any load.
+	sessionSweepRows = 512
+	claimSweepRows   = 32
+	secretSweepRows  = 16
+
+	// eventsPerClass is the length of the trail of each eventClass.
+	eventsPerClass = 8192
+	// defaultEventCount is the number of events that a query without a limit or a position returns.
+	defaultEventCount = 1000
+	// pageBytes is the size after which a page takes no further item.
+	pageBytes = 1 << 20
+)

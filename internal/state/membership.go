@@ -1,0 +1,213 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state/fleet"
+)
+
+// A replacement takes three commands. Begin admits the newcomer as an observer. Stage fixes the next set from the
+// survivors' signed offers, after which the administrator reshares every secret. Complete ends the epoch.
+
+func (s *State) setReplacement(replacement *api.Replacement) {
+	s.membership = s.membership.CloneVT()
+	s.membership.Replacement = replacement
+}
+
+// copyManager returns manager without unknown fields.
+func copyManager(manager *api.Manager) *api.Manager {
+	return &api.Manager{Name: manager.GetName(), Address: manager.GetAddress(), SigningKey: manager.GetSigningKey(), SealingKey: manager.GetSealingKey()}
+}
+
+func validateAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	isUnprintable := func(character rune) bool { return character <= ' ' || character > '~' }
+	if err != nil || port == "" || len(address) > maxAddressBytes || strings.ContainsFunc(address, isUnprintable) {
+		return fmt.Errorf("manager address %.64q is not host:port in at most %d ASCII characters", address, maxAddressBytes)
+	}
+	return nil
+}
+
+// checkKeysFresh validates the keys of a manager of the next epoch. others are the next keys accepted so far.
+func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) error {
+	if err := s.checkKeyUnused(manager.SigningKey); err != nil {
+		return fmt.Errorf("manager %q needs a fresh signing key: %w", manager.Name, err)
+	}
+	// One unusable sealing key in the set would make every secret write fail.
+	if secret.ValidatePublicKey(manager.SealingKey) != nil {
+		return fmt.Errorf("manager %q has the sealing key %.32x, which is not a valid X25519 key", manager.Name, manager.SealingKey)
+	}
+	isReused := s.retiredKeys.Has(string(manager.SealingKey)) || bytes.Equal(manager.SealingKey, s.membership.RecoveryKey)
+	for _, other := range slices.Concat(s.membership.Managers.Managers, others) {
+		isReused = isReused || bytes.Equal(other.SealingKey, manager.SealingKey) || bytes.Equal(other.SigningKey, manager.SigningKey)
+	}
+	if isReused {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q needs fresh keys: one of them is or was another key of the cluster", manager.Name)
+	}
+	return nil
+}
+
+// checkSurvivorsReport rejects a replacement that would leave the next set without a quorum of working managers
+// should the newcomer fail.
+func (s *State) checkSurvivorsReport(replacedIndex uint32) error {
+	for index, manager := range s.membership.Managers.Managers {
+		if uint32(index) != replacedIndex && s.witnesses.findRecentReporter(index) == nil {
+			return reject(api.ResultCode_RESULT_CODE_CONFLICT,
+				"replacing manager %q is unsafe: manager %q has not reported in the last %d s; bring it back, or replace it first",
+				s.membership.Managers.Managers[replacedIndex].Name, manager.Name, reportLifetimeMs/1000)
+		}
+	}
+	return nil
+}
+
+func (s *State) beginReplacement(operation *api.BeginReplacement) error {
+	index, newcomer := operation.GetIndex(), copyManager(operation.GetNewcomer())
+	if index >= certificate.ManagerCount {
+		return fmt.Errorf("manager index is %d, expected less than %d", index, certificate.ManagerCount)
+	}
+	if current := s.membership.Replacement; current != nil {
+		if current.Index == index && current.Newcomer.EqualVT(newcomer) {
+			return nil
+		}
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q is being replaced by %q: complete or cancel that replacement first",
+			s.membership.Managers.Managers[current.Index].Name, current.Newcomer.Name)
+	}
+	if err := fleet.ValidateName("manager", newcomer.Name); err != nil {
+		return err
+	}
+	if err := validateAddress(newcomer.Address); err != nil {
+		return err
+	}
+	for otherIndex, other := range s.membership.Managers.Managers {
+		if uint32(otherIndex) != index && (other.Name == newcomer.Name || other.Address == newcomer.Address) {
+			return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the newcomer %q at %s has the name or the address of manager %q, which stays",
+				newcomer.Name, newcomer.Address, other.Name)
+		}
+	}
+	if err := s.checkKeysFresh(newcomer, nil); err != nil {
+		return err
+	}
+	if err := s.checkSurvivorsReport(index); err != nil {
+		return err
+	}
+	s.setReplacement(&api.Replacement{Index: index, Newcomer: newcomer})
+	return nil
+}
+
+var errNoReplacement = reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "no manager replacement is in progress")
+
+func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
+	replacement := s.membership.Replacement
+	if replacement == nil {
+		return errNoReplacement
+	}
+	if len(offers) != certificate.ManagerCount-1 {
+		return fmt.Errorf("replacement.stage has %d key offers, expected %d", len(offers), certificate.ManagerCount-1)
+	}
+	staged := &api.ManagerSet{Epoch: s.managers.Epoch() + 1}
+	for index, current := range s.membership.Managers.Managers {
+		if uint32(index) == replacement.Index {
+			staged.Managers = append(staged.Managers, replacement.Newcomer)
+			continue
+		}
+		if err := s.managers.VerifyKeyOffer(index, offers[0]); err != nil {
+			return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "%v", err)
+		}
+		offered := copyManager(offers[0].Manager)
+		offers = offers[1:]
+		if offered.Name != current.Name || offered.Address != current.Address {
+			return fmt.Errorf("the key offer of manager %q at %s names %.64q at %.64q: a survivor keeps its name and address",
+				current.Name, current.Address, offered.Name, offered.Address)
+		}
+		staged.Managers = append(staged.Managers, offered)
+	}
+	if replacement.StagedManagers != nil {
+		if replacement.StagedManagers.EqualVT(staged) {
+			return nil
+		}
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "another manager set is already staged: complete or cancel the replacement")
+	}
+	accepted := []*api.Manager{replacement.Newcomer}
+	for _, manager := range staged.Managers {
+		if manager == replacement.Newcomer {
+			continue
+		}
+		if err := s.checkKeysFresh(manager, accepted); err != nil {
+			return err
+		}
+		accepted = append(accepted, manager)
+	}
+	s.setReplacement(&api.Replacement{Index: replacement.Index, Newcomer: replacement.Newcomer, StagedManagers: staged})
+	return nil
+}
+
+func (s *State) completeReplacement(setHash []byte) error {
+	replacement := s.membership.Replacement
+	if replacement == nil {
+		return errNoReplacement
+	}
+	stagedHash := certificate.HashManagerSet(replacement.StagedManagers)
+	if replacement.StagedManagers == nil || !equalsHash(setHash, stagedHash) {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager set %.32x is not staged", setHash)
+	}
+	if err := s.checkSurvivorsReport(replacement.Index); err != nil {
+		return err
+	}
+	if err := s.checkAllShared(stagedHash); err != nil {
+		return err
+	}
+	s.membership = s.membership.CloneVT()
+	s.membership.EpochEnded = true
+	return nil
+}
+
+func (s *State) cancelReplacement() error {
+	if s.membership.Replacement == nil {
+		return errNoReplacement
+	}
+	if s.membership.Replacement.StagedManagers != nil {
+		s.retainShares(s.managers.Hash())
+	}
+	s.setReplacement(nil)
+	return nil
+}
+
+// endEpoch drops what the old managers contributed. It runs in the last block of the epoch, so that the state hash
+// covers it. An unconfirmed claim of the replaced manager could otherwise pair with one of a later liar.
+func (s *State) endEpoch() {
+	s.retainShares(certificate.HashManagerSet(s.NextManagers()))
+	s.witnesses.clearClaims()
+	s.retireManagerKeys()
+}
+
+func (s *State) retireManagerKeys() {
+	retired := &api.RetiredKey{Epoch: s.managers.Epoch()}
+	for _, manager := range s.membership.Managers.Managers {
+		s.retiredKeys.Set(string(manager.SigningKey), retired)
+		s.retiredKeys.Set(string(manager.SealingKey), retired)
+	}
+}
+
+// setFeatureLevel consults the reports and never the FeatureLevel constant, which differs between the replicas
+// during an upgrade. It needs all four, because the manager that is left behind must stop.
+func (s *State) setFeatureLevel(level uint32) error {
+	if level < s.membership.FeatureLevel {
+		return fmt.Errorf("feature level %d is below the cluster's level %d, which never falls", level, s.membership.FeatureLevel)
+	}
+	for index, manager := range s.membership.Managers.Managers {
+		if level > max(s.membership.FeatureLevel, s.witnesses.findRecentReporter(index).GetFeatureLevel()) {
+			return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q has not reported support for feature level %d in the last %d s",
+				manager.Name, level, reportLifetimeMs/1000)
+		}
+	}
+	s.membership = s.membership.CloneVT()
+	s.membership.FeatureLevel = level
+	return nil
+}

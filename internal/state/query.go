@@ -1,0 +1,124 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// Query answers one page of query for the key reader. The answer depends only on s and the arguments.
+func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.QueryResult {
+	result, err := s.answerQuery(reader, query)
+	if err != nil {
+		return &api.QueryResult{Code: getRejectionCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
+	}
+	return result
+}
+
+func (s *State) answerQuery(reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	signer, found := s.findSigner(reader)
+	operator, kind := signer.operator, query.GetKind()
+	switch {
+	case !found:
+		return nil, reject(denied, "key %s is not an operator of this cluster", reader)
+	case operator == nil && kind != api.QueryKind_QUERY_KIND_COMMAND:
+		return nil, reject(denied, "join token %q may read only the results of its own commands", signer.name)
+	case (kind == api.QueryKind_QUERY_KIND_OPERATORS || kind == api.QueryKind_QUERY_KIND_JOIN_TOKENS) && !isAdministrator(operator):
+		return nil, reject(denied, "listing operators and join tokens needs the role admin, and operator %q has the role %s",
+			operator.Name, formatRole(operator.Role))
+	}
+	result := &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED}
+	switch kind {
+	case api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_SERVICE, api.QueryKind_QUERY_KIND_TASKS,
+		api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_ENDPOINTS:
+		return s.fleet.Query(query, operator.ServicePrefix), nil
+	case api.QueryKind_QUERY_KIND_CLUSTER:
+		result.Cluster = s.describeCluster()
+	case api.QueryKind_QUERY_KIND_OPERATORS:
+		result.Operators, result.NextPageToken = fillPage(s.operators.byName.Ascend(string(query.PageToken)), query.Limit)
+	case api.QueryKind_QUERY_KIND_JOIN_TOKENS:
+		result.JoinTokens, result.NextPageToken = fillPage(s.joinTokens.byName.Ascend(string(query.PageToken)), query.Limit)
+	case api.QueryKind_QUERY_KIND_SECRETS:
+		return result, s.querySecrets(operator, query, result)
+	case api.QueryKind_QUERY_KIND_EVENTS:
+		result.Events, result.NextPageToken = fillPage(s.listEventsFrom(operator, query), 0)
+	case api.QueryKind_QUERY_KIND_COMMAND:
+		stored, commandSigner, found := s.sessions.findResult(query.CommandId)
+		if !found || commandSigner != reader && (operator == nil || operator.ServicePrefix != "") {
+			return nil, reject(api.ResultCode_RESULT_CODE_NOT_FOUND,
+				"command %.32x has no stored result: it has not executed, or its client acknowledged the result, or its session expired", query.CommandId)
+		}
+		result.CommandResult = stored
+	default:
+		return nil, fmt.Errorf("query kind %d is unknown", kind)
+	}
+	return result, nil
+}
+
+// fillPage takes at most limit items (0 for any number) and about pageBytes from items, which yields each item
+// with the page token that starts at it.
+func fillPage[V api.Message](items iter.Seq2[string, V], limit uint32) (page []V, nextPageToken []byte) {
+	byteCount := 0
+	for token, item := range items {
+		if byteCount >= pageBytes || limit > 0 && uint32(len(page)) == limit {
+			return page, []byte(token)
+		}
+		page = append(page, item)
+		byteCount += item.SizeVT()
+	}
+	return page, nil
+}
+
+func (s *State) describeCluster() *api.ClusterInfo {
+	info := &api.ClusterInfo{
+		Managers: s.membership.Managers, TimeMs: s.header.TimeMs, RecoveryKey: s.membership.RecoveryKey,
+		Replacement: s.membership.Replacement, FeatureLevel: s.membership.FeatureLevel,
+		Fleet: s.fleet.Summarize(), CommandCount: s.header.CommandCount,
+	}
+	for index := range uint32(certificate.ManagerCount) {
+		reporter, _ := s.witnesses.reporters.Get(index)
+		info.Reporters = append(info.Reporters, &api.ReporterInfo{
+			ReportedAtMs: reporter.GetReportedAtMs(), ClockMs: reporter.GetClockMs(), FeatureLevel: reporter.GetFeatureLevel(),
+		})
+	}
+	return info
+}
+
+func (s *State) querySecrets(reader *api.Operator, query *api.Query, result *api.QueryResult) error {
+	if query.Secret != "" {
+		if err := checkPrefix(reader, query.Secret); err != nil {
+			return err
+		}
+		stored, found := s.secrets.Get(query.Secret)
+		if !found {
+			return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", query.Secret)
+		}
+		result.Secrets = []*api.SecretInfo{s.describeSecret(query.Secret, stored)}
+		return nil
+	}
+	result.Secrets, result.NextPageToken = fillPage(func(yield func(string, *api.SecretInfo) bool) {
+		for name, stored := range s.secrets.Ascend(max(string(query.PageToken), reader.ServicePrefix)) {
+			if !strings.HasPrefix(name, reader.ServicePrefix) || !yield(name, s.describeSecret(name, stored)) {
+				return
+			}
+		}
+	}, query.Limit)
+	return nil
+}
+
+// listEventsFrom yields the selected events from the query's page token on. A token is a big-endian event number.
+func (s *State) listEventsFrom(reader *api.Operator, query *api.Query) iter.Seq2[string, *api.Event] {
+	return func(yield func(string, *api.Event) bool) {
+		for _, event := range s.selectEvents(reader, query) {
+			token := string(binary.BigEndian.AppendUint64(nil, event.Number))
+			if token >= string(query.PageToken) && !yield(token, event) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,285 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state/fleet"
+)
+
+func encodePayloadKey(name string, version uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(name), version))
+}
+
+func getNewestVersion(stored *api.Secret) *api.SecretVersion {
+	if stored == nil {
+		return nil
+	}
+	return stored.Versions[len(stored.Versions)-1]
+}
+
+// findVersionIndex returns the index of version in stored.Versions, or -1.
+func findVersionIndex(stored *api.Secret, version uint64) int {
+	return slices.IndexFunc(stored.GetVersions(), func(other *api.SecretVersion) bool { return other.Version == version })
+}
+
+// findShares returns the shares of version for the manager set with setHash, or nil.
+func findShares(version *api.SecretVersion, setHash certificate.Hash) *api.SecretShares {
+	for _, shares := range version.Shares {
+		if equalsHash(shares.ManagerSetHash, setHash) {
+			return shares
+		}
+	}
+	return nil
+}
+
+// resolveSecret is the fleet.SecretResolver of s.
+func (s *State) resolveSecret(name string) (version uint64, digest []byte, found bool) {
+	stored, found := s.secrets.Get(name)
+	newest := getNewestVersion(stored)
+	return newest.GetVersion(), newest.GetDigest(), found
+}
+
+// GetSecretForWorker returns the ciphertext of a secret and the share that is sealed to one manager of the current
+// set, if the worker's assignment holds a task that uses that version.
+func (s *State) GetSecretForWorker(workerIndex uint32, name string, version uint64, managerIndex int) (*api.SecretPayload, []byte, error) {
+	stored, _ := s.secrets.Get(name)
+	index := findVersionIndex(stored, version)
+	if index < 0 || !s.fleet.WorkerUsesSecret(workerIndex, name, version) {
+		return nil, nil, fmt.Errorf("no task of the worker uses version %d of secret %.64q", version, name)
+	}
+	sealedShares := findShares(stored.Versions[index], s.managers.Hash()).GetSealedShares()
+	if managerIndex < 0 || managerIndex >= len(sealedShares) {
+		return nil, nil, fmt.Errorf("version %d of secret %q has no share for manager %d of epoch %d", version, name, managerIndex, s.managers.Epoch())
+	}
+	payload, _ := s.payloads.Get(encodePayloadKey(name, version))
+	return payload, sealedShares[managerIndex], nil
+}
+
+// normalizePayload validates the shape of payload, and returns a copy without unknown fields.
+func normalizePayload(payload *api.SecretPayload) (*api.SecretPayload, error) {
+	switch size := len(payload.GetCiphertext()); {
+	case payload.GetFormatVersion() != secret.FormatVersion:
+		return nil, fmt.Errorf("secret payload has format version %d, expected %d", payload.GetFormatVersion(), secret.FormatVersion)
+	case size < secret.CiphertextOverheadBytes || size > secret.MaxCiphertextBytes:
+		return nil, fmt.Errorf("secret ciphertext has %d bytes, expected %d to %d", size, secret.CiphertextOverheadBytes, secret.MaxCiphertextBytes)
+	case len(payload.KeyCommitment) != len(certificate.Hash{}):
+		return nil, fmt.Errorf("secret key_commitment has %d bytes, expected %d", len(payload.KeyCommitment), len(certificate.Hash{}))
+	case len(payload.RecoverySealedKey) != secret.SealedKeyBytes:
+		return nil, fmt.Errorf("secret recovery_sealed_key has %d bytes, expected %d", len(payload.RecoverySealedKey), secret.SealedKeyBytes)
+	}
+	return &api.SecretPayload{
+		FormatVersion: payload.FormatVersion, Ciphertext: payload.Ciphertext,
+		KeyCommitment: payload.KeyCommitment, RecoverySealedKey: payload.RecoverySealedKey,
+	}, nil
+}
+
+// normalizeShares checks that shares are addressed to set, and returns a copy without unknown fields.
+func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.SecretShares, error) {
+	if hash := certificate.HashManagerSet(set); shares.GetEpoch() != set.Epoch || !equalsHash(shares.ManagerSetHash, hash) {
+		return nil, reject(api.ResultCode_RESULT_CODE_WRONG_EPOCH, "the shares are sealed to manager set %.32x of epoch %d, expected %s of epoch %d",
+			shares.GetManagerSetHash(), shares.GetEpoch(), hash, set.Epoch)
+	}
+	if len(shares.SealedShares) != certificate.ManagerCount {
+		return nil, fmt.Errorf("secret has %d sealed shares, expected %d", len(shares.SealedShares), certificate.ManagerCount)
+	}
+	for index, share := range shares.SealedShares {
+		if len(share) != secret.SealedKeyBytes {
+			return nil, fmt.Errorf("sealed share %d has %d bytes, expected %d", index, len(share), secret.SealedKeyBytes)
+		}
+	}
+	return &api.SecretShares{Epoch: shares.Epoch, ManagerSetHash: shares.ManagerSetHash, SealedShares: shares.SealedShares}, nil
+}
+
+// partitionVersions splits versions into those that a task spec still uses and the others.
+func (s *State) partitionVersions(name string, versions []*api.SecretVersion) (used, unused []*api.SecretVersion) {
+	for _, version := range versions {
+		if s.fleet.IsSecretVersionUsed(name, version.Version) {
+			used = append(used, version)
+		} else {
+			unused = append(unused, version)
+		}
+	}
+	return used, unused
+}
+
+func sumCiphertextBytes(versions []*api.SecretVersion) (total uint64) {
+	for _, version := range versions {
+		total += uint64(version.CiphertextBytes)
+	}
+	return total
+}
+
+func (s *State) deletePayloads(name string, versions []*api.SecretVersion) {
+	for _, version := range versions {
+		s.payloads.Delete(encodePayloadKey(name, version.Version))
+	}
+	s.header.SecretBytes -= sumCiphertextBytes(versions)
+}
+
+func (s *State) putSecret(commandID certificate.Hash, operation *api.PutSecret) error {
+	name := operation.GetName()
+	if err := fleet.ValidateName("secret", name); err != nil {
+		return err
+	}
+	labels, err := fleet.NormalizeLabels(operation.Labels)
+	if err != nil {
+		return err
+	}
+	payload, err := normalizePayload(operation.Payload)
+	if err != nil {
+		return err
+	}
+	shares, err := normalizeShares(operation.Shares, s.membership.Managers)
+	if err != nil {
+		return err
+	}
+	existing, exists := s.secrets.Get(name)
+	used, unused := s.partitionVersions(name, existing.GetVersions())
+	totalBytes := s.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext))
+	switch {
+	case operation.Mode < api.WriteMode_WRITE_MODE_UPSERT || operation.Mode > api.WriteMode_WRITE_MODE_UPDATE:
+		return fmt.Errorf("write mode %d is unknown", operation.Mode)
+	case exists && operation.Mode == api.WriteMode_WRITE_MODE_CREATE:
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q already exists", name)
+	case !exists && operation.Mode == api.WriteMode_WRITE_MODE_UPDATE:
+		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %q does not exist", name)
+	case !exists && s.secrets.Len() >= MaxSecrets:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d secrets, which is the limit", MaxSecrets)
+	case len(used) >= MaxSecretVersions:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"secret %q has %d versions in use, which is the limit: let the rollouts of its services finish", name, len(used))
+	case totalBytes > MaxTotalSecretBytes:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "secrets would take %d bytes, limit %d", totalBytes, MaxTotalSecretBytes)
+	}
+
+	digest := secret.Digest(payload)
+	version := &api.SecretVersion{
+		Version: getNewestVersion(existing).GetVersion() + 1, Digest: digest[:],
+		CiphertextBytes: uint32(len(payload.Ciphertext)), Shares: []*api.SecretShares{shares},
+	}
+	stored := &api.Secret{Labels: labels, CreatedAtMs: s.header.TimeMs, UpdatedAtMs: s.header.TimeMs, Versions: append(used, version)}
+	if exists {
+		stored.CreatedAtMs = existing.CreatedAtMs
+		if len(labels) == 0 {
+			stored.Labels = existing.Labels
+		}
+	}
+	s.deletePayloads(name, unused)
+	s.payloads.Set(encodePayloadKey(name, version.Version), payload)
+	s.header.SecretBytes = totalBytes
+	s.secrets.Set(name, stored)
+	s.fleet.RollSecret(commandID, name, version.Version, version.Digest)
+	return nil
+}
+
+func (s *State) removeSecret(name string) error {
+	stored, found := s.secrets.Get(name)
+	if !found {
+		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
+	}
+	if service, found := s.fleet.FindSecretConsumer(name); found {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q is in use by service %q", name, service)
+	}
+	s.deletePayloads(name, stored.Versions)
+	s.secrets.Delete(name)
+	return nil
+}
+
+func (s *State) reshareSecret(operation *api.ReshareSecret) error {
+	set := s.membership.Managers
+	if staged := s.membership.Replacement.GetStagedManagers(); staged != nil && operation.GetShares().GetEpoch() != set.Epoch {
+		set = staged
+	}
+	shares, err := normalizeShares(operation.GetShares(), set)
+	if err != nil {
+		return err
+	}
+	stored, _ := s.secrets.Get(operation.Name)
+	index := findVersionIndex(stored, operation.Version)
+	switch {
+	case index < 0 && operation.Version != 0 && operation.Version < getNewestVersion(stored).GetVersion():
+		// The sweep deleted the version after the client had listed it. It needs no shares.
+		return nil
+	case index < 0:
+		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "version %d of secret %.64q does not exist", operation.Version, operation.Name)
+	case !bytes.Equal(stored.Versions[index].Digest, operation.Digest):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has digest %x, and the shares are for %.32x",
+			operation.Version, operation.Name, stored.Versions[index].Digest, operation.Digest)
+	}
+	stored = stored.CloneVT()
+	version := stored.Versions[index]
+	version.Shares = slices.DeleteFunc(version.Shares, func(other *api.SecretShares) bool { return other.Epoch == shares.Epoch })
+	version.Shares = append(version.Shares, shares)
+	s.secrets.Set(operation.Name, stored)
+	return nil
+}
+
+// retainShares deletes all shares but those for the manager set with setHash.
+func (s *State) retainShares(setHash certificate.Hash) {
+	isObsolete := func(shares *api.SecretShares) bool { return !equalsHash(shares.ManagerSetHash, setHash) }
+	var names []string
+	for name, stored := range s.secrets.All() {
+		if slices.ContainsFunc(stored.Versions, func(version *api.SecretVersion) bool { return slices.ContainsFunc(version.Shares, isObsolete) }) {
+			names = append(names, name)
+		}
+	}
+	for _, name := range names {
+		stored, _ := s.secrets.Get(name)
+		stored = stored.CloneVT()
+		for _, version := range stored.Versions {
+			version.Shares = slices.DeleteFunc(version.Shares, isObsolete)
+		}
+		s.secrets.Set(name, stored)
+	}
+}
+
+// checkAllShared rejects a manager set for which some stored version of a secret has no shares.
+func (s *State) checkAllShared(setHash certificate.Hash) error {
+	for name, stored := range s.secrets.All() {
+		for _, version := range stored.Versions {
+			if findShares(version, setHash) == nil {
+				return reject(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has no shares for the staged manager set", version.Version, name)
+			}
+		}
+	}
+	return nil
+}
+
+// sweepSecrets visits the next few secrets, and deletes their superseded versions that nothing uses.
+func (s *State) sweepSecrets() {
+	var names []string
+	names, s.header.SecretCursor = listKeysFrom(&s.secrets, s.header.SecretCursor, secretSweepRows)
+	for _, name := range names {
+		stored, _ := s.secrets.Get(name)
+		used, unused := s.partitionVersions(name, stored.Versions[:len(stored.Versions)-1])
+		if len(unused) > 0 {
+			s.deletePayloads(name, unused)
+			s.secrets.Set(name, &api.Secret{
+				Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs,
+				Versions: append(used, getNewestVersion(stored)),
+			})
+		}
+	}
+}
+
+func (s *State) describeSecret(name string, stored *api.Secret) *api.SecretInfo {
+	info := &api.SecretInfo{Name: name, Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs}
+	for _, version := range stored.Versions {
+		payload, _ := s.payloads.Get(encodePayloadKey(name, version.Version))
+		versionInfo := &api.SecretVersionInfo{
+			Version: version.Version, Digest: version.Digest, CiphertextBytes: version.CiphertextBytes,
+			KeyCommitment: payload.GetKeyCommitment(), RecoverySealedKey: payload.GetRecoverySealedKey(),
+		}
+		for _, shares := range version.Shares {
+			versionInfo.ManagerSetHashes = append(versionInfo.ManagerSetHashes, shares.ManagerSetHash)
+		}
+		info.Versions = append(info.Versions, versionInfo)
+	}
+	return info
+}

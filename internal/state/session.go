@@ -1,0 +1,209 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Class says what executing a command on a state would do.
+type Class int
+
+// The classes of a command. Only an Executable one changes the state.
+const (
+	// Executable commands consume their sequence number and produce a result, which may be a rejection.
+	Executable Class = iota
+	// Future commands may become executable: an earlier sequence number is missing, cluster time is too far
+	// behind the session's expiry, the signer is over its storage limit, or the epoch has ended.
+	Future
+	// Executed commands have produced their result.
+	Executed
+	// Dead commands produce no result: the session has expired, the signer is unknown, or another command
+	// consumed the sequence number.
+	Dead
+)
+
+// String returns the name of the class.
+func (c Class) String() string { return [...]string{"executable", "future", "executed", "dead"}[c] }
+
+// The layout of a session's table key. The expiry comes first, so that expired sessions are a prefix of the table.
+// A result's key is its session's key followed by the big-endian sequence number.
+const (
+	signerOffset   = 8
+	signerEnd      = signerOffset + len(certificate.PublicKey{})
+	sessionKeySize = signerEnd + SessionIDSize
+	resultKeySize  = sessionKeySize + 8
+)
+
+func (k *SessionKey) encode() string {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, sessionKeySize), uint64(k.ExpiresAtMs))
+	return string(append(append(encoded, k.Signer[:]...), k.ID[:]...))
+}
+
+func encodeResultKey(sessionKey string, sequence uint64) string {
+	return string(binary.BigEndian.AppendUint64(append(make([]byte, 0, resultKeySize), sessionKey...), sequence))
+}
+
+// sessionStore holds the sessions and their unacknowledged results. Sessions outlive their signer's rights:
+// otherwise adding a removed key again would make its old commands executable a second time.
+type sessionStore struct {
+	sessions table.Table[string, *api.Session]
+	results  table.Table[string, *api.Result]
+
+	// Derived from the tables: result keys by command ID, and the bytes charged by signer and in total.
+	resultKeys table.Map[string, string]
+	usage      table.Map[string, int]
+	totalUsage int
+}
+
+func (s *sessionStore) fork() sessionStore {
+	return sessionStore{
+		sessions: s.sessions.Fork(), results: s.results.Fork(),
+		resultKeys: s.resultKeys.Fork(), usage: s.usage.Fork(), totalUsage: s.totalUsage,
+	}
+}
+
+// GetSessionProgress returns the sequence number that the session executes next, and the highest one whose result
+// the client has acknowledged. For a session without a record they are 1 and 0.
+func (s *State) GetSessionProgress(key SessionKey) (nextSequence, acknowledgedSequence uint64) {
+	session, _ := s.sessions.sessions.Get(key.encode())
+	return session.GetExecutedSequence() + 1, session.GetAcknowledgedSequence()
+}
+
+// Classify says what command would do in a block on top of s that has no reports and no other commands.
+func (s *State) Classify(command *Command) Class { return s.admitCommand(command).class }
+
+// admission is the class of a command and, for an executable one, what was looked up to find it.
+type admission struct {
+	class      Class
+	signer     signer
+	sessionKey string
+	// session is nil for the first command of a session.
+	session *api.Session
+}
+
+func (s *State) admitCommand(command *Command) admission {
+	body, timeMs := command.Body, s.header.TimeMs
+	if command.Session.ExpiresAtMs <= timeMs {
+		return admission{class: Dead}
+	}
+	sessionKey := command.Session.encode()
+	session, _ := s.sessions.sessions.Get(sessionKey)
+	if body.Sequence <= session.GetExecutedSequence() {
+		if result, found := s.sessions.results.Get(encodeResultKey(sessionKey, body.Sequence)); found && !equalsHash(result.CommandId, command.ID) {
+			return admission{class: Dead}
+		}
+		return admission{class: Executed}
+	}
+	signer, found := s.findSigner(command.Signer)
+	if !found {
+		return admission{class: Dead}
+	}
+	// Cluster time lags in a new cluster and after an outage, when clients already date sessions from real clocks.
+	isEarly := timeMs == 0 || command.Session.ExpiresAtMs > timeMs+api.MaxSessionLifetime.Milliseconds()
+	freesResults := body.AcknowledgedSequence > session.GetAcknowledgedSequence()
+	if isEarly || body.Sequence != session.GetExecutedSequence()+1 || s.membership.EpochEnded ||
+		!freesResults && s.sessions.exceedsUsage(command.Signer, signerLimitBytes, clusterLimitBytes) {
+		return admission{class: Future}
+	}
+	return admission{class: Executable, signer: signer, sessionKey: sessionKey, session: session}
+}
+
+func (s *sessionStore) exceedsUsage(signer certificate.PublicKey, signerBytes, clusterBytes int) bool {
+	if s.totalUsage <= signerBytes {
+		return false
+	}
+	usage, _ := s.usage.Get(string(signer[:]))
+	return usage > signerBytes || s.totalUsage > clusterBytes && usage > signerReserveBytes
+}
+
+// addUsage charges byteCount, which may be negative, to the signer of a session key or result key.
+func (s *sessionStore) addUsage(key string, byteCount int) {
+	signer := key[signerOffset:signerEnd]
+	s.totalUsage += byteCount
+	if usage, _ := s.usage.Get(signer); usage+byteCount == 0 {
+		s.usage.Delete(signer)
+	} else {
+		s.usage.Set(signer, usage+byteCount)
+	}
+}
+
+func (s *sessionStore) acknowledgeResults(sessionKey string, session *api.Session, acknowledgedSequence uint64) {
+	for sequence := session.GetAcknowledgedSequence() + 1; sequence <= acknowledgedSequence; sequence++ {
+		s.deleteResult(encodeResultKey(sessionKey, sequence))
+	}
+}
+
+func (s *sessionStore) recordResult(sessionKey string, session *api.Session, command *api.Command, result *api.Result) {
+	if session == nil {
+		s.addUsage(sessionKey, recordOverheadBytes)
+	}
+	s.sessions.Set(sessionKey, &api.Session{
+		ExecutedSequence:     command.Sequence,
+		AcknowledgedSequence: max(command.AcknowledgedSequence, session.GetAcknowledgedSequence()),
+	})
+	key := encodeResultKey(sessionKey, command.Sequence)
+	s.results.Set(key, result)
+	s.indexResult(key, result)
+}
+
+func (s *sessionStore) indexResult(key string, result *api.Result) {
+	s.resultKeys.Set(string(result.CommandId), key)
+	s.addUsage(key, recordOverheadBytes+result.SizeVT())
+}
+
+func (s *sessionStore) deleteResult(key string) {
+	if result, found := s.results.Get(key); found {
+		s.results.Delete(key)
+		s.resultKeys.Delete(string(result.CommandId))
+		s.addUsage(key, -recordOverheadBytes-result.SizeVT())
+	}
+}
+
+// findResult returns the stored result of a command, and the key that signed it.
+func (s *sessionStore) findResult(commandID []byte) (*api.Result, certificate.PublicKey, bool) {
+	key, found := s.resultKeys.Get(string(commandID))
+	if !found {
+		return nil, certificate.PublicKey{}, false
+	}
+	result, found := s.results.Get(key)
+	return result, certificate.PublicKey([]byte(key[signerOffset:signerEnd])), found
+}
+
+// sweepExpired deletes at most rowCount rows of expired sessions. A command of an expired session is Dead whether
+// or not its record still exists.
+func (s *sessionStore) sweepExpired(timeMs int64, rowCount int) {
+	for range rowCount {
+		sessionKey, _, found := s.sessions.Min()
+		if !found || int64(binary.BigEndian.Uint64([]byte(sessionKey[:signerOffset]))) > timeMs {
+			return
+		}
+		if resultKey, _, found := s.results.Min(); found && strings.HasPrefix(resultKey, sessionKey) {
+			s.deleteResult(resultKey)
+			continue
+		}
+		s.sessions.Delete(sessionKey)
+		s.addUsage(sessionKey, -recordOverheadBytes)
+	}
+}
+
+// rebuildIndexes computes the derived fields from tables that were read from a snapshot.
+func (s *sessionStore) rebuildIndexes() error {
+	for key := range s.sessions.All() {
+		if len(key) != sessionKeySize {
+			return fmt.Errorf("session key has %d bytes, expected %d", len(key), sessionKeySize)
+		}
+		s.addUsage(key, recordOverheadBytes)
+	}
+	for key, result := range s.results.All() {
+		if len(key) != resultKeySize {
+			return fmt.Errorf("result key has %d bytes, expected %d", len(key), resultKeySize)
+		}
+		s.indexResult(key, result)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// A snapshot is snapshotMagic, snapshotVersion, the state hash, the header, the membership, the tables in the order
+// of listTables, and the fleet. The state hash chains writes, so it cannot be recomputed from a snapshot: the reader
+// must authenticate the bytes by their digest.
+const (
+	snapshotMagic   = "quorate/snapshot"
+	snapshotVersion = 1
+)
+
+// WriteSnapshot writes s to output. Equal states give equal bytes.
+func (s *State) WriteSnapshot(output io.Writer) error {
+	writer := table.NewWriter(output)
+	writer.WriteBytes([]byte(snapshotMagic))
+	writer.WriteUint(snapshotVersion)
+	writer.WriteBytes(s.hash[:])
+	writer.WriteMessage(s.header)
+	writer.WriteMessage(s.membership)
+	for _, rows := range s.listTables() {
+		rows.WriteSnapshot(writer)
+	}
+	s.fleet.WriteSnapshot(writer)
+	return writer.Flush()
+}
+
+// ReadSnapshot reverses WriteSnapshot. It reads input to its end.
+func ReadSnapshot(input io.Reader) (*State, error) {
+	reader := table.NewReader(input)
+	if string(reader.ReadBytes()) != snapshotMagic {
+		reader.Fail(errors.New("the data is not a state snapshot"))
+	}
+	if version := reader.ReadUint(); version != snapshotVersion {
+		reader.Fail(fmt.Errorf("format version is %d, expected %d", version, snapshotVersion))
+	}
+	s := &State{header: &api.StateHeader{}, membership: &api.Membership{}}
+	if size := copy(s.hash[:], reader.ReadBytes()); size != len(s.hash) {
+		reader.Fail(fmt.Errorf("state hash has %d bytes, expected %d", size, len(s.hash)))
+	}
+	reader.ReadMessage(s.header)
+	reader.ReadMessage(s.membership)
+	if level := s.membership.FeatureLevel; level > FeatureLevel {
+		reader.Fail(fmt.Errorf("the cluster has feature level %d, and this release supports %d: upgrade it", level, FeatureLevel))
+	}
+	table.ReadSnapshot(reader, &s.retiredKeys)
+	table.ReadSnapshot(reader, &s.operators.byName)
+	table.ReadSnapshot(reader, &s.joinTokens.byName)
+	table.ReadSnapshot(reader, &s.sessions.sessions)
+	table.ReadSnapshot(reader, &s.sessions.results)
+	table.ReadSnapshot(reader, &s.secrets)
+	table.ReadSnapshot(reader, &s.payloads)
+	table.ReadSnapshot(reader, &s.witnesses.reporters)
+	table.ReadSnapshot(reader, &s.witnesses.timeSamples)
+	table.ReadSnapshot(reader, &s.witnesses.suspects)
+	table.ReadSnapshot(reader, &s.witnesses.claims)
+	for class := range s.events {
+		table.ReadSnapshot(reader, &s.events[class])
+	}
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.fleet, err = fleet.ReadSnapshot(reader); err != nil {
+		return nil, err
+	}
+	reader.Fail(s.rebuildIndexes())
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// rebuildIndexes computes the derived fields, and checks the invariants that slice indexes rely on.
+func (s *State) rebuildIndexes() (err error) {
+	if size := len(s.membership.ClusterId); size != len(certificate.Hash{}) {
+		return fmt.Errorf("cluster ID has %d bytes, expected %d", size, len(certificate.Hash{}))
+	}
+	if s.managers, err = certificate.NewManagers(certificate.Hash(s.membership.ClusterId), s.membership.Managers); err != nil {
+		return err
+	}
+	if replacement := s.membership.Replacement; replacement != nil && (replacement.Index >= certificate.ManagerCount || replacement.Newcomer == nil) {
+		return fmt.Errorf("the replacement of manager %d is malformed", replacement.Index)
+	}
+	for name, stored := range s.secrets.All() {
+		if len(stored.Versions) == 0 {
+			return fmt.Errorf("secret %.64q has no version", name)
+		}
+	}
+	for taskID, claims := range s.witnesses.claims.All() {
+		if len(claims.Facts) != certificate.ManagerCount {
+			return fmt.Errorf("task %d has %d claims, expected %d", taskID, len(claims.Facts), certificate.ManagerCount)
+		}
+	}
+	s.operators.rebuildIndex()
+	s.joinTokens.rebuildIndex()
+	return s.sessions.rebuildIndexes()
+}
+
+// Restore returns the state at height 0 of a new cluster whose genesis names the snapshot backup.
+//
+// Services, tasks, workers, secrets, events and operators below the role admin are kept. Managers and
+// administrators come from the genesis. Sessions, join tokens, unconfirmed claims and secret shares are dropped:
+// the administrator reshares the secrets with the recovery key.
+func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
+	genesis, hasher := trust.Genesis(), sha256.New()
+	old, err := ReadSnapshot(io.TeeReader(backup, hasher))
+	if err != nil {
+		return nil, err
+	}
+	if digest := hasher.Sum(nil); !bytes.Equal(digest, genesis.RestoredSnapshotDigest) {
+		return nil, fmt.Errorf("the backup snapshot has digest %x, and the genesis names %x", digest, genesis.RestoredSnapshotDigest)
+	}
+	if old.secrets.Len() > 0 && !bytes.Equal(old.membership.RecoveryKey, genesis.RecoveryKey) {
+		return nil, fmt.Errorf("the backup's secrets are sealed to recovery key %x, and the genesis has %x", old.membership.RecoveryKey, genesis.RecoveryKey)
+	}
+	s := old.fork()
+	s.header.Height = 0
+	s.joinTokens, s.sessions, s.witnesses = keyring[*api.JoinToken]{}, sessionStore{}, witnessStore{}
+	s.retainShares(certificate.Hash{})
+	s.retireManagerKeys()
+	for _, operator := range old.operators.byName.All() {
+		isSuperseded := slices.ContainsFunc(genesis.Administrators, func(administrator *api.Administrator) bool {
+			return administrator.Name == operator.Name || bytes.Equal(administrator.Key, operator.Key)
+		})
+		if isSuperseded || isAdministrator(operator) {
+			s.operators.delete(operator)
+		}
+	}
+	s.appendEvent(eventClassAccess, &api.Event{
+		Action: "cluster.restore", Message: fmt.Sprintf("from cluster %s at height %d", old.ClusterID(), old.Height()),
+	})
+	return s.applyGenesis(trust, old.membership.FeatureLevel)
+}

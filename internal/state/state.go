@@ -1,0 +1,162 @@
+// Package state is the replicated state machine: sessions, operators, join tokens, secrets, the manager set,
+// witness reports and the event trail, around the services, tasks and workers of package fleet.
+//
+// A State is immutable. Execute returns a new version that shares all unchanged rows with its parent, so a
+// block costs only what it changes, and speculative and committed versions coexist. Execution is total and
+// deterministic: it reads no clock, and every input, however malformed, has a defined outcome.
+package state
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// FeatureLevel is the newest state machine behavior that this release implements.
+const FeatureLevel = 1
+
+// initialFeatureLevel is the level of a new cluster.
+const initialFeatureLevel = 1
+
+// State is the cluster state after one block. It is safe for concurrent use. Callers must not modify the
+// messages that its methods return.
+type State struct {
+	hash certificate.Hash
+	// header is the only message that is modified in place: fork copies it.
+	header     *api.StateHeader
+	membership *api.Membership
+	// managers is membership.Managers, validated.
+	managers    *certificate.Managers
+	retiredKeys table.Table[string, *api.RetiredKey]
+
+	operators  keyring[*api.Operator]
+	joinTokens keyring[*api.JoinToken]
+	sessions   sessionStore
+	secrets    table.Table[string, *api.Secret]
+	// payloads is keyed by encodePayloadKey.
+	payloads  table.Table[string, *api.SecretPayload]
+	witnesses witnessStore
+	events    [eventClassCount]table.Table[uint64, *api.Event]
+	fleet     *fleet.Fleet
+}
+
+// New returns the state of a new cluster at height 0.
+func New(trust *certificate.Trust) (*State, error) {
+	if digest := trust.Genesis().RestoredSnapshotDigest; len(digest) > 0 {
+		return nil, fmt.Errorf("the genesis starts from the backup snapshot %x, which was not given", digest)
+	}
+	return (&State{header: &api.StateHeader{}, fleet: fleet.New()}).applyGenesis(trust, initialFeatureLevel)
+}
+
+// applyGenesis gives s, which nothing else refers to, the identity and the administrators of trust's genesis.
+func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*State, error) {
+	genesis, clusterID := trust.Genesis(), trust.ClusterID()
+	managers, err := trust.GetManagers(1)
+	if err != nil {
+		return nil, err
+	}
+	s.membership = &api.Membership{ClusterId: clusterID[:], RecoveryKey: genesis.RecoveryKey, FeatureLevel: featureLevel}
+	for index := range certificate.ManagerCount {
+		if err := s.checkKeyUnused(genesis.Managers.Managers[index].SigningKey); err != nil {
+			return nil, fmt.Errorf("genesis: manager %d: %w", index, err)
+		}
+	}
+	s.managers, s.membership.Managers = managers, managers.Set()
+	if len(genesis.Administrators) == 0 {
+		return nil, fmt.Errorf("genesis has no administrator")
+	}
+	for _, administrator := range genesis.Administrators {
+		if err := s.addOperator(&api.Operator{Name: administrator.Name, Key: administrator.Key, Role: api.Role_ROLE_ADMIN}); err != nil {
+			return nil, fmt.Errorf("genesis: administrator %q: %w", administrator.Name, err)
+		}
+	}
+	s.fleet.BeginBlock(0, s.header.TimeMs)
+	if len(genesis.RestoredSnapshotDigest) > 0 {
+		s.fleet.PrepareRestore()
+	}
+	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.
+	s.finishBlock(clusterID, true)
+	return s, nil
+}
+
+// fork returns a writable version of s in O(1). s must not be written while the fork is in use.
+func (s *State) fork() *State {
+	fork := &State{
+		hash:        s.hash,
+		header:      s.header.CloneVT(),
+		membership:  s.membership,
+		managers:    s.managers,
+		retiredKeys: s.retiredKeys.Fork(),
+		operators:   s.operators.fork(),
+		joinTokens:  s.joinTokens.fork(),
+		sessions:    s.sessions.fork(),
+		secrets:     s.secrets.Fork(),
+		payloads:    s.payloads.Fork(),
+		witnesses:   s.witnesses.fork(),
+		fleet:       s.fleet.Fork(),
+	}
+	for class := range s.events {
+		fork.events[class] = s.events[class].Fork()
+	}
+	return fork
+}
+
+// Hash returns the state hash, which chains the writes of every block since the genesis.
+func (s *State) Hash() certificate.Hash { return s.hash }
+
+// AssignmentsRoot returns the root of the Merkle tree of all assignments.
+func (s *State) AssignmentsRoot() certificate.Hash { return s.fleet.AssignmentsRoot() }
+
+// Height returns the height of the last executed block.
+func (s *State) Height() uint64 { return s.header.Height }
+
+// TimeMs returns cluster time, which is 0 until two managers have reported their clocks.
+func (s *State) TimeMs() int64 { return s.header.TimeMs }
+
+// ClusterID returns the ID of the state's cluster.
+func (s *State) ClusterID() certificate.Hash { return s.managers.ClusterID() }
+
+// Managers returns the manager set of the state's epoch.
+func (s *State) Managers() *api.ManagerSet { return s.membership.Managers }
+
+// Replacement returns the manager replacement in progress, or nil. It ends with EnterEpoch.
+func (s *State) Replacement() *api.Replacement { return s.membership.Replacement }
+
+// NextManagers returns the next manager set if the last block ended the epoch, and otherwise nil.
+func (s *State) NextManagers() *api.ManagerSet {
+	if !s.membership.EpochEnded {
+		return nil
+	}
+	return s.membership.Replacement.GetStagedManagers()
+}
+
+// ActiveFeatureLevel returns the cluster's feature level. A release whose FeatureLevel is lower must not execute
+// further blocks.
+func (s *State) ActiveFeatureLevel() uint32 { return s.membership.FeatureLevel }
+
+// Fleet returns the services, tasks and workers, for reading.
+func (s *State) Fleet() *fleet.Fleet { return s.fleet }
+
+// HasWork reports whether an empty block would make progress.
+func (s *State) HasWork() bool { return !s.membership.EpochEnded && s.fleet.HasWork() }
+
+// EnterEpoch returns the state that the epoch of set starts from. It has the same hashes as s, whose hash already
+// covers the next set. If set is not s.NextManagers(), EnterEpoch returns s.
+func (s *State) EnterEpoch(set *api.ManagerSet) *State {
+	managers, err := certificate.NewManagers(s.ClusterID(), set)
+	if err != nil || managers.Hash() != certificate.HashManagerSet(s.NextManagers()) {
+		return s
+	}
+	entered := *s
+	entered.managers = managers
+	entered.membership = s.membership.CloneVT()
+	entered.membership.Managers = entered.membership.Replacement.StagedManagers
+	entered.membership.Replacement, entered.membership.EpochEnded = nil, false
+	return &entered
+}
+
+func equalsHash(encoded []byte, hash certificate.Hash) bool { return bytes.Equal(encoded, hash[:]) }

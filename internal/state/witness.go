@@ -1,0 +1,176 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// witnessStore holds the observations of managers that have not taken effect yet.
+type witnessStore struct {
+	// reporters is keyed by manager index.
+	reporters table.Table[uint32, *api.Reporter]
+	// timeSamples is keyed by height, and covers the last reportLifetimeMs of cluster time.
+	timeSamples table.Table[uint64, *api.TimeSample]
+	// suspects is keyed by worker index.
+	suspects table.Table[uint32, *api.SuspectWorker]
+	// claims is keyed by task ID.
+	claims table.Table[uint64, *api.TaskClaims]
+}
+
+func (w *witnessStore) fork() witnessStore {
+	return witnessStore{reporters: w.reporters.Fork(), timeSamples: w.timeSamples.Fork(), suspects: w.suspects.Fork(), claims: w.claims.Fork()}
+}
+
+func (w *witnessStore) clearClaims() {
+	clearTable(&w.reporters)
+	clearTable(&w.suspects)
+	clearTable(&w.claims)
+}
+
+func clearTable[K table.Key, V api.Message](rows *table.Table[K, V]) {
+	for key, _, found := rows.Min(); found; key, _, found = rows.Min() {
+		rows.Delete(key)
+	}
+}
+
+// GetReportSequence returns the sequence number of the newest report of manager signer in this epoch, or 0.
+func (s *State) GetReportSequence(signer int) uint64 {
+	reporter, _ := s.witnesses.reporters.Get(uint32(signer))
+	return reporter.GetSequence()
+}
+
+// findRecentReporter returns the newest report of manager index if it is recent, and otherwise nil.
+//
+// A leader can hold a signed report back and propose it much later, so the time of execution proves nothing, and
+// the report's clock may be skewed. Its height proves that it was signed after that block had committed.
+func (w *witnessStore) findRecentReporter(index int) *api.Reporter {
+	reporter, _ := w.reporters.Get(uint32(index))
+	if oldestHeight, _, found := w.timeSamples.Min(); !found || reporter.GetHeight() < oldestHeight {
+		return nil
+	}
+	return reporter
+}
+
+// acceptReports stores the reports that are newer than their signer's last one, returns them, and advances cluster
+// time.
+func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
+	var accepted []Report
+	var reporters []*api.Reporter
+	for _, report := range reports {
+		body := report.Body
+		if report.Signer < 0 || report.Signer >= certificate.ManagerCount || body.GetSequence() <= s.GetReportSequence(report.Signer) {
+			continue
+		}
+		reporter := &api.Reporter{
+			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
+			FeatureLevel: body.FeatureLevel, SilentWorkers: sortWorkerList(body.SilentWorkers), HeardWorkers: sortWorkerList(body.HeardWorkers),
+		}
+		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
+		accepted, reporters = append(accepted, report), append(reporters, reporter)
+	}
+	if len(accepted) > 0 {
+		s.advanceTime()
+	}
+	// These rows belong to this block alone, and have not been hashed yet.
+	for _, reporter := range reporters {
+		reporter.ReportedAtMs = s.header.TimeMs
+	}
+	return accepted
+}
+
+func sortWorkerList(indexes []uint32) []uint32 {
+	sorted := slices.Clone(indexes[:min(len(indexes), maxReportedWorkers)])
+	slices.Sort(sorted)
+	return slices.Compact(sorted)
+}
+
+// advanceTime moves cluster time to the second-highest clock: an honest manager has reached it, and two honest
+// managers can raise it.
+func (s *State) advanceTime() {
+	var highest, secondHighest int64
+	for _, reporter := range s.witnesses.reporters.All() {
+		secondHighest = max(secondHighest, min(highest, reporter.ClockMs))
+		highest = max(highest, reporter.ClockMs)
+	}
+	if secondHighest <= s.header.TimeMs {
+		return
+	}
+	s.header.TimeMs = secondHighest
+	samples := &s.witnesses.timeSamples
+	if _, newest, found := samples.Max(); !found || secondHighest >= newest.TimeMs+timeSampleIntervalMs {
+		samples.Set(s.header.Height, &api.TimeSample{TimeMs: secondHighest})
+	}
+	for height, oldest, _ := samples.Min(); oldest.TimeMs < secondHighest-reportLifetimeMs; height, oldest, _ = samples.Min() {
+		samples.Delete(height)
+	}
+}
+
+// listClaimedWorkers returns, in order, the workers that at least claimCount of the sorted lists hold.
+func listClaimedWorkers(lists [certificate.ManagerCount][]uint32, claimCount int) []uint32 {
+	// Such a worker is in one of the shortest lists, so a liar's long list costs only binary searches.
+	slices.SortStableFunc(lists[:], func(left, right []uint32) int { return len(left) - len(right) })
+	candidates := slices.Concat(lists[:len(lists)-claimCount+1]...)
+	slices.Sort(candidates)
+	return slices.DeleteFunc(slices.Compact(candidates), func(worker uint32) bool {
+		count := 0
+		for _, list := range lists {
+			if containsWorker(list, worker) {
+				count++
+			}
+		}
+		return count < claimCount
+	})
+}
+
+func containsWorker(sorted []uint32, worker uint32) bool {
+	_, found := slices.BinarySearch(sorted, worker)
+	return found
+}
+
+// applyLivenessClaims marks workers up or down according to the recent reports.
+func (s *State) applyLivenessClaims() {
+	var reporters [certificate.ManagerCount]*api.Reporter
+	var silentLists, heardLists [certificate.ManagerCount][]uint32
+	for index := range reporters {
+		reporters[index] = s.witnesses.findRecentReporter(index)
+		silentLists[index], heardLists[index] = reporters[index].GetSilentWorkers(), reporters[index].GetHeardWorkers()
+	}
+	for _, worker := range listClaimedWorkers(heardLists, certificate.Witnesses) {
+		if s.fleet.GetWorkerSpec(worker) != nil && s.fleet.IsWorkerDown(worker) {
+			s.fleet.SetWorkerUp(worker)
+		}
+	}
+
+	silent := slices.DeleteFunc(listClaimedWorkers(silentLists, certificate.Quorum), func(worker uint32) bool {
+		return s.fleet.GetWorkerSpec(worker) == nil || s.fleet.IsWorkerDown(worker)
+	})
+	suspects := &s.witnesses.suspects
+	earlierSuspects, _ := listKeysFrom(suspects, 0, suspects.Len())
+	for _, worker := range earlierSuspects {
+		if !containsWorker(silent, worker) {
+			suspects.Delete(worker)
+		}
+	}
+	for _, worker := range silent {
+		suspect, found := suspects.Get(worker)
+		if !found {
+			suspects.Set(worker, &api.SuspectWorker{Height: s.header.Height})
+			continue
+		}
+		// Only claims that were signed after the third one had committed count, so no stock of old reports,
+		// however it is ordered, evicts a worker.
+		renewalCount := 0
+		for _, reporter := range reporters {
+			if reporter.GetHeight() >= suspect.Height && containsWorker(reporter.GetSilentWorkers(), worker) {
+				renewalCount++
+			}
+		}
+		if renewalCount >= certificate.Quorum {
+			suspects.Delete(worker)
+			s.fleet.SetWorkerDown(worker)
+		}
+	}
+}
