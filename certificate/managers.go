@@ -3,6 +3,7 @@ package certificate
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 )
@@ -33,7 +34,7 @@ func NewManagers(clusterID Hash, set *api.ManagerSet) (*Managers, error) {
 	if set.Epoch == 0 {
 		return nil, fmt.Errorf("manager set has epoch 0, expected at least 1")
 	}
-	managers := &Managers{clusterID: clusterID, set: set.CloneVT(), hash: HashManagerSet(set)}
+	managers := &Managers{clusterID: clusterID, set: &api.ManagerSet{Epoch: set.Epoch}, hash: HashManagerSet(set)}
 	for index, manager := range set.Managers {
 		key, err := ParsePublicKey(manager.GetSigningKey())
 		if err != nil {
@@ -43,6 +44,10 @@ func NewManagers(clusterID Hash, set *api.ManagerSet) (*Managers, error) {
 			return nil, fmt.Errorf("managers %d and %d have the same signing key", other, index)
 		}
 		managers.keys[index] = key
+		// Unknown fields are not copied: the set's hash does not cover them.
+		managers.set.Managers = append(managers.set.Managers, &api.Manager{
+			Name: manager.Name, Address: manager.Address, SigningKey: key[:], SealingKey: slices.Clone(manager.SealingKey),
+		})
 		if managers.verifiers[index], err = NewVerifier(key); err != nil {
 			return nil, fmt.Errorf("manager %d: %w", index, err)
 		}
@@ -134,6 +139,19 @@ func (m *Managers) VerifyCommit(commit *api.CommitCertificate) (Checkpoint, erro
 		}
 	}
 	return Checkpoint{}, fmt.Errorf("certificate has valid signatures of %d distinct managers, expected %d", signerCount, Quorum)
+}
+
+// TrimCommit returns a verified commit without the parts that VerifyCommit ignores, which a sender can pad at will.
+func (m *Managers) TrimCommit(commit *api.CommitCertificate) *api.CommitCertificate {
+	trimmed := &api.CommitCertificate{Checkpoint: commit.Checkpoint}
+	var signed [ManagerCount]bool
+	for _, vote := range commit.Signatures {
+		if m.VerifySignature(vote.GetSigner(), DomainBlockVote, commit.Checkpoint, vote.GetSignature()) && !signed[vote.Signer] {
+			signed[vote.Signer] = true
+			trimmed.Signatures = append(trimmed.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
+		}
+	}
+	return trimmed
 }
 
 // VerifyHandover returns the set that succeeds m according to handover.

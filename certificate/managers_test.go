@@ -133,3 +133,33 @@ func TestTrustFollowsHandoversOneEpochAtATime(t *testing.T) {
 		t.Error("Extend modified its receiver")
 	}
 }
+
+func TestTrustKeepsNoUnverifiedBytesOfAHandover(t *testing.T) {
+	trust := newTrust(t, "a")
+	expected := len(extendTrust(t, trust, 1).Encode())
+	unknownField := append([]byte{0xfa, 0x07, 0x80, 0x08}, make([]byte, 1024)...)
+	for name, pad := range map[string]func(*api.Handover){
+		"fourth signature": func(handover *api.Handover) {
+			handover.Certificate.Signatures = append(handover.Certificate.Signatures, &api.Signature{Signature: make([]byte, 1024)})
+		},
+		"handover":    func(handover *api.Handover) { handover.ProtoReflect().SetUnknown(unknownField) },
+		"certificate": func(handover *api.Handover) { handover.Certificate.ProtoReflect().SetUnknown(unknownField) },
+		"signature": func(handover *api.Handover) {
+			handover.Certificate.Signatures[0].ProtoReflect().SetUnknown(unknownField)
+		},
+		"set": func(handover *api.Handover) { handover.NextManagers.ProtoReflect().SetUnknown(unknownField) },
+		"manager": func(handover *api.Handover) {
+			handover.NextManagers.Managers[0].ProtoReflect().SetUnknown(unknownField)
+		},
+	} {
+		handover := signHandover(trust.Current(), newManagerSet(2))
+		pad(handover)
+		extended, err := trust.Extend(handover)
+		if err != nil {
+			t.Fatalf("padded %s: %v", name, err)
+		}
+		if size := len(extended.Encode()); size != expected || !extended.Current().Set().EqualVT(newManagerSet(2)) {
+			t.Errorf("padded %s: the chain has %d bytes, expected %d, or the set keeps the padding", name, size, expected)
+		}
+	}
+}

@@ -93,6 +93,7 @@ func (t *Trust) Extend(handovers ...*api.Handover) (*Trust, error) {
 		if err != nil {
 			return nil, err
 		}
+		handover = &api.Handover{Certificate: t.Current().TrimCommit(handover.Certificate), NextManagers: next.Set()}
 		t = &Trust{
 			encodedGenesis: t.encodedGenesis,
 			genesis:        t.genesis,
