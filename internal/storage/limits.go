@@ -9,7 +9,7 @@ const (
 	// diskSegmentBytes is the size past which Append starts a new segment.
 	diskSegmentBytes = 64 << 20
 	// diskPreallocationBytes is how far past the last record a segment is filled with zeros.
-	diskPreallocationBytes = 1 << 20
+	diskPreallocationBytes = 256 << 10
 	// memorySegmentBytes replaces diskSegmentBytes on vfs.MemFS, where every sync copies the whole file.
 	memorySegmentBytes = 32 << 10
 	// snapshotWritebackBytes is the interval at which a snapshot file starts writeback.
