@@ -1,0 +1,10 @@
+// Command quorate is the command-line client, the manager, the worker and the development cluster.
+package main
+
+import (
+	"os"
+
+	"github.com/quorate/quorate/internal/cli"
+)
+
+func main() { os.Exit(cli.Main()) }

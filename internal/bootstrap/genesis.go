@@ -1,0 +1,118 @@
+// Package bootstrap creates clusters: the genesis, the administrator's files and each manager's first state.
+//
+// Only public data crosses machines. Each manager makes its own keys and exports an identity, the administrator
+// combines four identities into a trust file, and each manager is initialized from that file.
+package bootstrap
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+// The files of an administrator's directory.
+const (
+	// AdminConfigFile holds the administrator's private key and the trust chain.
+	AdminConfigFile = "admin.yaml"
+	// RecoveryKeyFile holds the private recovery key, which decrypts every secret.
+	RecoveryKeyFile = "recovery.key"
+	// TrustFile holds the public trust chain.
+	TrustFile = "cluster.trust"
+)
+
+// DefaultAdminName is the operator name of the first administrator.
+const DefaultAdminName = "admin"
+
+// NewTrust returns the trust chain of a new cluster identity. restoredDigest is nil unless the cluster starts from
+// a backup.
+func NewTrust(managers []*api.Manager, admin *api.Administrator, recoveryKey, restoredDigest []byte) (*certificate.Trust, error) {
+	if err := validateManagers(managers); err != nil {
+		return nil, err
+	}
+	if err := validateName("administrator", admin.Name); err != nil {
+		return nil, err
+	}
+	nonce := make([]byte, genesisNonceBytes)
+	rand.Read(nonce)
+	return certificate.NewTrust(api.Encode(&api.Genesis{
+		FormatVersion:          certificate.GenesisVersion,
+		Managers:               &api.ManagerSet{Epoch: 1, Managers: managers},
+		Administrators:         []*api.Administrator{admin},
+		RecoveryKey:            recoveryKey,
+		Nonce:                  nonce,
+		RestoredSnapshotDigest: restoredDigest,
+	}))
+}
+
+func validateManagers(managers []*api.Manager) error {
+	if len(managers) != certificate.ManagerCount {
+		return fmt.Errorf("got %d manager identities, expected %d", len(managers), certificate.ManagerCount)
+	}
+	for index, manager := range managers {
+		if err := validateIdentity(manager); err != nil {
+			return err
+		}
+		for _, earlier := range managers[:index] {
+			if earlier.Name == manager.Name {
+				return fmt.Errorf("two managers have the name %q", manager.Name)
+			}
+			if earlier.Address == manager.Address {
+				return fmt.Errorf("managers %q and %q have the same address %q", earlier.Name, manager.Name, manager.Address)
+			}
+		}
+	}
+	return nil
+}
+
+// CreateCluster generates an administrator key and a recovery key for a new cluster of managers, and writes the
+// administrator's files to directory. It overwrites nothing.
+func CreateCluster(directory, adminName string, managers []*api.Manager) (*certificate.Trust, error) {
+	recoveryKey, err := secret.GenerateSealingKey()
+	if err != nil {
+		return nil, err
+	}
+	adminKey := certificate.GenerateKey()
+	adminPublicKey := adminKey.Public()
+	admin := &api.Administrator{Name: adminName, Key: adminPublicKey[:]}
+	trust, err := NewTrust(managers, admin, recoveryKey.PublicKey().Bytes(), nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := PrepareDirectory(directory, AdminConfigFile, RecoveryKeyFile, TrustFile); err != nil {
+		return nil, err
+	}
+	if err := SaveRecoveryKey(filepath.Join(directory, RecoveryKeyFile), recoveryKey); err != nil {
+		return nil, err
+	}
+	return trust, saveAdminFiles(directory, adminName, adminKey, trust)
+}
+
+// saveAdminFiles writes TrustFile and then AdminConfigFile, whose presence therefore marks a complete directory.
+func saveAdminFiles(directory, adminName string, adminKey *certificate.PrivateKey, trust *certificate.Trust) error {
+	if err := SaveTrust(filepath.Join(directory, TrustFile), trust); err != nil {
+		return err
+	}
+	config := client.Config{Name: adminName, Key: adminKey, Trust: trust}
+	return config.Save(filepath.Join(directory, AdminConfigFile))
+}
+
+// PrepareDirectory creates directory for its owner alone, and fails if it holds one of fileNames.
+func PrepareDirectory(directory string, fileNames ...string) error {
+	for _, name := range fileNames {
+		path := filepath.Join(directory, name)
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already exists and is not overwritten", path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return os.MkdirAll(directory, 0o700)
+}

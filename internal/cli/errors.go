@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/client"
+)
+
+// The exit codes.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+	// exitRejected: the cluster ordered the command or read and said no. Nothing changed.
+	exitRejected = 3
+	// exitRefused: fewer than three managers were ready, so nothing was sent. The command will never apply.
+	exitRefused = 4
+	// exitUnknown: the command was sent and no receipt arrived. It may still apply.
+	exitUnknown = 5
+	// exitNotConverged: the command applied, but its tasks did not reach the desired state.
+	exitNotConverged = 6
+)
+
+var outcomesByExitCode = map[int]string{
+	exitRejected:     "rejected",
+	exitRefused:      "refused",
+	exitUnknown:      "unknown",
+	exitNotConverged: "applied",
+}
+
+// exitError selects an exit code.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e *exitError) Error() string { return e.err.Error() }
+
+func (e *exitError) Unwrap() error { return e.err }
+
+func newUsageError(format string, arguments ...any) error {
+	return &exitError{exitUsage, fmt.Errorf(format, arguments...)}
+}
+
+// commandError is the failure of a command that was sent.
+type commandError struct {
+	outcome client.Outcome
+	err     error
+}
+
+func (e *commandError) Error() string { return e.err.Error() }
+
+func (e *commandError) Unwrap() error { return e.err }
+
+func getExitCode(err error) int {
+	if exit, found := errors.AsType[*exitError](err); found {
+		return exit.code
+	}
+	if _, found := errors.AsType[*client.RejectedError](err); found {
+		return exitRejected
+	}
+	switch {
+	case errors.Is(err, client.ErrUnknown):
+		return exitUnknown
+	case errors.Is(err, client.ErrRefused):
+		return exitRefused
+	default:
+		return exitFailure
+	}
+}
+
+// reportError prints err to standard error and, with --format json, to standard output. It returns the exit code.
+func (a *app) reportError(command *cobra.Command, err error) int {
+	code := getExitCode(err)
+	document := object{}
+	printLine(a.stderr, "Error: %v", err)
+	if failure, found := errors.AsType[*commandError](err); found {
+		document = describeOutcome(failure.outcome)
+		if code == exitUnknown {
+			printLine(a.stderr, "Resolve it with: quorate command status %s", failure.outcome.CommandID)
+		}
+	}
+	if code == exitUsage {
+		printLine(a.stderr, "Run '%s --help' for usage.", command.CommandPath())
+	}
+	if a.useJSON && !a.printed {
+		document["error"], document["exit_code"] = err.Error(), code
+		if outcome, found := outcomesByExitCode[code]; found {
+			document["outcome"] = outcome
+		}
+		if rejection, found := errors.AsType[*client.RejectedError](err); found {
+			document["code"] = formatEnum(rejection.Code)
+		}
+		// The error is already on standard error, so a failure to repeat it needs no report.
+		_ = writeJSON(a.stdout, document, true)
+	}
+	return code
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/api"
+)
+
+var nodeListing = listing[*api.WorkerInfo]{
+	headers: []any{"NAME", "STATUS", "AVAILABILITY", "REGION", "TASKS", "CPUS", "MEMORY", "LABELS", "MESSAGE"},
+	getRow: func(node *api.WorkerInfo) []any {
+		spec, status := node.GetSpec(), "ready"
+		if node.Down {
+			status = "down"
+		}
+		return []any{
+			spec.GetName(), status, formatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
+			formatCPUs(node.ReservedCpuMillis) + "/" + formatCPUs(spec.GetCpuMillis()),
+			formatMemory(node.ReservedMemoryMib) + "/" + formatMemory(spec.GetMemoryMib()),
+			formatLabels(spec.GetLabels()), node.Message,
+		}
+	},
+}
+
+var availabilityValue = newChoiceValue(map[string]api.Availability{
+	"active": api.Availability_AVAILABILITY_ACTIVE,
+	"pause":  api.Availability_AVAILABILITY_PAUSE,
+	"drain":  api.Availability_AVAILABILITY_DRAIN,
+})
+
+func (a *app) newNodeCommand() *cobra.Command {
+	group := newGroup("node", "Manage workers",
+		newListCommand(a, "List workers", api.QueryKind_QUERY_KIND_WORKERS, (*api.QueryResult).GetWorkers, nodeListing),
+		newInspectCommand(a, "inspect NODE...", "Show workers as JSON", (*session).getWorker),
+		a.newTaskListCommand("ps NODE...", "List the tasks of workers", newWorkerTasksQuery),
+		a.newNodeChangeCommand("drain", "Move all tasks off workers", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_DRAIN.Enum()}),
+		a.newNodeChangeCommand("activate", "Let workers accept tasks again", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_ACTIVE.Enum()}),
+		a.newNodeUpdateCommand(),
+		a.newNodeRemoveCommand(),
+	)
+	return setCompletion(group, a.completeNames(api.QueryKind_QUERY_KIND_WORKERS, func(result *api.QueryResult) []string {
+		return mapItems(result.GetWorkers(), func(node *api.WorkerInfo) string { return node.GetSpec().GetName() })
+	}))
+}
+
+func newWorkerTasksQuery(name string) *api.Query {
+	return &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: name}
+}
+
+func (s *session) getWorker(ctx context.Context, name string) (*api.WorkerInfo, error) {
+	result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Worker: name})
+	if err != nil {
+		return nil, err
+	}
+	return getOnlyItem(result.Workers, "worker", name)
+}
+
+// newNodeChangeCommand returns a command that applies change to each named worker, and waits if that is a drain.
+func (a *app) newNodeChangeCommand(verb, summary string, change *api.UpdateWorker) *cobra.Command {
+	command := &cobra.Command{Use: verb + " NODE...", Short: summary, Args: cobra.MinimumNArgs(1)}
+	wait := addWaitFlags(command)
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		outcome, err := s.execute(ctx, mapItems(names, func(name string) *api.Operation {
+			update := change.CloneVT()
+			update.Name = name
+			return &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: update}}
+		})...)
+		if err != nil {
+			return err
+		}
+		wait.detach = wait.detach || change.GetAvailability() != api.Availability_AVAILABILITY_DRAIN
+		return s.waitAndPrint(ctx, wait, outcome, names, s.observeDrain)
+	})
+	return command
+}
+
+func (a *app) newNodeUpdateCommand() *cobra.Command {
+	change := &api.UpdateWorker{}
+	command := a.newNodeChangeCommand("update", "Change the availability or labels of workers", change)
+	flags := command.Flags()
+	availabilityValue.bind(flags, "availability", "pause keeps the tasks and accepts no new ones; drain moves them",
+		func(availability api.Availability) { change.Availability = &availability })
+	labelValue.bind(flags, "label-add", "add or replace a label, KEY=VALUE",
+		func(label *api.Label) { change.AddLabels = setLabel(change.AddLabels, label) })
+	listValue.bind(flags, "label-rm", "remove a label by its key",
+		func(key string) { change.RemoveLabels = append(change.RemoveLabels, key) })
+	command.MarkFlagsOneRequired("availability", "label-add", "label-rm")
+	return command
+}
+
+func (s *session) observeDrain(name string) observer {
+	var initialCount uint32
+	return func(ctx context.Context) (observation, error) {
+		node, err := s.getWorker(ctx, name)
+		if err != nil {
+			return observation{}, err
+		}
+		if node.Availability != api.Availability_AVAILABILITY_DRAIN {
+			return observation{}, errors.New("another command has ended the drain of " + name)
+		}
+		result, err := s.read(ctx, newWorkerTasksQuery(name))
+		if err != nil {
+			return observation{}, err
+		}
+		current := describeStoppingTasks(name, countLiveTasks(result.Tasks), &initialCount)
+		current.blocker = node.Message
+		return current, nil
+	}
+}
+
+func (a *app) newNodeRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rm NODE...", Aliases: []string{"remove"}, Short: "Remove workers and revoke their keys", Args: cobra.MinimumNArgs(1),
+	}
+	force := command.Flags().BoolP("force", "f", false, "remove a worker that is up and has tasks")
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		return s.executeAndPrint(ctx, names, func(name string) *api.Operation {
+			return &api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: name, Force: *force}}}
+		})
+	})
+	return command
+}

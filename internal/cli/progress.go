@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/quorate/quorate/client"
+)
+
+// waitOptions are the flags of a command that waits for its tasks.
+type waitOptions struct {
+	detach, quiet   bool
+	progressTimeout time.Duration
+}
+
+func addWaitFlags(command *cobra.Command) *waitOptions {
+	options := &waitOptions{}
+	flags := command.Flags()
+	flags.BoolVarP(&options.detach, "detach", "d", false, "exit once the command has applied, without waiting for its tasks")
+	flags.BoolVarP(&options.quiet, "quiet", "q", false, "wait without a progress display")
+	flags.DurationVar(&options.progressTimeout, "progress-timeout", defaultProgressTimeout, "stop waiting after this time without progress")
+	return options
+}
+
+// observation is the progress of one service or worker toward what a command asked for.
+type observation struct {
+	description string
+	// completed out of total is drawn as a bar.
+	completed, total uint32
+	// remaining falls with progress.
+	remaining uint64
+	done      bool
+	// stabilityPeriod is how long done must hold.
+	stabilityPeriod time.Duration
+	// blocker is the cluster's reason why there is no progress.
+	blocker string
+	// hasDeadline says that the cluster itself ends the wait if progress stops.
+	hasDeadline bool
+}
+
+// observer reads the progress of one goal. An error ends the wait.
+type observer func(ctx context.Context) (observation, error)
+
+// tracker decides from a goal's observations when the wait for it ends.
+type tracker struct {
+	leastRemaining                  uint64
+	progressAt, blockedAt, steadyAt time.Time
+}
+
+// update returns whether the goal is reached, or why it is abandoned.
+func (t *tracker) update(now time.Time, current observation, progressTimeout time.Duration) (bool, error) {
+	// Only a new minimum is progress, or a crash loop would keep the wait alive.
+	if t.progressAt.IsZero() || current.remaining < t.leastRemaining {
+		t.leastRemaining, t.progressAt, t.blockedAt, t.steadyAt = current.remaining, now, now, now
+	}
+	if current.done {
+		return now.Sub(t.steadyAt) >= current.stabilityPeriod, nil
+	}
+	t.steadyAt = now
+	if current.blocker == "" {
+		t.blockedAt = now
+	} else if now.Sub(t.blockedAt) >= min(blockedTimeout, progressTimeout) {
+		return false, fmt.Errorf("%s: %s", current.description, current.blocker)
+	}
+	if !current.hasDeadline && now.Sub(t.progressAt) >= progressTimeout {
+		return false, fmt.Errorf("%s: no progress in %v", current.description, progressTimeout)
+	}
+	return false, nil
+}
+
+// waitForGoals waits, unless --detach is set, until each observer reports that the applied command has taken effect.
+func (s *session) waitForGoals(ctx context.Context, options *waitOptions, outcome client.Outcome, observers ...observer) error {
+	if options.detach {
+		return nil
+	}
+	display := newProgressDisplay(s.stderr)
+	if options.quiet || s.useJSON {
+		display = newProgressDisplay(io.Discard)
+	}
+	for _, observe := range observers {
+		err := followGoal(ctx, observe, display, options.progressTimeout)
+		display.finish()
+		if err == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			err = fmt.Errorf("the wait was interrupted: %w", context.Cause(ctx))
+		}
+		return &commandError{outcome, &exitError{exitNotConverged, fmt.Errorf("the command applied, but %w", err)}}
+	}
+	return nil
+}
+
+func followGoal(ctx context.Context, observe observer, display *progressDisplay, progressTimeout time.Duration) error {
+	var goal tracker
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		current, err := observe(ctx)
+		if err != nil {
+			return err
+		}
+		display.update(current)
+		if reached, err := goal.update(time.Now(), current, progressTimeout); reached || err != nil {
+			return err
+		}
+		if err := sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}
+
+const progressBarColumns = 20
+
+// progressDisplay redraws one line on a terminal, and elsewhere prints a line when it changes.
+type progressDisplay struct {
+	writer io.Writer
+	// columns is 0 unless writer is a terminal.
+	columns         int
+	newest, printed string
+	printedAt       time.Time
+}
+
+func newProgressDisplay(writer io.Writer) *progressDisplay {
+	display := &progressDisplay{writer: writer}
+	if file, isFile := writer.(*os.File); isFile {
+		display.columns, _, _ = term.GetSize(int(file.Fd()))
+	}
+	return display
+}
+
+func (d *progressDisplay) update(current observation) {
+	d.newest = sanitize(current.description)
+	if d.columns > 0 && current.total > 0 {
+		filled := int(uint64(min(current.completed, current.total)) * progressBarColumns / uint64(current.total))
+		d.newest = fmt.Sprintf("[%-*s] %s", progressBarColumns, strings.Repeat("=", filled), d.newest)
+	}
+	if d.columns > 0 || time.Since(d.printedAt) >= progressLineInterval {
+		d.flush()
+	}
+}
+
+func (d *progressDisplay) flush() {
+	if d.newest == d.printed {
+		return
+	}
+	d.printed, d.printedAt = d.newest, time.Now()
+	if d.columns > 0 {
+		fmt.Fprintf(d.writer, "\r\x1b[K%.*s", d.columns-1, d.newest)
+	} else {
+		fmt.Fprintln(d.writer, d.newest)
+	}
+}
+
+func (d *progressDisplay) finish() {
+	d.flush()
+	if d.columns > 0 && d.printed != "" {
+		fmt.Fprintln(d.writer)
+	}
+	d.newest, d.printed, d.printedAt = "", "", time.Time{}
+}

@@ -1,0 +1,237 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+)
+
+func (a *app) newServiceCommand() *cobra.Command {
+	group := newGroup("service", "Manage services",
+		a.newServiceCreateCommand(),
+		a.newServiceUpdateCommand(),
+		a.newServiceScaleCommand(),
+		a.newServiceRollbackCommand(),
+		a.newServiceRebalanceCommand(),
+		a.newServiceRemoveCommand(),
+		newListCommand(a, "List services", api.QueryKind_QUERY_KIND_SERVICES, (*api.QueryResult).GetServices, serviceListing),
+		a.newTaskListCommand("ps SERVICE...", "List the tasks of services", func(name string) *api.Query {
+			return &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name}
+		}),
+		newInspectCommand(a, "inspect SERVICE...", "Show services and their revisions as JSON", (*session).getService),
+		a.newServiceLogsCommand(),
+	)
+	return setCompletion(group, a.completeNames(api.QueryKind_QUERY_KIND_SERVICES, func(result *api.QueryResult) []string {
+		return mapItems(result.GetServices(), func(service *api.ServiceInfo) string { return service.GetSpec().GetName() })
+	}))
+}
+
+// getService reads a service without its tasks.
+func (s *session) getService(ctx context.Context, name string) (*api.ServiceInfo, error) {
+	result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
+	if err != nil {
+		return nil, err
+	}
+	return getOnlyItem(result.Services, "service", name)
+}
+
+// waitAndPrint waits for the goals of an applied command, and prints the names that it concerns.
+func (s *session) waitAndPrint(ctx context.Context, wait *waitOptions, outcome client.Outcome, names []string, observe func(name string) observer) error {
+	if err := s.waitForGoals(ctx, wait, outcome, mapItems(names, observe)...); err != nil {
+		return err
+	}
+	return s.printOutcome(outcome, names...)
+}
+
+func newDeployOperation(spec *api.ServiceSpec, mode api.WriteMode, expectedVersion uint64) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_DeployService{
+		DeployService: &api.DeployService{Spec: spec, Mode: mode, ExpectedVersion: expectedVersion},
+	}}
+}
+
+func (a *app) newServiceCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create [flags] IMAGE [COMMAND [ARG...]]",
+		Short: "Create a service",
+		Long: "Create a service. Flags come before IMAGE; everything after it is the task's command.\n" +
+			"With --image, IMAGE is omitted.",
+		Example: "  quorate service create --name web --image nginx --replicas 20\n" +
+			"  quorate service create --name files --health-tcp 8000 python python3 -m http.server 8000",
+	}
+	command.Flags().SetInterspersed(false)
+	spec := &api.ServiceSpec{}
+	command.Flags().StringVar(&spec.Name, "name", "", "service name (default: the image's name)")
+	editor := newSpecEditor(command.Flags(), false)
+	wait := addWaitFlags(command)
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		editor.apply(spec)
+		return setImageAndCommand(spec, arguments)
+	}
+	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
+		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))
+		if err != nil {
+			return err
+		}
+		return s.waitAndPrint(ctx, wait, outcome, []string{spec.Name}, func(name string) observer { return s.observeDeploy(name, nil) })
+	})
+	return command
+}
+
+func setImageAndCommand(spec *api.ServiceSpec, arguments []string) error {
+	task := spec.Task
+	if task.Image == "" {
+		if len(arguments) == 0 {
+			return fmt.Errorf("no image: expected IMAGE or --image")
+		}
+		task.Image, arguments = arguments[0], arguments[1:]
+		if len(arguments) > 0 && arguments[0] == "--" {
+			arguments = arguments[1:]
+		}
+	}
+	if len(arguments) > 0 && strings.HasPrefix(arguments[0], "-") {
+		return fmt.Errorf("%q follows the image %q, where the task's command starts; put flags first, and the service's name in --name",
+			arguments[0], task.Image)
+	}
+	task.Command = arguments
+	if spec.Name == "" {
+		reference, _, _ := strings.Cut(task.Image, "@")
+		spec.Name, _, _ = strings.Cut(path.Base(reference), ":")
+	}
+	return nil
+}
+
+func (a *app) newServiceUpdateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "update [flags] SERVICE", Short: "Change a service and roll its tasks"}
+	editor := newSpecEditor(command.Flags(), true)
+	wait := addWaitFlags(command)
+	rollback := command.Flags().Bool("rollback", false, "return to the previous revision")
+	expectedVersion := command.Flags().Uint64("if-version", 0, "reject the update unless the service has this version")
+	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(*cobra.Command, []string) error {
+		if *rollback && (editor.hasEdits() || *expectedVersion != 0) {
+			return fmt.Errorf("--rollback cannot be combined with other changes")
+		}
+		return nil
+	})
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		if *rollback {
+			return s.rollBackService(ctx, wait, names[0], 0)
+		}
+		before, outcome, err := s.updateService(ctx, names[0], editor, *expectedVersion)
+		if err != nil {
+			return err
+		}
+		return s.waitAndPrint(ctx, wait, outcome, names, func(name string) observer { return s.observeDeploy(name, before) })
+	})
+	return command
+}
+
+// updateService edits the current spec and writes it back with compare-and-set, so that it never undoes a concurrent
+// change. It returns the service that it edited.
+func (s *session) updateService(ctx context.Context, name string, editor *specEditor, expectedVersion uint64) (*api.ServiceInfo, client.Outcome, error) {
+	for attempt := 1; ; attempt++ {
+		before, err := s.getService(ctx, name)
+		if err != nil {
+			return nil, client.Outcome{}, err
+		}
+		spec := before.Spec.CloneVT()
+		spec.Replicas = nil
+		editor.apply(spec)
+		if expectedVersion != 0 {
+			outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, expectedVersion))
+			return before, outcome, err
+		}
+		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, before.Version))
+		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || attempt == maxUpdateAttempts {
+			return before, outcome, err
+		}
+	}
+}
+
+func (a *app) newServiceScaleCommand() *cobra.Command {
+	command := &cobra.Command{Use: "scale SERVICE=REPLICAS...", Short: "Set the replica counts of services, atomically"}
+	wait := addWaitFlags(command)
+	var names []string
+	var operations []*api.Operation
+	command.Args = cobra.MatchAll(cobra.MinimumNArgs(1), func(_ *cobra.Command, arguments []string) error {
+		for _, argument := range arguments {
+			name, count, _ := strings.Cut(argument, "=")
+			replicas, err := parseCount(count)
+			if err != nil {
+				return fmt.Errorf("argument %q is not SERVICE=REPLICAS: %w", argument, err)
+			}
+			names = append(names, name)
+			operations = append(operations, &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: name, Replicas: replicas}}})
+		}
+		return nil
+	})
+	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
+		outcome, err := s.execute(ctx, operations...)
+		if err != nil {
+			return err
+		}
+		return s.waitAndPrint(ctx, wait, outcome, names, s.observeScale)
+	})
+	return command
+}
+
+func (a *app) newServiceRollbackCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rollback SERVICE", Short: "Return a service to an earlier revision", Args: cobra.ExactArgs(1)}
+	wait := addWaitFlags(command)
+	revision := command.Flags().Uint64("to-revision", 0, "revision to return to (default: the previous one)")
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		return s.rollBackService(ctx, wait, names[0], *revision)
+	})
+	return command
+}
+
+func (s *session) rollBackService(ctx context.Context, wait *waitOptions, name string, revision uint64) error {
+	outcome, err := s.execute(ctx, &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: name, Revision: revision}}})
+	if err != nil {
+		return err
+	}
+	return s.waitAndPrint(ctx, wait, outcome, []string{name}, s.observeRollback)
+}
+
+func (a *app) newServiceRebalanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebalance SERVICE...",
+		Short: "Move tasks, within the disruption budget, until they are spread evenly",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	wait := addWaitFlags(command)
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		outcome, err := s.execute(ctx, mapItems(names, func(name string) *api.Operation {
+			return &api.Operation{Kind: &api.Operation_RebalanceService{RebalanceService: &api.RebalanceService{Name: name}}}
+		})...)
+		if err != nil {
+			return err
+		}
+		return s.waitAndPrint(ctx, wait, outcome, names, s.observeRebalance)
+	})
+	return command
+}
+
+func newRemoveServiceOperation(name string) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: name}}}
+}
+
+func (a *app) newServiceRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rm SERVICE...", Aliases: []string{"remove"}, Short: "Remove services and stop their tasks", Args: cobra.MinimumNArgs(1),
+	}
+	wait := addWaitFlags(command)
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		outcome, err := s.execute(ctx, mapItems(names, newRemoveServiceOperation)...)
+		if err != nil {
+			return err
+		}
+		return s.waitAndPrint(ctx, wait, outcome, names, s.observeRemoval)
+	})
+	return command
+}

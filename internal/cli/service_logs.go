@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/client"
+)
+
+func (a *app) newServiceLogsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "logs SERVICE",
+		Short: "Print the output of a service's tasks",
+		Long:  "Print the output of a service's tasks. Workers sign it and encrypt it to this process, so no manager can read or forge it.",
+		Args:  cobra.ExactArgs(1),
+	}
+	var options client.LogOptions
+	flags := command.Flags()
+	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing new output")
+	flags.Uint64Var(&options.TaskID, "task", 0, "only the task with this ID")
+	valueType[uint32]{"string", func(text string) (uint32, error) {
+		if text == "all" {
+			return 0, nil
+		}
+		if count, err := parseCount(text); err == nil && count > 0 {
+			return count, nil
+		}
+		return 0, fmt.Errorf(`expected a positive line count or "all"`)
+	}}.bind(flags, "tail,n", "lines to print from the end of each task's output (default all)", func(count uint32) { options.TailLines = int(count) })
+	raw := flags.Bool("raw", false, "omit the task and worker before each line")
+
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		failureCount := 0
+		err := s.client.ReadLogs(ctx, names[0], options, func(line client.LogLine) error {
+			source := fmt.Sprintf("%s.%d@%s", formatTaskName(line.Service, line.Slot), line.TaskID, line.Worker)
+			if line.Err != nil {
+				failureCount++
+				printLine(a.stderr, "Warning: %s: %v", source, line.Err)
+				return nil
+			}
+			if a.useJSON {
+				return writeJSON(a.stdout, object{
+					"service": line.Service, "slot": line.Slot, "task_id": line.TaskID, "worker": line.Worker, "text": line.Text,
+				}, false)
+			}
+			// Tabs are common in logs, and can hide nothing.
+			text := strings.Join(mapItems(strings.Split(strings.TrimSuffix(line.Text, "\r"), "\t"), sanitize), "\t")
+			if !*raw {
+				text = sanitize(source) + " | " + text
+			}
+			_, err := fmt.Fprintln(a.stdout, text)
+			return err
+		})
+		if options.Follow && ctx.Err() != nil {
+			return nil
+		}
+		if err == nil && failureCount > 0 {
+			a.printed = true
+			return fmt.Errorf("the output of %d tasks could not be read", failureCount)
+		}
+		return err
+	})
+	return command
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"runtime"
+	"syscall"
+
+	"github.com/docker/go-units"
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/worker"
+	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/memory"
+	"github.com/quorate/quorate/internal/worker/process"
+)
+
+const defaultWorkerDataDirectory = "/var/lib/quorate/worker"
+
+// workerOptions are the flags of `quorate worker`.
+type workerOptions struct {
+	dataDirectory, token, tokenPath, trustPath, secretsDirectory string
+	// spec is what the worker states when it joins.
+	spec                                            *api.WorkerSpec
+	useMemoryDriver, allowCommands, stopTasksOnExit bool
+}
+
+func (a *app) newWorkerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "worker",
+		Short: "Run a worker",
+		Long: "Run a worker. The first start needs a join token; the name, region, address and capacity are stated then.\n" +
+			"Tasks keep running when the worker exits, and its next start adopts them.",
+		Args: cobra.NoArgs,
+	}
+	options := &workerOptions{spec: &api.WorkerSpec{}}
+	flags := command.Flags()
+	flags.StringVar(&options.dataDirectory, "data-dir", defaultWorkerDataDirectory, "`directory` of the worker's key, task records and logs")
+	flags.StringVar(&options.token, "join", "", "join `token`; other users of this machine can read command lines, so prefer --join-file")
+	flags.StringVar(&options.tokenPath, "join-file", "", "`file` that holds a join token, or - for standard input")
+	flags.StringVar(&options.trustPath, "trust", "", "trust `file` of a restored cluster or a newer manager set, for an enrolled worker")
+	command.MarkFlagsMutuallyExclusive("join", "join-file", "trust")
+	flags.StringVar(&options.spec.Name, "name", "", "worker name (default: the host name)")
+	flags.StringVar(&options.spec.Region, "region", "default", "region, unless the token fixes one")
+	flags.StringVar(&options.spec.Address, "address", "", "`host` at which the tasks are reachable (default: the host name)")
+	cpuValue.bind(flags, "cpus", "CPUs that tasks may reserve (default: all)", func(millis uint32) { options.spec.CpuMillis = millis })
+	memoryValue.bind(flags, "memory", "memory that tasks may reserve (default: all)", func(size uint32) { options.spec.MemoryMib = size })
+	newChoiceValue(map[string]bool{"process": false, "memory": true}).
+		bind(flags, "driver", "process runs each task as a process; memory only records it (default process)", func(v bool) { options.useMemoryDriver = v })
+	flags.BoolVar(&options.allowCommands, "allow-commands", false, "run the commands of specs, as this user and without isolation, instead of sleeping processes")
+	flags.StringVar(&options.secretsDirectory, "secrets-dir", "", "`directory` in memory for the tasks' secrets (default /dev/shm)")
+	flags.BoolVar(&options.stopTasksOnExit, "stop-tasks-on-exit", false, "stop all tasks when the worker exits")
+	daemonOptions := addDaemonFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		d, err := a.openDaemon(daemonOptions)
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		return a.runWorker(command.Context(), d, options)
+	}
+	return command
+}
+
+func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) (err error) {
+	if options.tokenPath != "" {
+		token, err := a.readInput(options.tokenPath, maxTokenBytes)
+		if err != nil {
+			return err
+		}
+		options.token = string(token)
+	}
+	if _, err := bootstrap.LoadWorker(options.dataDirectory); errors.Is(err, fs.ErrNotExist) && options.token == "" {
+		return fmt.Errorf("%s holds no enrolled worker; pass a token from `quorate join-token create` in --join or --join-file", options.dataDirectory)
+	}
+	// The driver locks the directory, so it opens before anything there changes.
+	tasks, closeDriver, err := openDriver(options, d.logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, closeDriver()) }()
+	identity, err := a.enrolWorker(ctx, options, d.logger)
+	if err != nil {
+		return err
+	}
+	logger := d.logger.With("worker", identity.Name)
+	agent, err := worker.New(worker.Config{
+		Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
+		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry,
+	})
+	if err != nil {
+		return err
+	}
+	logger.Info("starting", "version", getVersion(), "cluster", identity.Trust.ClusterID(), "allow_commands", options.allowCommands)
+	return d.run(ctx, agent)
+}
+
+func openDriver(options *workerOptions, logger *slog.Logger) (_ driver.Driver, closeDriver func() error, _ error) {
+	if options.useMemoryDriver {
+		return memory.New(), func() error { return nil }, nil
+	}
+	processes, err := process.Open(process.Config{
+		Directory:        bootstrap.GetTaskDirectory(options.dataDirectory),
+		AllowCommands:    options.allowCommands,
+		SecretsDirectory: options.secretsDirectory,
+		Logger:           logger,
+	})
+	return processes, func() (err error) {
+		if options.stopTasksOnExit {
+			err = processes.StopAll(context.Background())
+		}
+		return errors.Join(err, processes.Close())
+	}, err
+}
+
+// enrolWorker applies --join and --trust, and returns the worker's identity.
+func (a *app) enrolWorker(ctx context.Context, options *workerOptions, logger *slog.Logger) (worker.Identity, error) {
+	directory := options.dataDirectory
+	if options.trustPath != "" {
+		trust, err := bootstrap.LoadTrust(options.trustPath)
+		if err == nil {
+			err = bootstrap.PinWorkerTrust(directory, trust)
+		}
+		if err != nil {
+			return worker.Identity{}, err
+		}
+	}
+	if options.token == "" {
+		return bootstrap.LoadWorker(directory)
+	}
+	existing, loadErr := bootstrap.LoadWorker(directory)
+	if options.spec.Name == "" {
+		options.spec.Name = existing.Name
+	}
+	if err := setHostDefaults(options.spec); err != nil {
+		return worker.Identity{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	err := bootstrap.JoinWorker(ctx, directory, options.token, options.spec,
+		client.WithSessionLifetime(client.OneShotSessionLifetime), client.WithLogger(logger))
+	if err != nil && loadErr != nil {
+		return worker.Identity{}, fmt.Errorf("join: %w", err)
+	}
+	if err != nil {
+		// A service unit keeps its token. Neither an outage nor the token's expiry may stop an enrolled worker.
+		logger.Warn("the join token was not used; continuing with the existing enrolment", "error", err)
+	}
+	return bootstrap.LoadWorker(directory)
+}
+
+// setHostDefaults fills the fields of spec that no flag has set.
+func setHostDefaults(spec *api.WorkerSpec) error {
+	hostName, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	var system syscall.Sysinfo_t
+	if err := syscall.Sysinfo(&system); err != nil {
+		return fmt.Errorf("read the memory size: %w", err)
+	}
+	spec.Name, spec.Address = cmp.Or(spec.Name, hostName), cmp.Or(spec.Address, hostName)
+	spec.CpuMillis = cmp.Or(spec.CpuMillis, uint32(runtime.NumCPU())*1000)
+	spec.MemoryMib = cmp.Or(spec.MemoryMib, uint32(system.Totalram*uint64(system.Unit)/units.MiB))
+	return nil
+}
