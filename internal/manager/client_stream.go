@@ -103,7 +103,7 @@ func (m *Manager) serveClient(ctx context.Context, stream transport.Stream) erro
 	isOwnKey := func(signer certificate.PublicKey) bool { return signer == key }
 	for {
 		request := &api.ClientRequest{}
-		if err := stream.Receive(request); err != nil {
+		if _, err := link.ReceiveBounded(stream, request); err != nil {
 			return err
 		}
 		// A message above the burst size is an error.

@@ -14,7 +14,8 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-// committedState is a final state with the certificate of exactly its height, which is nil at height 0.
+// committedState is a final state with the certificate of exactly its height. That is nil at height 0, and for a
+// snapshot of a block that became final through a descendant.
 type committedState struct {
 	state       *state.State
 	checkpoint  certificate.Checkpoint

@@ -38,6 +38,9 @@ func (s *workerSet) drain() []uint32 {
 // runOrderLoop pushes changed assignments. If it falls behind, a worker gets only its newest one.
 func (m *Manager) runOrderLoop(ctx context.Context) {
 	for m.orderSignal.wait(ctx) {
+		if !m.history.getLatest().isAnswerable() {
+			continue
+		}
 		processChunks(m.changedWorkers.drain(), func(indexes []uint32) {
 			for _, index := range indexes {
 				if worker := m.workers.find(index); worker != nil {

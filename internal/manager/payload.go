@@ -21,6 +21,9 @@ func (a application) BuildPayload(opaque replica.State) []byte {
 func (a application) Execute(opaque replica.State, managers *certificate.Managers, height uint64, payload []byte) (replica.Execution, error) {
 	start := time.Now()
 	parent := getState(opaque)
+	if level := parent.ActiveFeatureLevel(); level > state.FeatureLevel {
+		return replica.Execution{}, fmt.Errorf("the cluster is at feature level %d, but this release supports %d: upgrade it", level, state.FeatureLevel)
+	}
 	block, saturatedSigners, err := a.validatePayload(parent, managers, payload)
 	if err != nil {
 		return replica.Execution{}, err

@@ -41,6 +41,10 @@ func (m *Manager) answerRequest(ctx context.Context, key certificate.PublicKey, 
 }
 
 func (m *Manager) authorizeRequest(key certificate.PublicKey, request *api.ClientRequest) error {
+	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil {
+		// The state authorizes each query itself.
+		return nil
+	}
 	operator, found := m.history.getLatest().state.FindOperator(key)
 	if !found {
 		return fmt.Errorf("key %s is not the key of an operator", key)

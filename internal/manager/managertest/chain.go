@@ -1,0 +1,94 @@
+// Package managertest executes blocks on a real state without consensus, for tests of the manager's parts.
+package managertest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state"
+)
+
+const startTimeMs = 1_800_000_000_000
+
+// Chain is a cluster state with two administrators and a running clock.
+type Chain struct {
+	t     testing.TB
+	Trust *certificate.Trust
+	// State is the state after the last block.
+	State       *state.State
+	Keys        [2]*certificate.PrivateKey
+	ManagerKeys [certificate.ManagerCount]*certificate.PrivateKey
+	// sequence is the last sequence number that Apply used.
+	sequence uint64
+}
+
+// NewChain returns a chain whose first block has set the cluster time.
+func NewChain(t testing.TB) *Chain {
+	chain := &Chain{t: t}
+	generateSealingKey := func() []byte {
+		key, err := secret.GenerateSealingKey()
+		chain.check(err)
+		return key.PublicKey().Bytes()
+	}
+	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey()}
+	var reports []state.Report
+	for index := range chain.ManagerKeys {
+		chain.ManagerKeys[index] = certificate.GenerateKey()
+		key, name := chain.ManagerKeys[index].Public(), fmt.Sprint("manager-", index)
+		genesis.Managers.Managers = append(genesis.Managers.Managers,
+			&api.Manager{Name: name, Address: name + ":7000", SigningKey: key[:], SealingKey: generateSealingKey()})
+		reports = append(reports, state.Report{Signer: index, Body: &api.Report{Sequence: 1, ClockMs: startTimeMs}})
+	}
+	for index := range chain.Keys {
+		chain.Keys[index] = certificate.GenerateKey()
+		key := chain.Keys[index].Public()
+		genesis.Administrators = append(genesis.Administrators, &api.Administrator{Name: fmt.Sprint("admin-", index), Key: key[:]})
+	}
+	var err error
+	chain.Trust, err = certificate.NewTrust(api.Encode(genesis))
+	chain.check(err)
+	chain.State, err = state.New(chain.Trust)
+	chain.check(err)
+	chain.Execute(state.Block{Reports: reports})
+	return chain
+}
+
+func (c *Chain) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Execute runs block at the next height.
+func (c *Chain) Execute(block state.Block) *state.Effects {
+	block.Height = c.State.Height() + 1
+	var effects *state.Effects
+	c.State, effects = c.State.Execute(block)
+	return effects
+}
+
+// SignCommand completes command as one of the only session of administrator signer, and signs it.
+func (c *Chain) SignCommand(signer int, command *api.Command) *state.Command {
+	clusterID, key := c.Trust.ClusterID(), c.Keys[signer].Public()
+	command.ClusterId, command.SignerKey = clusterID[:], key[:]
+	command.SessionId, command.SessionExpiresAtMs = make([]byte, state.SessionIDSize), startTimeMs+(10*time.Minute).Milliseconds()
+	decoded, err := state.DecodeCommand(clusterID, certificate.SignCommand(c.Keys[signer], command))
+	c.check(err)
+	return decoded
+}
+
+// Apply executes operations as the next command of the first administrator, and fails the test unless it applies.
+func (c *Chain) Apply(operations ...*api.Operation) *state.Effects {
+	c.t.Helper()
+	c.sequence++
+	effects := c.Execute(state.Block{Commands: []*state.Command{c.SignCommand(0, &api.Command{Sequence: c.sequence, Operations: operations})}})
+	if len(effects.Results) != 1 || effects.Results[0].Code != api.ResultCode_RESULT_CODE_APPLIED {
+		c.t.Fatalf("got results %v, expected one applied command", effects.Results)
+	}
+	return effects
+}

@@ -1,0 +1,72 @@
+package manager
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// A manager that holds the genuine messages must reach the same verdict as one that holds none.
+func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
+	chain := managertest.NewChain(t)
+	managers := chain.Trust.Current()
+	var commands []*state.Command
+	var signed []*api.SignedCommand
+	for sequence := range uint64(pool.MaxSignerCommandsPerBlock + 2) {
+		commands = append(commands, chain.SignCommand(0, &api.Command{Sequence: sequence + 1}))
+		signed = append(signed, commands[sequence].Signed)
+	}
+	chain.Execute(state.Block{Commands: commands[:1]})
+	signReport := func(signer, key int, sequence uint64) *api.SignedReport {
+		encoded := api.Encode(&api.Report{Sequence: sequence})
+		return &api.SignedReport{
+			Signer: uint32(signer), Report: encoded,
+			Signature: chain.ManagerKeys[key].Sign(managers.Scope(certificate.DomainReport), encoded),
+		}
+	}
+	report := signReport(1, 1, 2)
+
+	for _, testCase := range []struct {
+		name          string
+		reports       []*api.SignedReport
+		commands      []*api.SignedCommand
+		expectedError string
+	}{
+		{name: "empty"},
+		{name: "honest", reports: []*api.SignedReport{report}, commands: signed[1 : len(signed)-1]},
+		{name: "replayed command", commands: signed[:1], expectedError: "not the next one"},
+		{name: "swapped commands", commands: []*api.SignedCommand{signed[2], signed[1]}, expectedError: "not the next one"},
+		{name: "repeated command", commands: []*api.SignedCommand{signed[1], signed[1]}, expectedError: "not the next one"},
+		{name: "signer over its share", commands: signed[1:], expectedError: "more than 256 commands"},
+		{
+			name: "another command's signature", expectedError: "is not signed by",
+			commands: []*api.SignedCommand{{Command: signed[1].Command, Signature: signed[2].Signature}},
+		},
+		{name: "replayed report", reports: []*api.SignedReport{signReport(1, 1, 1)}, expectedError: "expected more than 1"},
+		{name: "repeated report", reports: []*api.SignedReport{report, report}, expectedError: "rising order"},
+		{name: "forged report", reports: []*api.SignedReport{signReport(1, 2, 2)}, expectedError: "not signed by manager 1"},
+		{name: "signer out of range", reports: []*api.SignedReport{signReport(4, 2, 2)}, expectedError: "not signed by manager 4"},
+	} {
+		for _, holdsMessages := range []bool{false, true} {
+			manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: newReportInbox()}
+			manager.metrics = newMetrics(manager)
+			if holdsMessages {
+				manager.pool.Install(chain.State)
+				manager.pool.Add(commands, nil, time.Now())
+				if err := manager.reports.addFromPeer(managers, report); err != nil {
+					t.Fatal(err)
+				}
+			}
+			_, _, err := manager.validatePayload(chain.State, managers, api.Encode(&api.Payload{Reports: testCase.reports, Commands: testCase.commands}))
+			if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+				t.Errorf("%s (holdsMessages %t): got error %v, expected %q", testCase.name, holdsMessages, err, testCase.expectedError)
+			}
+		}
+	}
+}

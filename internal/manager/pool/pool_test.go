@@ -1,0 +1,180 @@
+package pool
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/state"
+)
+
+type recorder struct{ responses []*api.ClientResponse }
+
+func (r *recorder) Send(message api.Message) {
+	r.responses = append(r.responses, message.(*api.ClientResponse))
+}
+
+func (r *recorder) countReceipts() (count int) {
+	for _, response := range r.responses {
+		count += len(response.GetReceipts().GetReceipts())
+	}
+	return count
+}
+
+func newPool(t *testing.T) (*Pool, *managertest.Chain) {
+	chain := managertest.NewChain(t)
+	pool := New()
+	pool.Install(chain.State)
+	return pool, chain
+}
+
+func signCommands(chain *managertest.Chain, signer int, sequences ...uint64) (commands []*state.Command) {
+	for _, sequence := range sequences {
+		commands = append(commands, chain.SignCommand(signer, &api.Command{Sequence: sequence}))
+	}
+	return commands
+}
+
+func listSequences(count int) (sequences []uint64) {
+	for sequence := range count {
+		sequences = append(sequences, uint64(sequence+1))
+	}
+	return sequences
+}
+
+func commitCommands(pool *Pool, chain *managertest.Chain, commands ...*state.Command) {
+	effects := chain.Execute(state.Block{Commands: commands})
+	pool.Commit(Block{State: chain.State, Commands: commands, Effects: effects, Proof: &api.CheckpointProof{}}, time.Now())
+}
+
+func TestSelectStopsAtAGapAndContinuesFromTheParent(t *testing.T) {
+	pool, chain := newPool(t)
+	commands := signCommands(chain, 0, 1, 2, 3, 4)
+	pool.Add([]*state.Command{commands[3], commands[1], commands[0]}, nil, time.Now())
+	if selected := pool.Select(chain.State, api.MaxPayloadBytes); !slices.Equal(selected, []*api.SignedCommand{commands[0].Signed, commands[1].Signed}) {
+		t.Fatalf("selected %d commands, expected sequences 1 and 2", len(selected))
+	}
+	// The block is not committed, so the pool still holds its commands.
+	chain.Execute(state.Block{Commands: commands[:2]})
+	if _, found := pool.GetOldestArrival(chain.State, nil); found {
+		t.Error("a command behind a gap counts as pending work")
+	}
+	pool.Add(commands[2:3], nil, time.Now())
+	if selected := pool.Select(chain.State, api.MaxPayloadBytes); !slices.Equal(selected, []*api.SignedCommand{commands[2].Signed, commands[3].Signed}) {
+		t.Fatalf("selected %d commands, expected sequences 3 and 4", len(selected))
+	}
+}
+
+func TestLargeBacklogDisplacesOnlyItself(t *testing.T) {
+	pool, chain := newPool(t)
+	start := time.Now()
+	pool.Add(signCommands(chain, 0, listSequences(2*MaxSignerCommandsPerBlock)...), nil, start)
+	late := signCommands(chain, 1, 1)
+	pool.Add(late, nil, start.Add(time.Second))
+	if count := len(pool.Select(chain.State, api.MaxPayloadBytes)); count != MaxSignerCommandsPerBlock+1 {
+		t.Errorf("selected %d commands, expected %d", count, MaxSignerCommandsPerBlock+1)
+	}
+	if selected := pool.Select(chain.State, 1000); !slices.Contains(selected, late[0].Signed) {
+		t.Errorf("a block of %d commands lacks the other signer's only command", len(selected))
+	}
+	if arrival, _ := pool.GetOldestArrival(chain.State, []certificate.PublicKey{chain.Keys[0].Public()}); !arrival.Equal(start.Add(time.Second)) {
+		t.Errorf("oldest arrival without the first signer is %v after the start, expected 1s", arrival.Sub(start))
+	}
+}
+
+func TestReceiptIsRepeatedUntilItIsAcknowledged(t *testing.T) {
+	pool, chain := newPool(t)
+	first, early, late := signCommands(chain, 0, 1), &recorder{}, &recorder{}
+	pool.Add(first, early, time.Now())
+	commitCommands(pool, chain, first...)
+	pool.Add(first, late, time.Now())
+	if early.countReceipts() != 1 || late.countReceipts() != 1 || pool.Size() != 0 {
+		t.Fatalf("got %d and %d receipts with %d pending commands, expected 1, 1 and 0", early.countReceipts(), late.countReceipts(), pool.Size())
+	}
+	commitCommands(pool, chain, chain.SignCommand(0, &api.Command{Sequence: 2, AcknowledgedSequence: 1}))
+	pool.Add(first, late, time.Now())
+	if len(late.responses) != 1 {
+		t.Errorf("an acknowledged command got another response: %v", late.responses[1])
+	}
+}
+
+func TestCommandExecutedBeforeASnapshotIsNamedAsExecuted(t *testing.T) {
+	pool, chain := newPool(t)
+	commands, subscriber := signCommands(chain, 0, 1), &recorder{}
+	chain.Execute(state.Block{Commands: commands})
+	pool.Install(chain.State)
+	pool.Add(commands, subscriber, time.Now())
+	if len(subscriber.responses) != 1 || certificate.Hash(subscriber.responses[0].ExecutedCommands[0]) != commands[0].ID {
+		t.Errorf("got responses %v, expected the command's ID", subscriber.responses)
+	}
+}
+
+func TestRivalForASequenceNumberGetsNoReceipt(t *testing.T) {
+	pool, chain := newPool(t)
+	subscriber := &recorder{}
+	pool.Add(signCommands(chain, 0, 1), subscriber, time.Now())
+	commitCommands(pool, chain, chain.SignCommand(0, &api.Command{Sequence: 1, DeadlineAtMs: 1}))
+	if len(subscriber.responses) != 0 || pool.Size() != 0 {
+		t.Errorf("got %d responses and %d pending commands, expected none", len(subscriber.responses), pool.Size())
+	}
+}
+
+func TestStalledSessionIsForwardedOncePerDelay(t *testing.T) {
+	pool, chain := newPool(t)
+	start := time.Now()
+	pool.Add(signCommands(chain, 0, 1, 2, 4), nil, start)
+	for _, step := range []struct {
+		age           time.Duration
+		expectedCount int
+	}{{forwardDelay / 2, 0}, {forwardDelay, 2}, {forwardDelay * 3 / 2, 0}, {2 * forwardDelay, 2}} {
+		if count := len(pool.ListStalled(start.Add(step.age))); count != step.expectedCount {
+			t.Errorf("at age %v: forwarded %d commands, expected %d", step.age, count, step.expectedCount)
+		}
+	}
+}
+
+func TestSweepDropsOnlySessionsThatCannotProgress(t *testing.T) {
+	pool, chain := newPool(t)
+	start := time.Now()
+	pool.Add(slices.Concat(signCommands(chain, 0, 1), signCommands(chain, 1, 2)), nil, start)
+	pool.Sweep(start.Add(2 * gapTimeout))
+	if _, found := pool.GetOldestArrival(chain.State, nil); !found || pool.Size() != 1 {
+		t.Errorf("the pool holds %d commands, expected only the executable one", pool.Size())
+	}
+}
+
+func TestSuccessorsCannotCrowdOutTheNextCommand(t *testing.T) {
+	pool, chain := newPool(t)
+	commands := signCommands(chain, 0, 1)
+	for _, sequence := range listSequences(maxSignerCommands + 10) {
+		commands = append(commands, chain.SignCommand(0, &api.Command{Sequence: sequence + 1, AcknowledgedSequence: sequence}))
+	}
+	pool.Add(commands[1:], nil, time.Now())
+	if pool.Size() != maxSignerCommands || !pool.Add(commands[:1], nil, time.Now()) {
+		t.Errorf("the pool holds %d commands, expected %d successors and then sequence 1", pool.Size(), maxSignerCommands)
+	}
+}
+
+func TestCreditsAreTheMaxMinFairShare(t *testing.T) {
+	for _, testCase := range []struct {
+		backlogs []int
+		expected int
+	}{
+		{nil, maxCredits},
+		{[]int{maxCredits, 5}, maxCredits},
+		{append(slices.Repeat([]int{maxCredits}, 8), 192), 1000},
+		{slices.Repeat([]int{100}, 1000), minCredits},
+	} {
+		pool := New()
+		for index, count := range testCase.backlogs {
+			pool.backlogs[certificate.PublicKey(certificate.HashLeaf(fmt.Append(nil, index)))] = &backlog{commandCount: count}
+		}
+		if credits := pool.GetCredits(); credits != testCase.expected {
+			t.Errorf("%d backlogs: got %d credits, expected %d", len(testCase.backlogs), credits, testCase.expected)
+		}
+	}
+}

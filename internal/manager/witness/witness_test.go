@@ -1,0 +1,120 @@
+package witness
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/state"
+)
+
+func addWorker(chain *managertest.Chain, name string) certificate.PublicKey {
+	key := certificate.GenerateKey().Public()
+	spec := &api.WorkerSpec{Name: name, Key: key[:], Region: "north", CpuMillis: 1000, MemoryMib: 1000}
+	chain.Apply(&api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: spec}}})
+	return key
+}
+
+func deployService(chain *managertest.Chain, replicas uint32) *state.Effects {
+	spec := &api.ServiceSpec{Name: "web", Replicas: &replicas, Task: &api.TaskSpec{Image: "nginx"}}
+	return chain.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
+}
+
+func recordStatus(t *testing.T, witness *Witness, key certificate.PublicKey, changeCounter uint64, facts ...*api.TaskFact) {
+	t.Helper()
+	if err := witness.RecordStatus(key, &api.WorkerStatus{ChangeCounter: changeCounter, Facts: facts}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFactIsKeptWhileTheStateLagsAndRepeatedUntilCommitted(t *testing.T) {
+	chain, witness := managertest.NewChain(t), New()
+	key := addWorker(chain, "north-0")
+	lagging := chain.State
+	taskID := deployService(chain, 1).TaskChanges[0].TaskID
+	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0), &api.TaskFact{TaskId: taskID, Started: true, Healthy: true})
+
+	if facts, _ := witness.CollectFacts(lagging, 0); len(facts) != 0 {
+		t.Fatalf("got %v for a state that lacks the task", facts)
+	}
+	var facts []*api.TaskFact
+	for _, expectedNew := range []bool{true, false} {
+		var hasNewFact bool
+		if facts, hasNewFact = witness.CollectFacts(chain.State, 0); len(facts) != 1 || hasNewFact != expectedNew {
+			t.Fatalf("got %v with hasNewFact %t, expected one fact with %t", facts, hasNewFact, expectedNew)
+		}
+	}
+	chain.Execute(state.Block{Reports: []state.Report{{Signer: 0, Body: &api.Report{Sequence: 2, Facts: facts}}}})
+	if facts, _ := witness.CollectFacts(chain.State, 0); len(facts) != 0 || witness.HasUnsettledWorkers() {
+		t.Errorf("got %v after the claim committed, expected a settled witness", facts)
+	}
+}
+
+func TestExitIsInferredOnlyForARemovedTaskThatDoesNotRun(t *testing.T) {
+	chain, witness := managertest.NewChain(t), New()
+	key := addWorker(chain, "north-0")
+	changes := deployService(chain, 2).TaskChanges
+	running, neverSeen := changes[0].TaskID, changes[1].TaskID
+	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0), &api.TaskFact{TaskId: running, Started: true})
+	deployService(chain, 0)
+	listExits := func() (taskIDs []uint64) {
+		facts, _ := witness.CollectFacts(chain.State, 0)
+		for _, fact := range facts {
+			if fact.Exited {
+				taskIDs = append(taskIDs, fact.TaskId)
+			}
+		}
+		return taskIDs
+	}
+	if exits := listExits(); len(exits) != 0 {
+		t.Errorf("got exits %v before the worker saw the removal", exits)
+	}
+	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0))
+	if exits := listExits(); !slices.Equal(exits, []uint64{neverSeen}) {
+		t.Errorf("got exits %v, expected only %d", exits, neverSeen)
+	}
+}
+
+func TestOversizedStatusChangesNothing(t *testing.T) {
+	for name, facts := range map[string][]*api.TaskFact{
+		"long message":   {{Message: strings.Repeat("x", api.MaxFactMessageBytes+1)}},
+		"too many tasks": slices.Repeat([]*api.TaskFact{{}}, maxWorkerTasks+1),
+	} {
+		witness := New()
+		if err := witness.RecordStatus(certificate.PublicKey{}, &api.WorkerStatus{Facts: facts}); err == nil || witness.HasUnsettledWorkers() {
+			t.Errorf("%s: got error %v, expected a refusal that stores nothing", name, err)
+		}
+	}
+}
+
+func TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
+	chain, witness := managertest.NewChain(t), New()
+	heard := addWorker(chain, "north-0")
+	addWorker(chain, "north-1")
+	now := time.Now()
+	scanFor := func(duration time.Duration) []uint32 {
+		for end := now.Add(duration); now.Before(end); {
+			now = now.Add(time.Second)
+			witness.RecordHeartbeat(heard, now)
+			witness.ScanWorkers(chain.State, now)
+		}
+		silent, _ := witness.GetLiveness(now)
+		return silent
+	}
+	for _, phase := range []string{"start", "pause"} {
+		if silent := scanFor(api.SilenceTimeout); len(silent) != 0 {
+			t.Errorf("after a %s: workers %v are silent within the grace period", phase, silent)
+		}
+		if silent := scanFor(time.Second); !slices.Equal(silent, []uint32{1}) {
+			t.Errorf("after a %s: workers %v are silent, expected only 1", phase, silent)
+		}
+		now = now.Add(time.Minute)
+		if silent, _ := witness.GetLiveness(now); len(silent) != 0 {
+			t.Errorf("an outdated scan still claims workers %v", silent)
+		}
+	}
+}
