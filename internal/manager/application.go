@@ -75,12 +75,13 @@ func (a application) HasWork(parent replica.State) bool {
 // so make it look idle.
 func (a application) GetOldestPending(opaque replica.State) (time.Time, bool) {
 	parent := getState(opaque)
+	if parent.HasWork() {
+		// Queued reconciliation is as old as parent, so it predates the view.
+		return time.Time{}, true
+	}
 	oldest, found := a.pool.GetOldestArrival(parent, nil)
 	if arrival, isPending := a.reports.getOwnArrival(parent); isPending && (!found || arrival.Before(oldest)) {
 		return arrival, true
-	}
-	if !found && parent.HasWork() {
-		return time.Now(), true
 	}
 	return oldest, found
 }
