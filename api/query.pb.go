@@ -917,7 +917,9 @@ type ServiceInfo struct {
 	Revisions      []*Revision  `protobuf:"bytes,13,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	StoppingTasks  uint32       `protobuf:"varint,14,opt,name=stopping_tasks,json=stoppingTasks,proto3" json:"stopping_tasks,omitempty"`
 	// The cause of the newest task failure of this revision.
-	LastFailure   string `protobuf:"bytes,15,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	LastFailure string `protobuf:"bytes,15,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	// A rebalance has not ended, or a task is being moved.
+	Rebalancing   bool `protobuf:"varint,16,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1057,13 @@ func (x *ServiceInfo) GetLastFailure() string {
 		return x.LastFailure
 	}
 	return ""
+}
+
+func (x *ServiceInfo) GetRebalancing() bool {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return false
 }
 
 // Revision is an earlier spec of a service.
@@ -1851,7 +1860,7 @@ const file_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xd9\x04\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xfb\x04\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1868,7 +1877,8 @@ const file_query_proto_rawDesc = "" +
 	"\x0frollout_message\x18\f \x01(\tR\x0erolloutMessage\x122\n" +
 	"\trevisions\x18\r \x03(\v2\x14.quorate.v1.RevisionR\trevisions\x12%\n" +
 	"\x0estopping_tasks\x18\x0e \x01(\rR\rstoppingTasks\x12!\n" +
-	"\flast_failure\x18\x0f \x01(\tR\vlastFailure\"w\n" +
+	"\flast_failure\x18\x0f \x01(\tR\vlastFailure\x12 \n" +
+	"\vrebalancing\x18\x10 \x01(\bR\vrebalancing\"w\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +

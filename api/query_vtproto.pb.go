@@ -249,6 +249,7 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.RolloutMessage = m.RolloutMessage
 	r.StoppingTasks = m.StoppingTasks
 	r.LastFailure = m.LastFailure
+	r.Rebalancing = m.Rebalancing
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -914,6 +915,9 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 		return false
 	}
 	if this.LastFailure != that.LastFailure {
+		return false
+	}
+	if this.Rebalancing != that.Rebalancing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1834,6 +1838,18 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rebalancing {
+		i--
+		if m.Rebalancing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.LastFailure) > 0 {
 		i -= len(m.LastFailure)
@@ -2845,6 +2861,9 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	l = len(m.LastFailure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rebalancing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5050,6 +5069,26 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebalancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rebalancing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
