@@ -83,16 +83,14 @@ type Pending struct {
 // calls. The caller must not modify operations until the command is done.
 func (c *Client) Submit(operations ...*api.Operation) *Pending {
 	pending := &Pending{client: c, operations: operations, submittedAt: time.Now(), done: make(chan struct{})}
-	size := (&api.Command{Operations: operations}).SizeVT()
+	err := checkOperations(operations)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case c.ctx.Err() != nil:
 		pending.resolve(newRefusedOutcome(ErrClosed))
-	case len(operations) == 0:
-		pending.resolve(newRefusedOutcome(errors.New("the command has no operations")))
-	case size > maxOperationBytes:
-		pending.resolve(newRefusedOutcome(fmt.Errorf("%w: the operations have %d bytes, limit %d", ErrTooLarge, size, maxOperationBytes)))
+	case err != nil:
+		pending.resolve(newRefusedOutcome(err))
 	case len(c.outbox.queue) >= maxQueuedCommands:
 		pending.resolve(newRefusedOutcome(fmt.Errorf("%w: %d commands wait to be sent", ErrOverloaded, maxQueuedCommands)))
 	default:
@@ -100,6 +98,23 @@ func (c *Client) Submit(operations ...*api.Operation) *Pending {
 		c.wakeDispatcher()
 	}
 	return pending
+}
+
+// checkOperations refuses what the managers would not decode. Such a command would never consume its sequence number,
+// and so would block the session.
+func checkOperations(operations []*api.Operation) error {
+	command := &api.Command{Operations: operations}
+	switch size := command.SizeVT(); {
+	case len(operations) == 0:
+		return errors.New("the command has no operations")
+	case size > maxOperationBytes:
+		return fmt.Errorf("%w: the operations have %d bytes, limit %d", ErrTooLarge, size, maxOperationBytes)
+	case size > maxOperationFields:
+		if err := api.CheckFieldCount(api.Encode(command), command, maxOperationFields); err != nil {
+			return fmt.Errorf("%w: %w", ErrTooLarge, err)
+		}
+	}
+	return nil
 }
 
 // Execute submits a command and waits for its outcome, as Pending.Wait does. It submits nothing if ctx has ended.

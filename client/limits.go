@@ -24,8 +24,9 @@ const (
 const (
 	// maxSessionLifetime leaves room for cluster time to lag the managers' clocks.
 	maxSessionLifetime = api.MaxSessionLifetime - 5*time.Minute
-	// maxOperationBytes leaves room in api.MaxCommandBytes for the other fields of a command.
-	maxOperationBytes = api.MaxCommandBytes - 256
+	// maxOperationBytes and maxOperationFields leave room for the other fields of a command.
+	maxOperationBytes  = api.MaxCommandBytes - 256
+	maxOperationFields = api.MaxMessageFields - 16
 	// maxQueuedCommands is the most commands that wait to be sent.
 	maxQueuedCommands = 1 << 16
 	// maxInFlightBytes is the size of the commands without a result at which no more are sent.
@@ -75,6 +76,8 @@ const (
 	maxAttempts = 10
 	// maxReshareOperations is the most operations in one resharing command.
 	maxReshareOperations = 64
+	// conflictDelay is the time before a step of a replacement is tried again: that between two reports of a manager.
+	conflictDelay = 250 * time.Millisecond
 	// catchUpInterval is the time between requests for a newcomer's status.
 	catchUpInterval = 100 * time.Millisecond
 	// maxNewcomerLag is how long a newcomer that has caught up may take to reach a height that was just read.
@@ -83,4 +86,19 @@ const (
 	backupTimeout = time.Minute
 	// maxBackupHeaderBytes is the largest header of a backup file.
 	maxBackupHeaderBytes = 16 << 20
+)
+
+// Limits of ReadLogs.
+const (
+	// logPollInterval is the time between polls for new output, and logTaskListInterval between reads of the task list.
+	logPollInterval     = 500 * time.Millisecond
+	logTaskListInterval = 2 * time.Second
+	// logGrantRenewalInterval is half the lifetime of a log grant.
+	logGrantRenewalInterval = 5 * time.Minute
+	// logRelayTimeout is the time after which another manager is tried as the relay.
+	logRelayTimeout = 3 * time.Second
+	// logRequestsPerSecond is below the rate that a worker accepts from one manager.
+	logRequestsPerSecond = 40
+	// maxConcurrentLogWorkers is the most workers that are read at once.
+	maxConcurrentLogWorkers = 16
 )

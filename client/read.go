@@ -11,7 +11,7 @@ import (
 
 // Read returns the result of query. It reflects every command that was acknowledged before the call.
 //
-// If query.Limit is 0, Read merges all pages, which are of one state. Otherwise it returns one page.
+// Read merges pages, which are all of one state, until the end or until it has query.Limit items.
 // The height is that of the newest certificate that the read saw. The result is that of a state no newer, and no older
 // than any acknowledged command. A query that the cluster rejects gives a *RejectedError, and one without a verified
 // answer an error that matches ErrRefused.
@@ -51,12 +51,12 @@ func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query
 	}
 	result := &api.QueryResult{}
 	var height uint64
+	limit := int(query.Limit)
 	for {
 		page, err := c.readPage(ctx, current, query, height)
 		if err != nil {
 			return nil, 0, err
 		}
-		serviceCount := len(result.Services)
 		// Decoding appends to the repeated fields.
 		result.NextPageToken = nil
 		if err := result.UnmarshalVT(page.body); err != nil {
@@ -65,15 +65,26 @@ func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 			return nil, 0, &RejectedError{Code: result.Code, Message: result.Message}
 		}
-		if query.Kind == api.QueryKind_QUERY_KIND_SERVICE && serviceCount > 0 {
-			result.Services = result.Services[:serviceCount]
-		}
 		height = page.height
-		if len(result.NextPageToken) == 0 || query.Limit != 0 {
+		itemCount := countItems(query.Kind, result)
+		if len(result.NextPageToken) == 0 || limit > 0 && itemCount >= limit {
 			return result, height, nil
 		}
 		query.PageToken = result.NextPageToken
+		// The limit of an event query selects the range that all its pages share.
+		if limit > 0 && query.Kind != api.QueryKind_QUERY_KIND_EVENTS {
+			query.Limit = uint32(limit - itemCount)
+		}
 	}
+}
+
+// countItems returns the length of the list that a query of kind pages through.
+func countItems(kind api.QueryKind, result *api.QueryResult) int {
+	if kind == api.QueryKind_QUERY_KIND_SERVICES {
+		return len(result.Services)
+	}
+	return len(result.Tasks) + len(result.Workers) + len(result.Operators) + len(result.JoinTokens) +
+		len(result.Secrets) + len(result.Events) + len(result.Endpoints)
 }
 
 // GetCluster returns the manager set, the cluster time and a summary of the fleet.

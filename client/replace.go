@@ -90,7 +90,7 @@ func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) er
 	}
 	stagedHash := staged.Hash()
 	complete := &api.CompleteReplacement{ManagerSetHash: stagedHash[:]}
-	for attemptCount := 1; ; attemptCount++ {
+	return retryConflict(ctx, func() error {
 		count, err := c.reshareSecrets(ctx, r.RecoveryKey, staged)
 		if err != nil {
 			return err
@@ -99,13 +99,20 @@ func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) er
 		if err := r.waitForSurvivors(ctx); err != nil {
 			return err
 		}
-		err = c.Execute(ctx, &api.Operation{Kind: &api.Operation_CompleteReplacement{CompleteReplacement: complete}}).Err
-		if err == nil {
-			return nil
-		}
-		// A secret that was written meanwhile lacks new shares.
-		if GetResultCode(err) != api.ResultCode_RESULT_CODE_CONFLICT || attemptCount == maxAttempts {
+		if err := c.Execute(ctx, &api.Operation{Kind: &api.Operation_CompleteReplacement{CompleteReplacement: complete}}).Err; err != nil {
 			return fmt.Errorf("complete the replacement: %w", err)
+		}
+		return nil
+	})
+}
+
+// retryConflict repeats step while the cluster rejects it with a conflict. A survivor that has just started has no
+// committed report yet, and a secret that has just been written lacks new shares.
+func retryConflict(ctx context.Context, step func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := step()
+		if GetResultCode(err) != api.ResultCode_RESULT_CODE_CONFLICT || attemptCount == maxAttempts || sleep(ctx, conflictDelay) != nil {
+			return err
 		}
 	}
 }
@@ -139,8 +146,8 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 		r.Progress(fmt.Sprintf("resuming the replacement of %q by %q", r.OldName, r.Newcomer.Name))
 		return nil
 	}
-	begin := &api.BeginReplacement{Index: uint32(r.index), Newcomer: r.Newcomer}
-	if err := c.Execute(ctx, &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: begin}}).Err; err != nil {
+	begin := &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: &api.BeginReplacement{Index: uint32(r.index), Newcomer: r.Newcomer}}}
+	if err := retryConflict(ctx, func() error { return c.Execute(ctx, begin).Err }); err != nil {
 		return fmt.Errorf("begin the replacement: %w", err)
 	}
 	r.Progress(fmt.Sprintf("began the replacement of %q by %q", r.OldName, r.Newcomer.Name))

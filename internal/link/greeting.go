@@ -125,7 +125,7 @@ func greetManager(ctx context.Context, stream transport.Stream, trust *certifica
 }
 
 // receiveGreeting receives one message, and closes stream if ctx or greetingTimeout ends first.
-func receiveGreeting(ctx context.Context, stream transport.Stream, message Message) error {
+func receiveGreeting(ctx context.Context, stream transport.Stream, message api.GeneratedMessage) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, greetingTimeout, errGreetingTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, stream.Close)

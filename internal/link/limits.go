@@ -15,8 +15,6 @@ const (
 	maxBackoff = time.Second
 	// maxHandoverBytes is the largest encoded api.Handover. One with short names and addresses has about 900 bytes.
 	maxHandoverBytes = 8 << 10
-	// maxMessageFields is the most fields, nested ones included, in a message that ReceiveBounded accepts.
-	maxMessageFields = 1 << 17
 	// maxRemoteTextBytes is how much of a peer's text QuoteRemoteText keeps.
 	maxRemoteTextBytes = 256
 )

@@ -110,7 +110,7 @@ func (m *Manager) receiveGossip(from int, encoded []byte) error {
 		return fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
 	}
 	gossip := &api.Gossip{}
-	if err := gossip.UnmarshalVT(encoded); err != nil {
+	if err := api.DecodeBounded(encoded, gossip); err != nil {
 		return err
 	}
 	limits := &m.peerLimits[from]

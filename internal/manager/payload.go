@@ -47,7 +47,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
 	}
 	payload := &api.Payload{}
-	if err := payload.UnmarshalVT(encoded); err != nil {
+	if err := api.DecodeBounded(encoded, payload); err != nil {
 		return state.Block{}, nil, fmt.Errorf("payload: %w", err)
 	}
 	if count := len(payload.Commands); count > api.MaxPayloadCommands {

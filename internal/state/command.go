@@ -36,7 +36,7 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		return nil, fmt.Errorf("command has %d bytes, limit %d", len(encoded), api.MaxCommandBytes)
 	}
 	body := &api.Command{}
-	if err := body.UnmarshalVT(encoded); err != nil {
+	if err := api.DecodeBounded(encoded, body); err != nil {
 		return nil, fmt.Errorf("command: %w", err)
 	}
 	switch {

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// MaxMessageFields is the most fields, nested ones included, that DecodeBounded accepts.
+const MaxMessageFields = 1 << 17
+
+// GeneratedMessage is a Message with a descriptor, as every message of the schema is.
+type GeneratedMessage interface {
+	Message
+	proto.Message
+}
+
+// DecodeBounded is UnmarshalVT with a limit on the number of fields. Without it, every two bytes from a peer could
+// cost one decoded struct.
+func DecodeBounded(encoded []byte, message GeneratedMessage) error {
+	if err := CheckFieldCount(encoded, message, MaxMessageFields); err != nil {
+		return err
+	}
+	return message.UnmarshalVT(encoded)
+}
+
+// CheckFieldCount fails if encoded, a message of the type of message, has more than limit fields.
+func CheckFieldCount(encoded []byte, message GeneratedMessage, limit int) error {
+	// A field takes at least two bytes, so a short message needs no count.
+	if len(encoded) <= 2*limit {
+		return nil
+	}
+	remaining, err := subtractFields(encoded, message.ProtoReflect().Descriptor(), limit)
+	if err == nil && remaining < 0 {
+		return fmt.Errorf("message has more than %d fields", limit)
+	}
+	return err
+}
+
+// subtractFields subtracts the fields of encoded and its nested messages from budget, until that is negative.
+// The schema is not recursive, which bounds the depth.
+func subtractFields(encoded []byte, descriptor protoreflect.MessageDescriptor, budget int) (int, error) {
+	for len(encoded) > 0 && budget >= 0 {
+		budget--
+		number, wireType, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return 0, protowire.ParseError(length)
+		}
+		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(encoded)
+			nested, _ := protowire.ConsumeBytes(encoded[tagLength:])
+			var err error
+			if budget, err = subtractFields(nested, field.Message(), budget); err != nil {
+				return 0, err
+			}
+		}
+		encoded = encoded[length:]
+	}
+	return budget, nil
+}
