@@ -7,4 +7,11 @@ const (
 	MaxReplyDataBytes = 256 << 10
 	// maxRequestBytes is the largest encoded request.
 	maxRequestBytes = 64 << 10
+
+	// MaxBacklogBytes is the most output of one task that a reader takes in one go. It exceeds what a worker retains.
+	MaxBacklogBytes = 16 << 20
+	// minTailWindowBytes is how far from the end the search for the last lines begins.
+	minTailWindowBytes = 16 << 10
+	// maxLineBytes is the length at which a line is split.
+	maxLineBytes = 64 << 10
 )

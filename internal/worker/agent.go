@@ -55,6 +55,8 @@ type Agent struct {
 	mutex   sync.Mutex
 	running bool
 	guard   guard
+	// orderSpecs holds the specs that came with the guard's assignment, so that they outlive their stream.
+	orderSpecs map[certificate.Hash][]byte
 	// sessions holds the open streams by manager index, and dialErrors why the others are nil.
 	sessions   [certificate.ManagerCount]*session
 	dialErrors [certificate.ManagerCount]error

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxAssignmentBytes is the largest encoded assignment: about 40,000 tasks.
-	maxAssignmentBytes = 4 << 20
+	// maxAssignmentBytes is the largest encoded assignment. It holds 4,096 tasks with the longest service names.
+	maxAssignmentBytes = 1 << 20
 	// maxStreamSpecBytes bounds the specs held for one stream. The answer to a read carries them all in one message.
 	maxStreamSpecBytes = api.MaxMessageBytes
 	// invalidOrderPenalty is how long a stream is not read after an invalid order, which no honest manager sends.

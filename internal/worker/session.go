@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -42,7 +43,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 	defer a.closeSession(s)
 	for {
 		response := &api.WorkerResponse{}
-		if stream.Receive(response) != nil {
+		if _, err := link.ReceiveBounded(stream, response); err != nil {
 			return
 		}
 		err := a.receiveOrderAndHeartbeat(s, response)
@@ -111,12 +112,16 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 	defer a.mutex.Unlock()
 	s.specs = specs
 	now := time.Now()
+	previous := a.guard.assignment
 	before, _ := a.guard.authorize(now)
 	var err error
 	if sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now); found && sent.read && order != nil {
 		err = a.guard.acceptRead(s.index, order, sent.sentAt, now)
 	} else if order != nil {
 		err = a.guard.acceptOrder(order, false)
+	}
+	if a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter() {
+		a.orderSpecs = specs
 	}
 	if after, _ := a.guard.authorize(now); after != nil && (after != before || a.lacksSpec && order != nil) {
 		a.requestReconcile()
@@ -162,7 +167,8 @@ func (a *Agent) findSpec(hash certificate.Hash) ([]byte, bool) {
 			}
 		}
 	}
-	return nil, false
+	encoded, found := a.orderSpecs[hash]
+	return encoded, found
 }
 
 func (a *Agent) recordInvalidOrder(s *session, err error) {

@@ -1,0 +1,133 @@
+package worker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+func createKey(name string) *certificate.PrivateKey {
+	return certificate.NewKeyFromSeed(certificate.HashTagged("test key", []byte(name)))
+}
+
+var (
+	workerKey      = createKey("worker")
+	otherWorkerKey = createKey("other worker")
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// testSpec is the spec of tasks for which a test names none.
+var testSpec = api.Encode(&api.TaskSpec{Image: "nginx"})
+
+// authority holds the private keys of a cluster's current manager set, and signs with them.
+type authority struct {
+	name  string
+	trust *certificate.Trust
+}
+
+func getManagerKey(cluster string, epoch uint64, index int) *certificate.PrivateKey {
+	return createKey(fmt.Sprint(cluster, "/", epoch, "/", index))
+}
+
+func getSealingKeyBytes(index int) []byte {
+	seed := certificate.HashTagged("test sealing key", []byte{byte(index)})
+	return seed[:]
+}
+
+// createManagerSet gives every epoch new keys. Replacement number n moves manager n-1 to a new address.
+func createManagerSet(cluster string, epoch uint64) *api.ManagerSet {
+	set := &api.ManagerSet{Epoch: epoch}
+	for index := range certificate.ManagerCount {
+		name := fmt.Sprint(cluster, "-manager", index)
+		if uint64(index)+1 < epoch {
+			name += "-new"
+		}
+		key := getManagerKey(cluster, epoch, index).Public()
+		sealingKey := must(secret.ParseSealingKey(getSealingKeyBytes(index))).PublicKey().Bytes()
+		set.Managers = append(set.Managers, &api.Manager{Name: name, Address: name + ":1", SigningKey: key[:], SealingKey: sealingKey})
+	}
+	return set
+}
+
+func newAuthority(name string) authority {
+	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: createManagerSet(name, 1)}
+	return authority{name, must(certificate.NewTrust(api.Encode(genesis)))}
+}
+
+func (a authority) createCheckpoint(height uint64) certificate.Checkpoint {
+	return certificate.Checkpoint{ClusterID: a.trust.ClusterID(), Epoch: a.trust.Current().Epoch(), View: height, Height: height}
+}
+
+func (a authority) sign(domain certificate.Domain, signer int, message []byte) *api.Signature {
+	managers := a.trust.Current()
+	signature := getManagerKey(a.name, managers.Epoch(), signer).Sign(managers.Scope(domain), message)
+	return &api.Signature{Signer: uint32(signer), Signature: signature}
+}
+
+func (a authority) certify(checkpoint certificate.Checkpoint) *api.CommitCertificate {
+	commit := &api.CommitCertificate{Checkpoint: checkpoint.Encode()}
+	for signer := range certificate.Quorum {
+		commit.Signatures = append(commit.Signatures, a.sign(certificate.DomainBlockVote, signer, commit.Checkpoint))
+	}
+	return commit
+}
+
+// handOver returns the authority of the next epoch.
+func (a authority) handOver(height uint64) authority {
+	checkpoint := a.createCheckpoint(height)
+	next := createManagerSet(a.name, checkpoint.Epoch+1)
+	checkpoint.NextManagersHash = certificate.HashManagerSet(next)
+	return authority{a.name, must(a.trust.Extend(&api.Handover{Certificate: a.certify(checkpoint), NextManagers: next}))}
+}
+
+// testTask is an assigned task with its encoded spec.
+type testTask struct {
+	id   uint64
+	slot uint32
+	spec []byte
+}
+
+func createTasks(ids ...uint64) []testTask {
+	var tasks []testTask
+	for _, id := range ids {
+		tasks = append(tasks, testTask{id: id, slot: uint32(id), spec: testSpec})
+	}
+	return tasks
+}
+
+// createOrders returns the orders, with all their specs, of the two workers of a cluster that gives both the same tasks.
+func (a authority) createOrders(checkpoint certificate.Checkpoint, counter uint64, tasks []testTask) (own, other *api.Order) {
+	assignment := &api.Assignment{ChangeCounter: counter}
+	var specs, leaves [][]byte
+	for _, task := range tasks {
+		hash := certificate.HashTaskSpec(task.spec)
+		assignment.Tasks = append(assignment.Tasks, &api.AssignedTask{Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:]})
+		if !slices.ContainsFunc(specs, func(spec []byte) bool { return slices.Equal(spec, task.spec) }) {
+			specs = append(specs, task.spec)
+		}
+	}
+	for _, key := range []certificate.PublicKey{workerKey.Public(), otherWorkerKey.Public()} {
+		assignment.WorkerKey = key[:]
+		leaves = append(leaves, api.Encode(assignment))
+	}
+	tree := certificate.NewMerkleTree(leaves)
+	checkpoint.AssignmentsRoot = tree.Root()
+	commit := a.certify(checkpoint)
+	return &api.Order{Assignment: leaves[0], Path: tree.Prove(0), Certificate: commit, Specs: specs},
+		&api.Order{Assignment: leaves[1], Path: tree.Prove(1), Certificate: commit, Specs: specs}
+}
+
+// createOrder returns a valid order whose change counter is its height.
+func (a authority) createOrder(height uint64, taskIDs ...uint64) *api.Order {
+	own, _ := a.createOrders(a.createCheckpoint(height), height, createTasks(taskIDs...))
+	return own
+}

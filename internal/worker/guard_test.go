@@ -1,0 +1,374 @@
+package worker
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// listForgedOrders returns orders for task 666 that a worker of a must refuse, if it has verified height 5.
+func listForgedOrders(a authority) map[string]*api.Order {
+	const height = 100
+	change := func(mutate func(*api.Order, []*api.Signature)) *api.Order {
+		order := a.createOrder(height, 666)
+		mutate(order, order.Certificate.Signatures)
+		return order
+	}
+	_, otherWorkers := a.createOrders(a.createCheckpoint(height), height, createTasks(666))
+	olderHeight, _ := a.createOrders(a.createCheckpoint(4), height, createTasks(666))
+	// The same keys sign for a cluster with another genesis.
+	genesis := a.trust.Genesis().CloneVT()
+	genesis.Nonce = []byte("another")
+	twin := authority{a.name, must(certificate.NewTrust(api.Encode(genesis)))}
+	for twin.trust.Current().Epoch() < a.trust.Current().Epoch() {
+		twin = twin.handOver(1)
+	}
+	return map[string]*api.Order{
+		"no certificate":  change(func(order *api.Order, _ []*api.Signature) { order.Certificate = nil }),
+		"two signatures":  change(func(order *api.Order, votes []*api.Signature) { order.Certificate.Signatures = votes[:2] }),
+		"repeated signer": change(func(_ *api.Order, votes []*api.Signature) { votes[2] = votes[0] }),
+		"one signature under two indexes": change(func(_ *api.Order, votes []*api.Signature) {
+			votes[2].Signature = votes[0].Signature
+		}),
+		"lock certificate": change(func(order *api.Order, votes []*api.Signature) {
+			votes[2] = a.sign(certificate.DomainSkipVote, 2, order.Certificate.Checkpoint)
+			proposal := a.sign(certificate.DomainProposal, 3, order.Certificate.Checkpoint)
+			order.Certificate.Signatures = append(order.Certificate.Signatures, proposal)
+		}),
+		"another cluster":        twin.createOrder(height, 666),
+		"next epoch":             a.handOver(50).createOrder(height, 666),
+		"previous epoch":         newAuthority(a.name).createOrder(height, 666),
+		"another worker's order": otherWorkers,
+		"another worker's proof": change(func(order *api.Order, _ []*api.Signature) { order.Path = otherWorkers.Path }),
+		"another certificate": change(func(order *api.Order, _ []*api.Signature) {
+			order.Certificate = a.createOrder(height, 1).Certificate
+		}),
+		"older height": olderHeight,
+	}
+}
+
+func TestWorkerRefusesForgedOrders(t *testing.T) {
+	for name, forged := range listForgedOrders(newAuthority("main").handOver(1)) {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+				c.installManagers(c.handOver(1))
+				c.height = 4
+				c.commit(1)
+				c.startAgent()
+				c.pushFromLiar(forged)
+				advanceClock(2 * invalidOrderPenalty)
+				c.expectRunning(1)
+
+				// The same forgery as the answer to a read.
+				c.configure(func() {
+					c.managers[3].tamper = func(response *api.WorkerResponse) bool { response.Order = forged; return true }
+				})
+				c.startAgent()
+				advanceClock(api.LeaseDuration)
+				c.expectRunning(1)
+
+				c.commit(1, 2)
+				c.expectStarts(1, 2)
+			})
+		})
+	}
+}
+
+func TestOrderWaitsForLease(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.setReachable(false, 2, 3)
+		c.startAgent()
+		c.commitTasks(createTasks(1), 0)
+		advanceClock(time.Minute)
+		c.expectStarts()
+		if err := c.agent.CheckReady(); !errors.Is(err, errNoLease) {
+			t.Fatalf("CheckReady returned %v, expected no lease", err)
+		}
+
+		// Only the agent still has the order: no manager will send it again.
+		c.configure(func() { c.managers[0].order = c.managers[1].order })
+		c.setReachable(true, 2)
+		advanceClock(2 * api.HeartbeatInterval)
+		c.expectRunning(1)
+	})
+}
+
+func TestCutOffWorkerKeepsItsTasksAndRefusesOrders(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.commit(1)
+		c.startAgent()
+		c.setReachable(false, 0, 1)
+		advanceClock(api.LeaseDuration)
+		c.commit(2)
+		advanceClock(time.Hour)
+		c.expectRunning(1)
+		c.setReachable(true, 0)
+		advanceClock(2 * api.HeartbeatInterval)
+		c.expectRunning(2)
+	})
+}
+
+func TestInvalidHeartbeatRepliesGiveNoLease(t *testing.T) {
+	for name, tamper := range map[string]func(*fakeManager, *api.WorkerResponse) bool{
+		"another epoch":    func(_ *fakeManager, response *api.WorkerResponse) bool { response.Heartbeat.Epoch++; return true },
+		"unsent heartbeat": func(_ *fakeManager, response *api.WorkerResponse) bool { response.Heartbeat.Number += 8; return true },
+		"late reply": func(manager *fakeManager, response *api.WorkerResponse) bool {
+			time.AfterFunc(api.LeaseDuration, func() { manager.stream.Send(response) })
+			return false
+		},
+		"no answer to the read": func(_ *fakeManager, response *api.WorkerResponse) bool { response.Order = nil; return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+				c.commit(1)
+				c.setReachable(false, 3)
+				c.managers[2].tamper = func(response *api.WorkerResponse) bool {
+					return response.Heartbeat == nil || tamper(c.managers[2], response)
+				}
+				c.startAgent()
+				advanceClock(time.Minute)
+				c.expectStarts()
+			})
+		})
+	}
+}
+
+func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.commit(1)
+		c.startAgent()
+		c.setReachable(false, 0, 1, 2, 3)
+		added := c.commit(1, 2)
+		// Managers 0 and 1 signed the removal, and only they will wait for its certificate before they answer a read.
+		c.commitTasks(createTasks(1), 0, 1)
+		advanceClock(2 * api.LeaseDuration)
+
+		// The liar and the manager that lags come first, and both present the order that adds the task.
+		c.setReachable(true, 2, 3)
+		advanceClock(2 * api.HeartbeatInterval)
+		// The lease is complete before the read is.
+		c.configure(func() {
+			c.managers[0].tamper = func(response *api.WorkerResponse) bool { response.Order = nil; return true }
+		})
+		c.setReachable(true, 0)
+		advanceClock(2 * api.HeartbeatInterval)
+		c.expectStarts(1)
+
+		c.configure(func() { c.managers[0].tamper = nil })
+		advanceClock(2 * api.HeartbeatInterval)
+		if err := c.agent.CheckReady(); err != nil {
+			c.t.Fatal(err)
+		}
+		c.pushFromLiar(added)
+		advanceClock(api.LeaseDuration)
+		c.expectStarts(1)
+	})
+}
+
+func TestReadThatChangesNothingRaisesTheMark(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.startAgent()
+		unchanged, _ := c.createOrders(c.createCheckpoint(9), 1, nil)
+		c.setReachable(false, 0)
+		c.configure(func() { c.managers[0].order = unchanged })
+		c.setReachable(true, 0)
+		advanceClock(api.HeartbeatInterval)
+		c.pushFromLiar(c.createOrder(8, 666))
+		c.expectStarts()
+		c.pushFromLiar(c.createOrder(10, 1))
+		c.expectStarts(1)
+	})
+}
+
+func TestRestartedAgentNeverActsOnOlderState(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		older := c.commit(1)
+		c.startAgent()
+		newer := c.commit(2)
+		c.stopAgent()
+
+		// Even with all four managers rolled back, the stored mark holds.
+		setOrder := func(order *api.Order) {
+			c.configure(func() {
+				for _, manager := range c.managers {
+					manager.order = order
+				}
+			})
+		}
+		setOrder(older)
+		c.startAgent()
+		advanceClock(time.Minute)
+		c.expectRunning(2)
+
+		setOrder(newer)
+		advanceClock(2 * api.HeartbeatInterval)
+		c.commit(2, 3)
+		c.expectStarts(1, 2, 3)
+	})
+}
+
+func TestCheckpointThatNamesNextManagersAnswersNoRead(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		checkpoint := c.createCheckpoint(7)
+		checkpoint.NextManagersHash = certificate.HashManagerSet(createManagerSet(c.name, 2))
+		c.commit(1)
+		c.managers[0].order, _ = c.createOrders(checkpoint, 7, createTasks(1))
+		c.startAgent()
+		advanceClock(time.Minute)
+		c.expectStarts()
+
+		// The new epoch starts from the handover block, so its heights may repeat those of that block's descendants.
+		c.installManagers(c.handOver(5))
+		order, _ := c.createOrders(c.createCheckpoint(6), 8, createTasks(2))
+		c.configure(func() {
+			for _, manager := range c.managers {
+				manager.order = order
+			}
+		})
+		advanceClock(2 * api.HeartbeatInterval)
+		c.expectStarts(2)
+	})
+}
+
+func replaceManagers(c *fakeCluster, count int) {
+	for range count {
+		c.height++
+		c.installManagers(c.handOver(c.height))
+	}
+}
+
+func TestWorkerCatchesUpThroughThreeReplacements(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.commit(1)
+		c.startAgent()
+		c.stopAgent()
+		replaceManagers(c, 3)
+		c.commit(1, 2)
+		c.startAgent()
+		advanceClock(api.HeartbeatInterval)
+		c.expectStarts(1, 2)
+		if epoch := must(LoadIdentity(c.directory)).Trust.Current().Epoch(); epoch != 4 {
+			t.Fatalf("the stored epoch is %d, expected 4", epoch)
+		}
+	})
+}
+
+func TestWorkerThatReachesOnlyRetiredManagersDoesNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.commit(1)
+		c.startAgent()
+		c.stopAgent()
+		missed, retired := c.commit(1, 666), c.managers
+		replaceManagers(c, 4)
+		c.commit(1, 2)
+
+		// Two retired managers still serve their old epoch and hide the handovers. The other two are gone.
+		c.configure(func() {
+			for index, identity := range createManagerSet(c.name, 1).Managers {
+				c.byAddress[identity.Address], retired[index].isUnreachable = retired[index], index >= 2
+			}
+		})
+		c.startAgent()
+		advanceClock(time.Minute)
+		if c.agent.CheckReady() == nil || !strings.Contains(c.agent.CheckReady().Error(), "new join token") {
+			t.Fatalf("CheckReady returned %v, expected advice on how to rejoin", c.agent.CheckReady())
+		}
+		c.configure(func() { retired[0].stream.Send(&api.WorkerResponse{Order: missed}) })
+		c.expectStarts(1)
+
+		c.stopAgent()
+		if err := SaveTrust(c.directory, c.trust); err != nil {
+			t.Fatal(err)
+		}
+		c.startAgent()
+		c.expectStarts(1, 2)
+	})
+}
+
+func TestWorkerMovesToRestoredClusterWithItsTasks(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.height = 100
+		c.commit(1, 2, 3)
+		c.startAgent()
+		oldOrder := c.createOrder(200, 666)
+		c.stopAgent()
+
+		// The backup has task 1. The restored cluster has lower heights, and gives ID 2 to another task.
+		c.installManagers(newAuthority("restored"))
+		c.height = 0
+		c.commitTasks(append(createTasks(1), testTask{id: 2, slot: 9, spec: testSpec}), 0, 1, 2, 3)
+		if err := SaveTrust(c.directory, c.trust); err != nil {
+			t.Fatal(err)
+		}
+		c.startAgent()
+		c.pushFromLiar(oldOrder)
+		c.expectRunning(1)
+		c.expectStarts(1, 2, 3)
+		if fact := c.getFact(0, 2); !fact.GetExited() {
+			t.Fatalf("the fact of the reused task ID is %v, expected an exit", fact)
+		}
+	})
+}
+
+// FuzzAcceptOrder checks that a guard accepts no assignment other than the one that the managers certified.
+func FuzzAcceptOrder(f *testing.F) {
+	a := newAuthority("main").handOver(1)
+	current, valid, forged := a.createOrder(5, 1), a.createOrder(100, 666), listForgedOrders(a)
+	f.Add(api.Encode(valid), false)
+	for _, name := range slices.Sorted(maps.Keys(forged)) {
+		// This seed has a second valid certificate, which the fuzzer could complete to a second valid order.
+		if name != "another certificate" {
+			f.Add(api.Encode(forged[name]), len(name)%2 == 0)
+		}
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte, answersRead bool) {
+		g := guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
+		first := must(decodeOrder(current))
+		if err := g.acceptOrder(&first, false); err != nil {
+			t.Fatal(err)
+		}
+		order := &api.Order{}
+		if order.UnmarshalVT(encoded) != nil {
+			return
+		}
+		decoded, err := decodeOrder(order)
+		if err != nil {
+			return
+		}
+		_, _ = collectSpecs(nil, &decoded)
+		err = g.acceptOrder(&decoded, answersRead)
+		if g.assignment == first.assignment && g.mark == (position{2, 5}) {
+			return
+		}
+		if err != nil || !bytes.Equal(order.Assignment, valid.Assignment) || g.mark != (position{2, 100}) {
+			t.Fatalf("the guard moved to %v at %v, with error %v", g.assignment, g.mark, err)
+		}
+	})
+}
+
+func BenchmarkAcceptOrder(b *testing.B) {
+	a := newAuthority("main")
+	order := a.createOrder(5, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)
+	for name, isFirst := range map[string]bool{"first copy": true, "later copy": false} {
+		b.Run(name, func(b *testing.B) {
+			var g guard
+			for b.Loop() {
+				if isFirst || g.managers == nil {
+					g = guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
+				}
+				decoded := must(decodeOrder(order))
+				must(collectSpecs(nil, &decoded))
+				if err := g.acceptOrder(&decoded, false); err != nil && !errors.Is(err, errStaleOrder) {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,270 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/memory"
+)
+
+// fakeCluster is four scripted managers and one real agent, inside a synctest bubble.
+type fakeCluster struct {
+	t *testing.T
+	authority
+	height    uint64
+	driver    *recordingDriver
+	directory string
+	agent     *Agent
+	stopAgent func()
+
+	// mutex guards the managers.
+	mutex     sync.Mutex
+	managers  [certificate.ManagerCount]*fakeManager
+	byAddress map[string]*fakeManager
+}
+
+// fakeManager behaves as an honest manager that has committed order, unless a test sets its other fields.
+type fakeManager struct {
+	cluster *fakeCluster
+	key     *certificate.PrivateKey
+	trust   *certificate.Trust
+	order   *api.Order
+
+	isUnreachable bool
+	clockSkew     time.Duration
+	// tamper may change or, by returning false, drop each response.
+	tamper       func(*api.WorkerResponse) bool
+	answerSecret func(*api.SecretRequest) *api.SecretReply
+
+	stream    *pipeStream
+	sentSpecs [][]byte
+	requests  []*api.WorkerRequest
+}
+
+// runWithCluster runs test with managers that have committed an empty assignment. The agent has not started.
+func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &fakeCluster{
+			t: t, directory: t.TempDir(), driver: &recordingDriver{Driver: memory.New()},
+			byAddress: map[string]*fakeManager{}, stopAgent: func() {},
+		}
+		c.installManagers(newAuthority("main"))
+		c.commit()
+		if err := SaveIdentity(c.directory, Identity{Name: "worker", Key: workerKey, Trust: c.trust}); err != nil {
+			t.Fatal(err)
+		}
+		defer func() { c.stopAgent() }()
+		test(t, c)
+	})
+}
+
+// installManagers starts the managers of next. One that is replaced at another address keeps running in its old epoch.
+func (c *fakeCluster) installManagers(next authority) {
+	c.configure(func() {
+		c.authority = next
+		for index, identity := range next.trust.Current().Set().Managers {
+			if previous := c.byAddress[identity.Address]; previous != nil && previous.stream != nil {
+				previous.stream.Close()
+			}
+			key := getManagerKey(next.name, next.trust.Current().Epoch(), index)
+			c.managers[index] = &fakeManager{cluster: c, key: key, trust: next.trust}
+			c.byAddress[identity.Address] = c.managers[index]
+		}
+	})
+}
+
+// configure runs change under the managers' mutex, then lets the agent react without advancing the clock.
+func (c *fakeCluster) configure(change func()) {
+	c.mutex.Lock()
+	change()
+	c.mutex.Unlock()
+	synctest.Wait()
+}
+
+func (c *fakeCluster) startAgent() {
+	c.stopAgent()
+	identity := must(LoadIdentity(c.directory))
+	agent := must(New(Config{Key: identity.Key, Trust: identity.Trust, DataDirectory: c.directory, Driver: c.driver, Network: c}))
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := agent.Run(ctx); err != nil {
+			c.t.Error(err)
+		}
+	})
+	c.agent, c.stopAgent = agent, func() { cancel(); group.Wait() }
+	synctest.Wait()
+}
+
+// commit makes every manager commit and push an assignment.
+func (c *fakeCluster) commit(taskIDs ...uint64) *api.Order {
+	return c.commitTasks(createTasks(taskIDs...), 0, 1, 2, 3)
+}
+
+// commitTasks makes only the managers with indexes commit and push an assignment.
+func (c *fakeCluster) commitTasks(tasks []testTask, indexes ...int) *api.Order {
+	c.height++
+	order, _ := c.createOrders(c.createCheckpoint(c.height), c.height, tasks)
+	c.configure(func() {
+		for _, index := range indexes {
+			c.managers[index].order = order
+			c.managers[index].send(&api.WorkerResponse{Order: order})
+		}
+	})
+	return order
+}
+
+// pushFromLiar sends order from manager 3, whatever that manager has committed.
+func (c *fakeCluster) pushFromLiar(order *api.Order) {
+	c.configure(func() { c.managers[3].stream.Send(&api.WorkerResponse{Order: order}) })
+}
+
+func (c *fakeCluster) setReachable(isReachable bool, indexes ...int) {
+	c.configure(func() {
+		for _, index := range indexes {
+			manager := c.managers[index]
+			if manager.isUnreachable = !isReachable; !isReachable && manager.stream != nil {
+				manager.stream.Close()
+			}
+		}
+	})
+}
+
+func advanceClock(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func (c *fakeCluster) expectRunning(taskIDs ...uint64) {
+	c.t.Helper()
+	if running := c.driver.ListRunning(); !slices.Equal(running, taskIDs) {
+		c.t.Fatalf("running tasks are %v, expected %v (readiness: %v)", running, taskIDs, c.agent.CheckReady())
+	}
+}
+
+// expectStarts checks every call of Start so far.
+func (c *fakeCluster) expectStarts(taskIDs ...uint64) {
+	c.t.Helper()
+	c.driver.mutex.Lock()
+	defer c.driver.mutex.Unlock()
+	if !slices.Equal(c.driver.starts, taskIDs) {
+		c.t.Fatalf("the agent started tasks %v, expected %v", c.driver.starts, taskIDs)
+	}
+}
+
+func (c *fakeCluster) listRequests(index int) []*api.WorkerRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.managers[index].requests)
+}
+
+// getFact returns the newest fact about taskID that manager index has received, or nil.
+func (c *fakeCluster) getFact(index int, taskID uint64) (newest *api.TaskFact) {
+	for _, request := range c.listRequests(index) {
+		for _, fact := range request.GetStatus().GetFacts() {
+			if fact.TaskId == taskID {
+				newest = fact
+			}
+		}
+	}
+	return newest
+}
+
+func (m *fakeManager) serve(stream *pipeStream) {
+	defer stream.Close()
+	if link.Accept(stream, m.trust, func() error { return nil }) != nil {
+		return
+	}
+	m.cluster.mutex.Lock()
+	m.stream, m.sentSpecs = stream, nil
+	m.send(&api.WorkerResponse{Order: m.order})
+	m.cluster.mutex.Unlock()
+	for {
+		request := &api.WorkerRequest{}
+		if stream.Receive(request) != nil {
+			return
+		}
+		m.cluster.mutex.Lock()
+		m.handleRequest(request)
+		m.cluster.mutex.Unlock()
+	}
+}
+
+func (m *fakeManager) handleRequest(request *api.WorkerRequest) {
+	m.requests = append(m.requests, request)
+	if heartbeat := request.Heartbeat; heartbeat != nil && m.order != nil {
+		response := &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{
+			Number: heartbeat.Number, Epoch: m.trust.Current().Epoch(),
+			ChangeCounter: must(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
+		}}
+		if heartbeat.Read {
+			response.Order, m.sentSpecs = m.order, nil
+		}
+		m.send(response)
+	}
+	if request.Secret != nil && m.answerSecret != nil {
+		m.send(&api.WorkerResponse{Secret: m.answerSecret(request.Secret)})
+	}
+}
+
+// send omits the specs that the stream's previous order referred to.
+func (m *fakeManager) send(response *api.WorkerResponse) {
+	if m.stream == nil {
+		return
+	}
+	response = response.CloneVT()
+	specs := slices.Clone(response.GetOrder().GetSpecs())
+	if order := response.Order; order != nil {
+		order.Specs = slices.DeleteFunc(order.Specs, func(spec []byte) bool {
+			return slices.ContainsFunc(m.sentSpecs, func(sent []byte) bool { return slices.Equal(sent, spec) })
+		})
+	}
+	if m.tamper == nil || m.tamper(response) {
+		if response.Order != nil {
+			m.sentSpecs = specs
+		}
+		m.stream.Send(response)
+	}
+}
+
+// recordingDriver is the memory driver with a record of the starts, and with hooks.
+type recordingDriver struct {
+	*memory.Driver
+	// beforeStart, if set, may block a start. With ignoresStop, a task runs until ExitTask.
+	beforeStart func(taskID uint64)
+	ignoresStop bool
+
+	mutex   sync.Mutex
+	starts  []uint64
+	secrets map[uint64][]string
+}
+
+func (d *recordingDriver) Start(task driver.Task) driver.Status {
+	if d.beforeStart != nil {
+		d.beforeStart(task.ID)
+	}
+	d.mutex.Lock()
+	d.starts = append(d.starts, task.ID)
+	for _, value := range task.Secrets {
+		if d.secrets == nil {
+			d.secrets = map[uint64][]string{}
+		}
+		d.secrets[task.ID] = append(d.secrets[task.ID], string(value))
+	}
+	d.mutex.Unlock()
+	return d.Driver.Start(task)
+}
+
+func (d *recordingDriver) Stop(taskID uint64) {
+	if !d.ignoresStop {
+		d.Driver.Stop(taskID)
+	}
+}

@@ -1,0 +1,92 @@
+package worker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+// createSecret returns a spec that uses a secret with value, and each manager's honest answer.
+func (c *fakeCluster) createSecret(value string) ([]byte, [certificate.ManagerCount]func(*api.SecretRequest) *api.SecretReply) {
+	managers := c.trust.Current()
+	payload, shares, err := secret.Seal("password", []byte(value), managers, must(secret.GenerateSealingKey()).PublicKey().Bytes())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	digest := secret.Digest(payload)
+	var answers [certificate.ManagerCount]func(*api.SecretRequest) *api.SecretReply
+	for index := range answers {
+		key := must(secret.ParseSealingKey(getSealingKeyBytes(index)))
+		share := must(secret.OpenShare(key, managers, index, "password", digest, shares.SealedShares[index]))
+		answers[index] = func(request *api.SecretRequest) *api.SecretReply {
+			return &api.SecretReply{Id: request.Id, Payload: payload, Share: share}
+		}
+	}
+	return api.Encode(&api.TaskSpec{Secrets: []*api.SecretReference{{Name: "password", Version: 1, Digest: digest[:]}}}), answers
+}
+
+func refuseSecret(request *api.SecretRequest) *api.SecretReply {
+	return &api.SecretReply{Id: request.Id, Error: "no share"}
+}
+
+func TestSecretIsCombinedDespiteLiarAndDelaysNoOtherTask(t *testing.T) {
+	for _, lie := range []string{"false payload", "false share", "empty reply"} {
+		t.Run(lie, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				spec, answers := c.createSecret("correct")
+				_, forgedAnswers := c.createSecret("forged")
+				c.managers[0].answerSecret = func(request *api.SecretRequest) *api.SecretReply {
+					reply := forgedAnswers[0](request)
+					switch lie {
+					case "false share":
+						reply.Payload = answers[0](request).Payload
+					case "empty reply":
+						reply.Payload, reply.Share = nil, nil
+					}
+					return reply
+				}
+				c.managers[1].answerSecret, c.managers[2].answerSecret = answers[1], refuseSecret
+				c.startAgent()
+				c.commitTasks([]testTask{{1, 1, spec}, {2, 2, testSpec}, {3, 3, spec}}, 0, 1, 2, 3)
+				c.expectStarts(2)
+
+				c.configure(func() { c.managers[2].answerSecret = answers[2] })
+				advanceClock(2 * minRetryInterval)
+				c.expectStarts(2, 1, 3)
+				if values := slices.Concat(c.driver.secrets[1], c.driver.secrets[3]); !slices.Equal(values, []string{"correct", "correct"}) {
+					t.Errorf("the tasks got %q", values)
+				}
+				if count := c.getMetric("pending_secrets"); count != 0 {
+					t.Errorf("the agent still holds %d secrets", count)
+				}
+			})
+		})
+	}
+}
+
+func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		spec, _ := c.createSecret("value")
+		c.managers[0].answerSecret = refuseSecret
+		c.startAgent()
+		c.commitTasks([]testTask{{1, 1, spec}}, 0, 1, 2, 3)
+		c.setReachable(false, 2, 3)
+		advanceClock(time.Hour)
+		c.setReachable(true, 2, 3)
+		advanceClock(secretTimeout / 2)
+		if fact := c.getFact(0, 1); fact != nil {
+			t.Fatalf("the outage gave the fact %v", fact)
+		}
+		advanceClock(secretTimeout)
+		fact := c.getFact(0, 1)
+		if !fact.GetExited() || fact.Started || fact.ExitCode == 0 || !strings.Contains(fact.Message, `secret "password"`) {
+			t.Errorf("the fact is %v, expected a failed start that names the secret", fact)
+		}
+		c.expectStarts()
+	})
+}
