@@ -14,33 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-type benchmarkedLog interface {
-	Append([]byte) (Position, error)
-	Read(Position) ([]byte, error)
-	Sync() error
-	Rotate() error
-	RemoveBefore(Position) error
-	Close() error
-}
-
-type openFunc func(directory string, replay func(Position, []byte) error) (benchmarkedLog, error)
-
-func runOnEachLog(b *testing.B, run func(*testing.B, openFunc)) {
-	b.Run("plain", func(b *testing.B) {
-		run(b, func(directory string, replay func(Position, []byte) error) (benchmarkedLog, error) {
-			if replay == nil {
-				return CreateLog(vfs.Default, directory)
-			}
-			return OpenLog(vfs.Default, directory, replay)
-		})
-	})
-	b.Run("pebble", func(b *testing.B) {
-		run(b, func(directory string, replay func(Position, []byte) error) (benchmarkedLog, error) {
-			return openPebbleLog(vfs.Default, directory, replay)
-		})
-	})
-}
-
 // newRecordSource returns incompressible records with log-normal sizes of median 2 KiB and at most 4 MiB.
 // With sigma 2 the mean is 15 KiB and the 99th percentile 210 KiB.
 func newRecordSource(sigma float64) func() []byte {
@@ -75,60 +48,56 @@ func measureOperation(b *testing.B, operation func()) {
 func BenchmarkAppendAndSync(b *testing.B) {
 	for name, sigma := range map[string]float64{"even": 0, "uneven": 2} {
 		b.Run(name, func(b *testing.B) {
-			runOnEachLog(b, func(b *testing.B, open openFunc) {
-				log, err := open(b.TempDir(), nil)
-				requireNoError(b, err)
-				defer log.Close()
-				getBlock, vote, size := newRecordSource(sigma), newRecord(1, 400), 0
-				var position, retained Position
-				var block []byte
-				measureOperation(b, func() {
-					if size > 16<<20 {
-						requireNoError(b, errors.Join(log.RemoveBefore(retained), log.Rotate()))
-						size, retained = 0, Position{Segment: position.Segment + 1}
-					}
-					block = getBlock()
-					position, err = log.Append(block)
-					_, voteErr := log.Append(vote)
-					requireNoError(b, errors.Join(err, voteErr, log.Sync()))
-					size += len(block)
-				})
-				if stored, err := log.Read(position); !bytes.Equal(stored, block) {
-					b.Fatalf("Read returned another record, or error %v", err)
+			log, err := CreateLog(vfs.Default, b.TempDir())
+			requireNoError(b, err)
+			defer log.Close()
+			getBlock, vote, size := newRecordSource(sigma), newRecord(1, 400), 0
+			var position, retained Position
+			var block []byte
+			measureOperation(b, func() {
+				if size > 16<<20 {
+					requireNoError(b, errors.Join(log.RemoveBefore(retained), log.Rotate()))
+					size, retained = 0, Position{Segment: position.Segment + 1}
 				}
+				block = getBlock()
+				position, err = log.Append(block)
+				_, voteErr := log.Append(vote)
+				requireNoError(b, errors.Join(err, voteErr, log.Sync()))
+				size += len(block)
 			})
+			if stored, err := log.Read(position); !bytes.Equal(stored, block) {
+				b.Fatalf("Read returned another record, or error %v", err)
+			}
 		})
 	}
 }
 
 // BenchmarkReplay opens a log of 8,000 uneven records, about 120 MB, from the page cache.
 func BenchmarkReplay(b *testing.B) {
-	runOnEachLog(b, func(b *testing.B, open openFunc) {
-		directory, getRecord, expectedBytes := b.TempDir(), newRecordSource(2), 0
-		log, err := open(directory, nil)
+	directory, getRecord, expectedBytes := b.TempDir(), newRecordSource(2), 0
+	log, err := CreateLog(vfs.Default, directory)
+	requireNoError(b, err)
+	for index := range 8000 {
+		record := getRecord()
+		expectedBytes += len(record)
+		_, err := log.Append(record)
 		requireNoError(b, err)
-		for index := range 8000 {
-			record := getRecord()
-			expectedBytes += len(record)
-			_, err := log.Append(record)
-			requireNoError(b, err)
-			if index%100 == 99 {
-				requireNoError(b, log.Sync())
-			}
+		if index%100 == 99 {
+			requireNoError(b, log.Sync())
 		}
-		requireNoError(b, log.Close())
-		b.SetBytes(int64(expectedBytes))
-		measureOperation(b, func() {
-			replayedBytes := 0
-			log, err := open(directory, func(_ Position, record []byte) error {
-				replayedBytes += len(record)
-				return nil
-			})
-			requireNoError(b, err)
-			if err := log.Close(); err != nil || replayedBytes != expectedBytes {
-				b.Fatalf("replayed %d bytes, expected %d; Close returned %v", replayedBytes, expectedBytes, err)
-			}
+	}
+	requireNoError(b, log.Close())
+	b.SetBytes(int64(expectedBytes))
+	measureOperation(b, func() {
+		replayedBytes := 0
+		log, err := OpenLog(vfs.Default, directory, func(_ Position, record []byte) error {
+			replayedBytes += len(record)
+			return nil
 		})
+		requireNoError(b, err)
+		if err := log.Close(); err != nil || replayedBytes != expectedBytes {
+			b.Fatalf("replayed %d bytes, expected %d; Close returned %v", replayedBytes, expectedBytes, err)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -42,10 +43,16 @@ func CreateSnapshot(fs vfs.FS, path string) (*SnapshotWriter, error) {
 
 // Write appends to the content. After one error, every later Write and Commit fails.
 func (w *SnapshotWriter) Write(data []byte) (int, error) {
-	count, err := w.buffer.Write(data)
-	w.hasher.Write(data[:count])
-	w.size += int64(count)
-	return count, err
+	start := w.size
+	// vfs.File.Write may modify its argument, and bufio would pass it a slice larger than the buffer directly.
+	for chunk := range slices.Chunk(data, snapshotBufferBytes) {
+		if _, err := w.buffer.Write(chunk); err != nil {
+			return int(w.size - start), err
+		}
+		w.hasher.Write(chunk)
+		w.size += int64(len(chunk))
+	}
+	return len(data), nil
 }
 
 // Size returns the number of bytes written so far.
