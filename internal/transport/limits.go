@@ -7,8 +7,8 @@ const (
 	maxFirstMessageBytes = 4 << 10
 	// maxQueuedBytes limits the messages that Send has accepted and the connection has not.
 	maxQueuedBytes = 64 << 20
-	// maxPooledBufferBytes is the largest buffer that is reused.
-	maxPooledBufferBytes = 1 << 20
+	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of api.MaxPayloadBytes.
+	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
 	maxPendingConnections = 1024
 	// acceptRetryDelay follows a temporary failure of Accept, such as too many open files.
