@@ -424,21 +424,18 @@ func (x *TaskRecord) GetCause() *Cause {
 
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
 type SlotRecord struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ServiceId        uint64                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	Number           uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Phase            uint32                 `protobuf:"varint,3,opt,name=phase,proto3" json:"phase,omitempty"`
-	TaskId           uint64                 `protobuf:"varint,4,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
-	PredecessorId    uint64                 `protobuf:"varint,5,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
-	Moving           bool                   `protobuf:"varint,6,opt,name=moving,proto3" json:"moving,omitempty"`
-	Rollout          uint32                 `protobuf:"varint,7,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	Cause            *Cause                 `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
-	RestartClockMs   int64                  `protobuf:"varint,9,opt,name=restart_clock_ms,json=restartClockMs,proto3" json:"restart_clock_ms,omitempty"`
-	WindowClockMs    int64                  `protobuf:"varint,10,opt,name=window_clock_ms,json=windowClockMs,proto3" json:"window_clock_ms,omitempty"`
-	WindowAttempts   uint32                 `protobuf:"varint,11,opt,name=window_attempts,json=windowAttempts,proto3" json:"window_attempts,omitempty"`
-	ConsecutiveExits uint32                 `protobuf:"varint,12,opt,name=consecutive_exits,json=consecutiveExits,proto3" json:"consecutive_exits,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId     uint64                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Phase         uint32                 `protobuf:"varint,3,opt,name=phase,proto3" json:"phase,omitempty"`
+	TaskId        uint64                 `protobuf:"varint,4,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	PredecessorId uint64                 `protobuf:"varint,5,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	Moving        bool                   `protobuf:"varint,6,opt,name=moving,proto3" json:"moving,omitempty"`
+	Rollout       uint32                 `protobuf:"varint,7,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Cause         *Cause                 `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
+	Restart       *RestartRecord         `protobuf:"bytes,9,opt,name=restart,proto3" json:"restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotRecord) Reset() {
@@ -527,30 +524,86 @@ func (x *SlotRecord) GetCause() *Cause {
 	return nil
 }
 
-func (x *SlotRecord) GetRestartClockMs() int64 {
+func (x *SlotRecord) GetRestart() *RestartRecord {
 	if x != nil {
-		return x.RestartClockMs
+		return x.Restart
+	}
+	return nil
+}
+
+// RestartRecord is the history of a slot's exits.
+type RestartRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DueClockMs       int64                  `protobuf:"varint,1,opt,name=due_clock_ms,json=dueClockMs,proto3" json:"due_clock_ms,omitempty"`
+	WindowClockMs    int64                  `protobuf:"varint,2,opt,name=window_clock_ms,json=windowClockMs,proto3" json:"window_clock_ms,omitempty"`
+	WindowAttempts   uint32                 `protobuf:"varint,3,opt,name=window_attempts,json=windowAttempts,proto3" json:"window_attempts,omitempty"`
+	ConsecutiveExits uint32                 `protobuf:"varint,4,opt,name=consecutive_exits,json=consecutiveExits,proto3" json:"consecutive_exits,omitempty"`
+	ExitRollout      uint32                 `protobuf:"varint,5,opt,name=exit_rollout,json=exitRollout,proto3" json:"exit_rollout,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RestartRecord) Reset() {
+	*x = RestartRecord{}
+	mi := &file_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartRecord) ProtoMessage() {}
+
+func (x *RestartRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
+func (*RestartRecord) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestartRecord) GetDueClockMs() int64 {
+	if x != nil {
+		return x.DueClockMs
 	}
 	return 0
 }
 
-func (x *SlotRecord) GetWindowClockMs() int64 {
+func (x *RestartRecord) GetWindowClockMs() int64 {
 	if x != nil {
 		return x.WindowClockMs
 	}
 	return 0
 }
 
-func (x *SlotRecord) GetWindowAttempts() uint32 {
+func (x *RestartRecord) GetWindowAttempts() uint32 {
 	if x != nil {
 		return x.WindowAttempts
 	}
 	return 0
 }
 
-func (x *SlotRecord) GetConsecutiveExits() uint32 {
+func (x *RestartRecord) GetConsecutiveExits() uint32 {
 	if x != nil {
 		return x.ConsecutiveExits
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetExitRollout() uint32 {
+	if x != nil {
+		return x.ExitRollout
 	}
 	return 0
 }
@@ -578,7 +631,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +643,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +656,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -708,7 +761,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +773,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +786,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -770,7 +823,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +835,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +848,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -889,7 +942,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +954,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +967,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanRecord) GetCause() *Cause {
@@ -967,7 +1020,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1032,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1045,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*Revision {
@@ -1060,7 +1113,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x19removed_at_change_counter\x18\v \x01(\x04R\x16removedAtChangeCounter\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12(\n" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
-	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x9c\x03\n" +
+	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xa9\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1071,12 +1124,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0epredecessor_id\x18\x05 \x01(\x04R\rpredecessorId\x12\x16\n" +
 	"\x06moving\x18\x06 \x01(\bR\x06moving\x12\x18\n" +
 	"\arollout\x18\a \x01(\rR\arollout\x12'\n" +
-	"\x05cause\x18\b \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12(\n" +
-	"\x10restart_clock_ms\x18\t \x01(\x03R\x0erestartClockMs\x12&\n" +
-	"\x0fwindow_clock_ms\x18\n" +
-	" \x01(\x03R\rwindowClockMs\x12'\n" +
-	"\x0fwindow_attempts\x18\v \x01(\rR\x0ewindowAttempts\x12+\n" +
-	"\x11consecutive_exits\x18\f \x01(\rR\x10consecutiveExits\"\xd4\x03\n" +
+	"\x05cause\x18\b \x01(\v2\x11.quorate.v1.CauseR\x05cause\x123\n" +
+	"\arestart\x18\t \x01(\v2\x19.quorate.v1.RestartRecordR\arestart\"\xd2\x01\n" +
+	"\rRestartRecord\x12 \n" +
+	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
+	"dueClockMs\x12&\n" +
+	"\x0fwindow_clock_ms\x18\x02 \x01(\x03R\rwindowClockMs\x12'\n" +
+	"\x0fwindow_attempts\x18\x03 \x01(\rR\x0ewindowAttempts\x12+\n" +
+	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
+	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\"\xd4\x03\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1132,47 +1188,49 @@ func file_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_proto_rawDescData
 }
 
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),          // 0: quorate.v1.FleetRecord
 	(*WorkerRecord)(nil),         // 1: quorate.v1.WorkerRecord
 	(*TemplateRecord)(nil),       // 2: quorate.v1.TemplateRecord
 	(*TaskRecord)(nil),           // 3: quorate.v1.TaskRecord
 	(*SlotRecord)(nil),           // 4: quorate.v1.SlotRecord
-	(*ServiceRecord)(nil),        // 5: quorate.v1.ServiceRecord
-	(*ResizeRecord)(nil),         // 6: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),        // 7: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),           // 8: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil), // 9: quorate.v1.ServiceHistoryRecord
-	(*WorkerSpec)(nil),           // 10: quorate.v1.WorkerSpec
-	(Availability)(0),            // 11: quorate.v1.Availability
-	(*Cause)(nil),                // 12: quorate.v1.Cause
-	(RolloutState)(0),            // 13: quorate.v1.RolloutState
-	(*Revision)(nil),             // 14: quorate.v1.Revision
-	(*TaskInfo)(nil),             // 15: quorate.v1.TaskInfo
+	(*RestartRecord)(nil),        // 5: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),        // 6: quorate.v1.ServiceRecord
+	(*ResizeRecord)(nil),         // 7: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),        // 8: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),           // 9: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil), // 10: quorate.v1.ServiceHistoryRecord
+	(*WorkerSpec)(nil),           // 11: quorate.v1.WorkerSpec
+	(Availability)(0),            // 12: quorate.v1.Availability
+	(*Cause)(nil),                // 13: quorate.v1.Cause
+	(RolloutState)(0),            // 14: quorate.v1.RolloutState
+	(*Revision)(nil),             // 15: quorate.v1.Revision
+	(*TaskInfo)(nil),             // 16: quorate.v1.TaskInfo
 }
 var file_fleet_proto_depIdxs = []int32{
-	10, // 0: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	11, // 1: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	12, // 2: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	11, // 0: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	12, // 1: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	13, // 2: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
 	2,  // 3: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	12, // 4: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	12, // 5: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	6,  // 6: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	7,  // 7: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	8,  // 8: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	12, // 9: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	13, // 10: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	12, // 11: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	12, // 12: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	14, // 13: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	14, // 14: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	15, // 15: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 4: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	13, // 5: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	5,  // 6: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	7,  // 7: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	8,  // 8: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	9,  // 9: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	13, // 10: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	14, // 11: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	13, // 12: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	13, // 13: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	15, // 14: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	15, // 15: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	16, // 16: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -1188,7 +1246,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,10 +135,7 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Moving = m.Moving
 	r.Rollout = m.Rollout
 	r.Cause = m.Cause.CloneVT()
-	r.RestartClockMs = m.RestartClockMs
-	r.WindowClockMs = m.WindowClockMs
-	r.WindowAttempts = m.WindowAttempts
-	r.ConsecutiveExits = m.ConsecutiveExits
+	r.Restart = m.Restart.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -147,6 +144,27 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 }
 
 func (m *SlotRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RestartRecord) CloneVT() *RestartRecord {
+	if m == nil {
+		return (*RestartRecord)(nil)
+	}
+	r := new(RestartRecord)
+	r.DueClockMs = m.DueClockMs
+	r.WindowClockMs = m.WindowClockMs
+	r.WindowAttempts = m.WindowAttempts
+	r.ConsecutiveExits = m.ConsecutiveExits
+	r.ExitRollout = m.ExitRollout
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RestartRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -469,7 +487,26 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	if !this.Cause.EqualVT(that.Cause) {
 		return false
 	}
-	if this.RestartClockMs != that.RestartClockMs {
+	if !this.Restart.EqualVT(that.Restart) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SlotRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SlotRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RestartRecord) EqualVT(that *RestartRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.DueClockMs != that.DueClockMs {
 		return false
 	}
 	if this.WindowClockMs != that.WindowClockMs {
@@ -481,11 +518,14 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	if this.ConsecutiveExits != that.ConsecutiveExits {
 		return false
 	}
+	if this.ExitRollout != that.ExitRollout {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *SlotRecord) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*SlotRecord)
+func (this *RestartRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RestartRecord)
 	if !ok {
 		return false
 	}
@@ -1093,25 +1133,15 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConsecutiveExits != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConsecutiveExits))
+	if m.Restart != nil {
+		size, err := m.Restart.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x60
-	}
-	if m.WindowAttempts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowAttempts))
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.WindowClockMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowClockMs))
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.RestartClockMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartClockMs))
-		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x4a
 	}
 	if m.Cause != nil {
 		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
@@ -1160,6 +1190,64 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ServiceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RestartRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RestartRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RestartRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExitRollout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExitRollout))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.ConsecutiveExits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConsecutiveExits))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.WindowAttempts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowAttempts))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.WindowClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WindowClockMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.DueClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueClockMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1752,8 +1840,22 @@ func (m *SlotRecord) SizeVT() (n int) {
 		l = m.Cause.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RestartClockMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartClockMs))
+	if m.Restart != nil {
+		l = m.Restart.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RestartRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DueClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DueClockMs))
 	}
 	if m.WindowClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WindowClockMs))
@@ -1763,6 +1865,9 @@ func (m *SlotRecord) SizeVT() (n int) {
 	}
 	if m.ConsecutiveExits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConsecutiveExits))
+	}
+	if m.ExitRollout != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExitRollout))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3048,10 +3153,10 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartClockMs", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restart", wireType)
 			}
-			m.RestartClockMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3061,12 +3166,99 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RestartClockMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 10:
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Restart == nil {
+				m.Restart = &RestartRecord{}
+			}
+			if err := m.Restart.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RestartRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RestartRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RestartRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueClockMs", wireType)
+			}
+			m.DueClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowClockMs", wireType)
 			}
@@ -3085,7 +3277,7 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WindowAttempts", wireType)
 			}
@@ -3104,7 +3296,7 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 12:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConsecutiveExits", wireType)
 			}
@@ -3119,6 +3311,25 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConsecutiveExits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExitRollout", wireType)
+			}
+			m.ExitRollout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExitRollout |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

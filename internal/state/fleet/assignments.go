@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// merkleNode is an immutable node of the assignments tree, which has a leaf for every possible worker index.
+// A subtree without workers is nil, and has the zero hash.
+type merkleNode struct {
+	children [2]*merkleNode
+	hash     certificate.Hash
+}
+
+func (n *merkleNode) getHash() certificate.Hash {
+	if n == nil {
+		return certificate.Hash{}
+	}
+	return n.hash
+}
+
+func (n *merkleNode) getChild(side uint32) *merkleNode {
+	if n == nil {
+		return nil
+	}
+	return n.children[side]
+}
+
+// updateMerkleNode returns the subtree of height after the workers with the sorted indexes in it have changed.
+func (f *Fleet) updateMerkleNode(node *merkleNode, height uint32, indexes []uint32) *merkleNode {
+	if len(indexes) == 0 {
+		return node
+	}
+	if height == 0 {
+		w := f.workers.Get(indexes[0])
+		if w == nil {
+			return nil
+		}
+		return &merkleNode{hash: certificate.HashLeaf(f.getScratch().assignment.encode(w))}
+	}
+	height--
+	split, _ := slices.BinarySearch(indexes, (indexes[0]>>height|1)<<height)
+	left := f.updateMerkleNode(node.getChild(0), height, indexes[:split])
+	right := f.updateMerkleNode(node.getChild(1), height, indexes[split:])
+	if left == nil && right == nil {
+		return nil
+	}
+	return &merkleNode{children: [2]*merkleNode{left, right}, hash: certificate.HashNode(left.getHash(), right.getHash())}
+}
+
+// assignmentEncoder builds assignments in memory that it reuses.
+type assignmentEncoder struct {
+	assignment api.Assignment
+	entries    []api.AssignedTask
+	encoded    []byte
+}
+
+// encode fills e.assignment for w, and returns its encoding. Both are valid until the next call.
+func (e *assignmentEncoder) encode(w *worker) []byte {
+	if len(e.entries) < int(w.assignedCount) {
+		e.entries = make([]api.AssignedTask, w.assignedCount)
+	}
+	tasks := slices.Grow(e.assignment.Tasks[:0], int(w.assignedCount))
+	for _, t := range w.tasks {
+		if !t.isStopping() {
+			entry := &e.entries[len(tasks)]
+			entry.Id, entry.Service, entry.Slot, entry.SpecHash = t.id, t.template.serviceName, t.getPublicSlot(), t.template.hash[:]
+			tasks = append(tasks, entry)
+		}
+	}
+	e.assignment.WorkerKey, e.assignment.ChangeCounter, e.assignment.Tasks = w.spec.GetKey(), w.changeCounter, tasks
+	e.encoded = api.AppendEncoded(e.encoded[:0], &e.assignment)
+	return e.encoded
+}
+
+// AssignmentsRoot returns the root hash of the assignments tree.
+func (f *Fleet) AssignmentsRoot() certificate.Hash { return f.assignments.getHash() }
+
+// GetAssignment returns a worker's assignment, which must not be modified, with its encoding and its path to
+// AssignmentsRoot. All are nil if no worker has index.
+func (f *Fleet) GetAssignment(index uint32) (assignment *api.Assignment, encoded []byte, path *api.MerkleProof) {
+	w := f.workers.Get(index)
+	if w == nil {
+		return nil, nil, nil
+	}
+	const hashSize = len(certificate.Hash{})
+	path = &api.MerkleProof{Index: uint64(index), Siblings: make([]byte, workerIndexBits*hashSize)}
+	for node, height := f.assignments, workerIndexBits-1; height >= 0; height-- {
+		side := index >> height & 1
+		sibling := node.getChild(side ^ 1).getHash()
+		copy(path.Siblings[height*hashSize:], sibling[:])
+		node = node.getChild(side)
+	}
+	encoder := new(assignmentEncoder)
+	return &encoder.assignment, encoder.encode(w), path
+}

@@ -1,0 +1,118 @@
+// Package bitmap provides sparse bit sets and bit-sliced counters, with which the scheduler filters and compares
+// 64 workers per machine instruction.
+package bitmap
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// WordSize is the number of members that one Word covers.
+const WordSize = 64
+
+// Word holds the members from Index*WordSize up to the next multiple of WordSize.
+type Word struct {
+	Bits  uint64
+	Index uint32
+}
+
+// First returns the lowest member of a word that is not empty.
+func (w Word) First() uint32 { return w.Index*WordSize + uint32(bits.TrailingZeros64(w.Bits)) }
+
+// Set is a list of non-empty words, sorted by index. No method modifies its receiver.
+type Set []Word
+
+// skipTo returns the words whose index is at least index.
+func (s Set) skipTo(index uint32) Set {
+	for range 2 {
+		if len(s) == 0 || s[0].Index >= index {
+			return s
+		}
+		s = s[1:]
+	}
+	low, high := 0, len(s)
+	for low < high {
+		if middle := (low + high) / 2; s[middle].Index < index {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return s[low:]
+}
+
+// Has reports whether member is in the set.
+func (s Set) Has(member uint32) bool {
+	rest := s.skipTo(member / WordSize)
+	return len(rest) > 0 && rest[0].Index == member/WordSize && rest[0].Bits>>(member%WordSize)&1 != 0
+}
+
+// With returns a set in which member is present or absent, and that is otherwise equal to s.
+func (s Set) With(member uint32, present bool) Set {
+	if s.Has(member) == present {
+		return s
+	}
+	index, bit := member/WordSize, uint64(1)<<(member%WordSize)
+	position := len(s) - len(s.skipTo(index))
+	switch {
+	case position == len(s) || s[position].Index != index:
+		return slices.Concat(s[:position], Set{{Index: index, Bits: bit}}, s[position:])
+	case s[position].Bits == bit:
+		return slices.Concat(s[:position], s[position+1:])
+	}
+	s = slices.Clone(s)
+	s[position].Bits ^= bit
+	return s
+}
+
+// Count returns the number of members.
+func (s Set) Count() int {
+	count := 0
+	for _, word := range s {
+		count += bits.OnesCount64(word.Bits)
+	}
+	return count
+}
+
+// All iterates over the members in order.
+func (s Set) All() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for _, word := range s {
+			for ; word.Bits != 0; word.Bits &= word.Bits - 1 {
+				if !yield(word.First()) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// AppendIntersection appends to output the words of the members that are in both a and b.
+func AppendIntersection(output, a, b Set) Set {
+	if len(b) < len(a) {
+		a, b = b, a
+	}
+	for _, word := range a {
+		if b = b.skipTo(word.Index); len(b) == 0 {
+			break
+		}
+		if word.Bits &= b[0].Bits; b[0].Index == word.Index && word.Bits != 0 {
+			output = append(output, word)
+		}
+	}
+	return output
+}
+
+// AppendDifference appends to output the words of the members of a that are not in b.
+func AppendDifference(output, a, b Set) Set {
+	for _, word := range a {
+		if b = b.skipTo(word.Index); len(b) > 0 && b[0].Index == word.Index {
+			word.Bits &^= b[0].Bits
+		}
+		if word.Bits != 0 {
+			output = append(output, word)
+		}
+	}
+	return output
+}

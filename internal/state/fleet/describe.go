@@ -1,0 +1,77 @@
+package fleet
+
+import "github.com/quorate/quorate/api"
+
+// The descriptions share specs, causes and revisions with the state, so readers must not modify them.
+
+func (f *Fleet) describeService(s *service) *api.ServiceInfo {
+	info := &api.ServiceInfo{
+		Spec: s.config.spec.CloneVT(), Version: s.version, Revision: s.config.revision,
+		CreatedAtMs: s.createdAtMs, UpdatedAtMs: s.updatedAtMs,
+		DesiredTasks: s.getDesiredCount(), PendingTasks: s.getPendingCount(), PendingReason: f.explainPending(s),
+		RolloutState: s.rollout.state, RolloutMessage: s.rollout.message,
+		StoppingTasks: uint32(s.stoppingTasks.Len()), LastFailure: s.lastFailure,
+	}
+	if !s.isGlobal() {
+		info.Spec.Replicas = new(s.replicas)
+	}
+	for _, use := range s.uses {
+		info.RunningTasks += uint32(use.running)
+		if use.template.hash == s.config.template.hash {
+			info.UpdatedTasks = uint32(use.running)
+		}
+	}
+	return info
+}
+
+func (f *Fleet) describeTask(t *task) *api.TaskInfo {
+	w := f.workers.Get(getWorkerIndex(t.id))
+	info := &api.TaskInfo{
+		Id: t.id, Service: t.template.serviceName, Slot: t.getPublicSlot(), Worker: w.spec.GetName(),
+		Image: t.template.spec.GetImage(), Revision: t.revision, Assigned: !t.isStopping(), Cause: t.cause, UpdatedAtMs: t.updatedAtMs,
+	}
+	switch {
+	case w.down:
+		info.State = api.TaskState_TASK_STATE_LOST
+	case t.isStopping():
+		info.State = api.TaskState_TASK_STATE_STOPPING
+	case t.isReady():
+		info.State = api.TaskState_TASK_STATE_RUNNING
+	case t.started:
+		info.State = api.TaskState_TASK_STATE_STARTING
+	default:
+		info.State = api.TaskState_TASK_STATE_ASSIGNED
+	}
+	return info
+}
+
+// describePendingTask describes the task that a slot waits for, or with slot 0 a replica that has no slot.
+func describePendingTask(s *service, slotNumber uint32, cause *api.Cause, reason string) *api.TaskInfo {
+	if s.isGlobal() {
+		slotNumber = 0
+	}
+	return &api.TaskInfo{
+		Service: s.getName(), Slot: slotNumber, Image: s.config.template.spec.GetImage(), Revision: s.config.revision,
+		State: api.TaskState_TASK_STATE_PENDING, Message: reason, Cause: cause, UpdatedAtMs: s.updatedAtMs,
+	}
+}
+
+func (f *Fleet) describeWorker(w *worker, servicePrefix string) *api.WorkerInfo {
+	return &api.WorkerInfo{
+		Spec: w.spec, Index: w.index, Availability: w.availability, Down: w.down,
+		ReservedCpuMillis: w.spec.GetCpuMillis() - w.free.cpuMillis, ReservedMemoryMib: w.spec.GetMemoryMib() - w.free.memoryMiB,
+		TaskCount: w.assignedCount, Message: f.explainWorker(w, servicePrefix), ChangeCounter: w.changeCounter,
+	}
+}
+
+// describeEndpoint returns nil unless the task is assigned and ready, on a worker that is up.
+func (f *Fleet) describeEndpoint(t *task) *api.Endpoint {
+	if t == nil || t.isStopping() || !t.isReady() || f.IsWorkerDown(getWorkerIndex(t.id)) {
+		return nil
+	}
+	w := f.workers.Get(getWorkerIndex(t.id))
+	return &api.Endpoint{
+		Service: t.template.serviceName, TaskId: t.id, Worker: w.spec.GetName(), Region: w.spec.GetRegion(),
+		Address: w.spec.GetAddress(), Ports: t.template.spec.GetPorts(),
+	}
+}

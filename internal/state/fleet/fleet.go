@@ -1,0 +1,237 @@
+// Package fleet holds the services, tasks and workers of the replicated state, with the scheduler and orchestrator.
+//
+// A block runs as Fork, BeginBlock, any number of operations and facts, and EndBlock. Operations change only the
+// desired state. EndBlock reconciles the tasks with it, within a budget, and queues what is left. After EndBlock a
+// Fleet is immutable, and safe for concurrent readers and forks.
+//
+// Fields marked as derived are functions of the others. They are neither hashed nor stored, and ReadSnapshot
+// rebuilds them through the same functions that maintain them.
+package fleet
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet/bitmap"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Fleet is one version of the services, tasks and workers.
+type Fleet struct {
+	timeMs int64
+	// clockMs is the orchestration clock, which all timers use.
+	clockMs         int64
+	taskSequence    uint64
+	serviceSequence uint64
+	queueSequence   uint64
+	evictionCredit  int64
+	services        table.Array[service]
+	workers         table.Array[worker]
+
+	// Derived from services.
+	servicesByName table.Map[string, uint32]
+	globalServices bitmap.Set
+	backlog        table.Map[uint64, uint32]
+	timers         table.Map[uint64, struct{}]
+	waitGroups     table.Map[string, *waitGroup]
+	taskSpecs      table.Map[string, storedSpec]
+	secretUses     table.Map[string, int]
+
+	// Derived from workers.
+	workersByName table.Map[string, uint32]
+	workersByKey  table.Map[string, uint32]
+	workersByTerm table.Map[string, bitmap.Set]
+	allWorkers    bitmap.Set
+	schedulable   bitmap.Set
+	unreviewed    bitmap.Set
+	evictable     bitmap.Set
+	loads         table.Array[loadChunk]
+	assignments   *merkleNode
+
+	totals totals
+	// contended includes every worker that a blocked service could use if it were empty. It only saves work:
+	// any superset gives the same decisions.
+	contended bitmap.Set
+
+	// owner marks the services, workers and load chunks that this version has copied, and may therefore write.
+	owner uint64
+	block block
+}
+
+// totals holds the derived sums over all services and workers.
+type totals struct {
+	runningTasks, startingTasks, stoppingTasks int
+	pendingTasks, unfinishedServices           int
+	replicas, specBytes                        int
+	downWorkers, drainedDownWorkers            int
+}
+
+// block holds what lasts only from BeginBlock to EndBlock.
+type block struct {
+	height       uint64
+	commandCount int
+	// spent is the work done so far, and limit the value at which the current step must return.
+	spent, limit int
+	// searchCost is charged to the block after a service's turn, so that it never keeps the turn from progressing.
+	searchCost int
+
+	dirtyServices      []uint32
+	foregroundServices []uint32
+	foregroundWorkers  []uint32
+	freedWorkers       []uint32
+	effects            Effects
+	// writes is the input of the state hash.
+	writes  []byte
+	scratch *scratch
+}
+
+// Effects is what a block changed.
+type Effects struct {
+	// ChangedWorkers lists, in order, the indexes whose assignment changed, added and removed workers included.
+	ChangedWorkers []uint32
+	TaskChanges    []TaskChange
+	Events         []Event
+}
+
+// TaskChange says that a task entered or left an assignment.
+type TaskChange struct {
+	TaskID          uint64
+	Service, Worker string
+	Start           bool
+	// Cause is shared with the state and must not be modified.
+	Cause *api.Cause
+}
+
+// Event is something that the fleet did by itself, such as rollout.paused or worker.down.
+type Event struct{ Action, Target, Message string }
+
+// Rejection is the error of an operation that changed nothing.
+type Rejection struct {
+	Code    api.ResultCode
+	Message string
+}
+
+// Error returns the message.
+func (r *Rejection) Error() string { return r.Message }
+
+func reject(code api.ResultCode, format string, arguments ...any) error {
+	return &Rejection{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// rejectInvalid converts a validation error, which may be nil, to a Rejection.
+func rejectInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Rejection{Code: api.ResultCode_RESULT_CODE_INVALID, Message: err.Error()}
+}
+
+// New returns a fleet without services or workers.
+func New() *Fleet { return &Fleet{owner: table.NewOwner()} }
+
+// Fork returns a copy in O(1). It only reads f, and f must not be written while the copy is in use.
+// Inside a block, at most one fork of f may be in use at a time.
+func (f *Fleet) Fork() *Fleet {
+	fork := *f
+	fork.owner = table.NewOwner()
+	fork.services, fork.workers, fork.loads = f.services.Fork(), f.workers.Fork(), f.loads.Fork()
+	fork.servicesByName, fork.backlog, fork.timers = f.servicesByName.Fork(), f.backlog.Fork(), f.timers.Fork()
+	fork.waitGroups, fork.taskSpecs, fork.secretUses = f.waitGroups.Fork(), f.taskSpecs.Fork(), f.secretUses.Fork()
+	fork.workersByName, fork.workersByKey = f.workersByName.Fork(), f.workersByKey.Fork()
+	fork.workersByTerm = f.workersByTerm.Fork()
+	// The lists in fork.block are append-only until EndBlock, so a discarded fork leaves those of f intact.
+	return &fork
+}
+
+// BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
+func (f *Fleet) BeginBlock(height uint64, clusterTimeMs int64) {
+	f.block.height = height
+	if clusterTimeMs > f.timeMs {
+		stepMs := min(clusterTimeMs-f.timeMs, maxClockStepMs)
+		f.timeMs, f.clockMs = clusterTimeMs, f.clockMs+stepMs
+		f.refillEvictionCredit(stepMs)
+	}
+}
+
+// EndBlock fires the timers, reconciles within the block's budget, updates the assignments tree, and writes a
+// self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
+func (f *Fleet) EndBlock(hasher io.Writer) Effects {
+	f.reviewChangedWorkers()
+	f.evictWorkers()
+	f.fireTimers()
+	f.reconcileServices()
+	f.sealBlock()
+	f.flushWrites(hasher)
+
+	effects := f.block.effects
+	f.closeBlock()
+	return effects
+}
+
+// sealBlock updates the totals and the assignments tree for the services and workers that were written.
+func (f *Fleet) sealBlock() {
+	for _, index := range f.block.dirtyServices {
+		f.sealService(f.editService(index))
+	}
+	slices.Sort(f.block.effects.ChangedWorkers)
+	f.block.effects.ChangedWorkers = slices.Compact(f.block.effects.ChangedWorkers)
+	f.assignments = f.updateMerkleNode(f.assignments, workerIndexBits, f.block.effects.ChangedWorkers)
+}
+
+// HasWork reports whether an empty block at the same cluster time would make progress.
+func (f *Fleet) HasWork() bool {
+	_, timerDue := f.findDueTimer()
+	return f.backlog.Len() > 0 || len(f.unreviewed) > 0 || f.canEvict() || timerDue
+}
+
+// Summarize returns the counts of services, workers and tasks.
+func (f *Fleet) Summarize() *api.FleetSummary {
+	unfinished := f.totals.unfinishedServices + f.unreviewed.Count()
+	if !f.areEvictionsPaused() {
+		unfinished += f.evictable.Count()
+	}
+	return &api.FleetSummary{
+		Services:       uint64(f.servicesByName.Len()),
+		Workers:        uint64(f.workers.Len()),
+		DownWorkers:    uint64(f.totals.downWorkers),
+		RunningTasks:   uint64(f.totals.runningTasks),
+		StartingTasks:  uint64(f.totals.startingTasks),
+		StoppingTasks:  uint64(f.totals.stoppingTasks),
+		PendingTasks:   uint64(f.totals.pendingTasks),
+		UnfinishedWork: uint64(unfinished),
+	}
+}
+
+// PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have
+// used after the backup, and keeps every assignment, so that no task restarts.
+func (f *Fleet) PrepareRestore() { f.taskSequence += restoreSequenceStep }
+
+func (f *Fleet) emitEvent(action, target, message string) {
+	f.block.effects.Events = append(f.block.effects.Events, Event{Action: action, Target: target, Message: message})
+}
+
+// acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
+func (f *Fleet) acceptCommand(commandID certificate.Hash) *api.Cause {
+	f.block.commandCount++
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:]}
+}
+
+func isDirect(cause *api.Cause) bool { return cause.GetKind() == api.CauseKind_CAUSE_KIND_COMMAND }
+
+// deferCause returns the cause of a change that has had to wait for a task, a timer or capacity.
+func deferCause(cause *api.Cause) *api.Cause {
+	if !isDirect(cause) {
+		return cause
+	}
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_CONTINUATION, CommandId: cause.GetCommandId()}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

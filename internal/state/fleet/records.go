@@ -1,0 +1,134 @@
+package fleet
+
+import "github.com/quorate/quorate/api"
+
+// Conversions between the state in memory and the records of api/fleet.proto. The fill functions overwrite all
+// fields of a record that the caller reuses.
+
+func (f *Fleet) makeFleetRecord() *api.FleetRecord {
+	return &api.FleetRecord{
+		TimeMs: f.timeMs, ClockMs: f.clockMs, TaskSequence: f.taskSequence, ServiceSequence: f.serviceSequence,
+		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit,
+	}
+}
+
+func (f *Fleet) loadFleetRecord(record *api.FleetRecord) {
+	f.timeMs, f.clockMs, f.evictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
+	f.taskSequence, f.serviceSequence, f.queueSequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
+}
+
+func makeWorkerRecord(w *worker) *api.WorkerRecord {
+	return &api.WorkerRecord{
+		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted,
+		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled,
+	}
+}
+
+func parseWorkerRecord(record *api.WorkerRecord) workerStatus {
+	return workerStatus{
+		spec: record.GetSpec(), availability: record.GetAvailability(), down: record.GetDown(), evicted: record.GetEvicted(),
+		reviewCause: record.GetReviewCause(), relabeled: record.GetRelabeled(),
+	}
+}
+
+func fillTaskRecord(record *api.TaskRecord, t *task) {
+	*record = api.TaskRecord{
+		Id: t.id, ServiceId: t.template.serviceID, SpecHash: t.template.hash[:], Slot: t.slot, Revision: t.revision,
+		Rollout: t.rollout, Started: t.started, Healthy: t.healthy, Lost: t.lost, RemovedAtChangeCounter: t.removedAt,
+		UpdatedAtMs: t.updatedAtMs, RunningClockMs: t.runningClockMs, Cause: t.cause,
+	}
+}
+
+// parseTaskRecord returns the task without its template.
+func parseTaskRecord(record *api.TaskRecord) *task {
+	return &task{
+		id: record.GetId(), slot: record.GetSlot(), revision: record.GetRevision(), rollout: record.GetRollout(),
+		started: record.GetStarted(), healthy: record.GetHealthy(), lost: record.GetLost(), removedAt: record.GetRemovedAtChangeCounter(),
+		updatedAtMs: record.GetUpdatedAtMs(), runningClockMs: record.GetRunningClockMs(), cause: record.GetCause(),
+	}
+}
+
+func fillSlotRecord(record *api.SlotRecord, serviceID uint64, number uint32, sl *slot) {
+	*record = api.SlotRecord{
+		ServiceId: serviceID, Number: number, Phase: uint32(sl.phase), TaskId: sl.taskID, PredecessorId: sl.predecessorID,
+		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause,
+	}
+	if restart := sl.restart; restart != nil {
+		record.Restart = &api.RestartRecord{
+			DueClockMs: restart.dueClockMs, WindowClockMs: restart.windowClockMs, WindowAttempts: restart.windowAttempts,
+			ConsecutiveExits: restart.consecutiveExits, ExitRollout: restart.exitRollout,
+		}
+	}
+}
+
+func parseSlotRecord(record *api.SlotRecord) *slot {
+	sl := &slot{
+		phase: phase(record.GetPhase()), taskID: record.GetTaskId(), predecessorID: record.GetPredecessorId(),
+		moving: record.GetMoving(), rollout: record.GetRollout(), cause: record.GetCause(),
+	}
+	if restart := record.GetRestart(); restart != nil {
+		sl.restart = &restartState{
+			dueClockMs: restart.GetDueClockMs(), windowClockMs: restart.GetWindowClockMs(), windowAttempts: restart.GetWindowAttempts(),
+			consecutiveExits: restart.GetConsecutiveExits(), exitRollout: restart.GetExitRollout(),
+		}
+	}
+	return sl
+}
+
+// serviceRecords holds a ServiceRecord with the records that it points to.
+type serviceRecords struct {
+	service api.ServiceRecord
+	rollout api.RolloutRecord
+	scan    api.ScanRecord
+}
+
+func (records *serviceRecords) fill(s *service) *api.ServiceRecord {
+	r := &s.rollout
+	records.rollout = api.RolloutRecord{
+		Number: r.number, State: r.state, Stage: uint32(r.stage), Cursor: r.cursor, BatchRemaining: r.batchRemaining,
+		Failures: r.failures, ProgressClockMs: r.progressClockMs, ReplacedTasks: r.replacedTasks, Cause: r.cause,
+		Message: r.message, PlacementChanged: r.placementChanged,
+	}
+	records.scan = api.ScanRecord{
+		Cause: s.scan.cause, Cursor: s.scan.cursor, RemainingPasses: s.scan.remainingPasses, Moved: s.scan.moved,
+		ResumeClockMs: s.scan.resumeClockMs,
+	}
+	records.service = api.ServiceRecord{
+		Id: s.id, Version: s.version, Replicas: s.replicas, Removed: s.removed, Blocked: s.blocked,
+		QueuePosition: s.queuePosition, WakeClockMs: s.wakeClockMs, CreatedAtMs: s.createdAtMs, UpdatedAtMs: s.updatedAtMs,
+		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.lastFailure,
+	}
+	for _, step := range s.resizes {
+		records.service.Resizes = append(records.service.Resizes, &api.ResizeRecord{Target: step.target, Cause: step.cause})
+	}
+	return &records.service
+}
+
+// loadServiceRecord sets the fields of a service that has its config and no slots, and indexes it.
+func (f *Fleet) loadServiceRecord(s *service, record *api.ServiceRecord) {
+	s.version, s.replicas, s.removed = record.GetVersion(), record.GetReplicas(), record.GetRemoved()
+	s.createdAtMs, s.updatedAtMs, s.lastFailure = record.GetCreatedAtMs(), record.GetUpdatedAtMs(), record.GetLastFailure()
+	for _, step := range record.GetResizes() {
+		s.resizes = append(s.resizes, resize{target: step.GetTarget(), cause: step.GetCause()})
+	}
+	r, position := record.GetRollout(), record.GetScan()
+	s.rollout = rollout{
+		number: r.GetNumber(), state: r.GetState(), stage: rolloutStage(r.GetStage()), cursor: r.GetCursor(),
+		batchRemaining: r.GetBatchRemaining(), failures: r.GetFailures(), progressClockMs: r.GetProgressClockMs(),
+		replacedTasks: r.GetReplacedTasks(), cause: r.GetCause(), message: r.GetMessage(), placementChanged: r.GetPlacementChanged(),
+	}
+	s.scan = scan{
+		cause: position.GetCause(), cursor: position.GetCursor(), remainingPasses: position.GetRemainingPasses(),
+		moved: position.GetMoved(), resumeClockMs: position.GetResumeClockMs(),
+	}
+
+	f.totals.replicas += int(s.replicas)
+	if !s.removed {
+		f.setListed(s, true)
+	}
+	if s.queuePosition = record.GetQueuePosition(); s.queuePosition != 0 {
+		f.backlog.Set(s.queuePosition, s.getIndex())
+	}
+	f.setTimer(s, record.GetWakeClockMs())
+	f.setBlocked(s, record.GetBlocked())
+}

@@ -1,0 +1,182 @@
+package fleet
+
+import "github.com/quorate/quorate/api"
+
+// phase is the state of a slot. A scale-down removes slots in the order of these values, which snapshots store.
+type phase uint8
+
+const (
+	// phaseFinished: the task has exited, and the restart policy starts no other.
+	phaseFinished phase = iota + 1
+	// phaseDelayed: the task has exited, and the next one waits for the restart timer.
+	phaseDelayed
+	// phaseUnplaced: the task of a global service does not fit on the slot's worker.
+	phaseUnplaced
+	// phaseVacant: the slot needs a task now.
+	phaseVacant
+	// phaseAwaitingExit: a stop-first update has stopped the predecessor, and cannot use its worker again.
+	phaseAwaitingExit
+	// phaseDisplaced: the task is on a draining worker, and waits for the disruption budget.
+	phaseDisplaced
+	// phaseStarting: a predecessor or a rollout waits for the task to become ready.
+	phaseStarting
+	// phaseSteady: the task is assigned, and nothing waits for it.
+	phaseSteady
+)
+
+// slot is an immutable record of one replica. It has at most two assigned tasks: its task and a predecessor.
+type slot struct {
+	// taskID is 0 in the phases before phaseDisplaced.
+	taskID uint64
+	// predecessorID is the task that stays assigned until taskID is ready or, in phaseAwaitingExit, the stopping one.
+	predecessorID uint64
+	// cause is why the slot needs another task.
+	cause   *api.Cause
+	restart *restartState
+	// rollout is the number of the rollout whose batch waits for the slot, or 0.
+	rollout uint32
+	phase   phase
+	// moving is set while the slot counts against the disruption budget.
+	moving bool
+}
+
+// restartState is the immutable history of a slot's exits.
+type restartState struct {
+	dueClockMs       int64
+	windowClockMs    int64
+	windowAttempts   uint32
+	consecutiveExits uint32
+	// exitRollout is the service's rollout number at the newest exit, or 0 if that task was outdated.
+	exitRollout uint32
+}
+
+// settle returns the slot in the phase of an assigned task that may stay on its worker.
+func (sl slot) settle() *slot {
+	sl.phase, sl.cause = phaseSteady, nil
+	if sl.predecessorID != 0 || sl.rollout != 0 {
+		sl.phase = phaseStarting
+	}
+	return &sl
+}
+
+// vacate returns the slot without its task, which the caller has stopped.
+func (sl slot) vacate(cause *api.Cause) *slot {
+	sl.taskID, sl.phase, sl.cause = 0, phaseVacant, cause
+	return &sl
+}
+
+// demote returns the slot with its task as the predecessor of one that is yet to be placed.
+func (sl slot) demote(cause *api.Cause) *slot {
+	sl.predecessorID = sl.taskID
+	return sl.vacate(cause)
+}
+
+// reinstate returns the slot with its predecessor as its task again.
+func (sl slot) reinstate() *slot { return slot{taskID: sl.predecessorID}.settle() }
+
+// makeSlotKey returns the key of a slot in service.unsteadySlots. Within a phase, delayed slots are sorted by
+// their timer, and otherwise the direct effects of commands come first.
+func makeSlotKey(number uint32, sl *slot) uint64 {
+	order := uint64(countIf(!isDirect(sl.cause)))
+	if sl.phase == phaseDelayed {
+		order = uint64(sl.restart.dueClockMs)
+	}
+	return makePhaseKey(sl.phase) | order<<slotNumberBits | uint64(number)
+}
+
+func makePhaseKey(p phase) uint64     { return uint64(p) << (slotOrderBits + slotNumberBits) }
+func getSlotNumber(key uint64) uint32 { return uint32(key % (1 << slotNumberBits)) }
+
+// getSlot returns the slot with number, or nil.
+func (s *service) getSlot(number uint32) *slot { return s.slots.Get(number - 1) }
+
+// findFirstSlot returns the first slot in a phase other than phaseSteady, or a nil slot.
+func (s *service) findFirstSlot(p phase) (number uint32, first *slot) {
+	if s.phaseCounts[p] == 0 {
+		return 0, nil
+	}
+	key, _, _ := s.unsteadySlots.Seek(makePhaseKey(p))
+	return getSlotNumber(key), s.getSlot(getSlotNumber(key))
+}
+
+// writeSlot stores a slot, or deletes it if next is nil, and updates everything derived from slots.
+func (f *Fleet) writeSlot(s *service, number uint32, next *slot) {
+	var before, after slot
+	if previous := s.getSlot(number); previous != nil {
+		before = *previous
+		s.indexSlot(number, previous, -1)
+	}
+	if next != nil {
+		after = *next
+		s.indexSlot(number, next, 1)
+	}
+	if before.taskID != after.taskID && before.taskID != 0 {
+		s.taskCounts.Add(getWorkerIndex(before.taskID), -1)
+	}
+	if before.taskID != after.taskID && after.taskID != 0 {
+		s.taskCounts.Add(getWorkerIndex(after.taskID), 1)
+	}
+	s.slots.Set(number-1, next)
+	f.block.spent += slotWriteCost
+	f.logSlot(s.id, number, &after)
+}
+
+func (s *service) indexSlot(number uint32, sl *slot, delta int) {
+	s.phaseCounts[sl.phase] += uint32(delta)
+	s.movingCount += uint32(delta * countIf(sl.moving))
+	s.updatingCount += uint32(delta * countIf(s.rollout.waitsFor(sl)))
+	if sl.phase != phaseSteady && delta > 0 {
+		s.unsteadySlots.Set(makeSlotKey(number, sl), struct{}{})
+	} else if sl.phase != phaseSteady {
+		s.unsteadySlots.Delete(makeSlotKey(number, sl))
+	}
+}
+
+// removeSlot stops the tasks of a slot and deletes it.
+func (f *Fleet) removeSlot(s *service, number uint32, cause *api.Cause) {
+	sl := s.getSlot(number)
+	f.stopTask(sl.taskID, cause)
+	f.stopTask(sl.predecessorID, cause)
+	f.writeSlot(s, number, nil)
+}
+
+func (f *Fleet) removeSlotAndSchedule(s *service, number uint32, cause *api.Cause) {
+	f.removeSlot(s, number, cause)
+	f.scheduleService(s, cause)
+}
+
+// deferSlots changes the direct causes of the slots in a phase, which have to wait, to continuations.
+func (f *Fleet) deferSlots(s *service, p phase) {
+	for f.hasBudget() {
+		number, first := s.findFirstSlot(p)
+		if first == nil || !isDirect(first.cause) {
+			return
+		}
+		next := *first
+		next.cause = deferCause(next.cause)
+		f.writeSlot(s, number, &next)
+	}
+}
+
+// releaseAwaitingSlot makes the slot vacant that waits for the exit of a stopping task, if there is one.
+func (f *Fleet) releaseAwaitingSlot(t *task) {
+	s := f.findService(t.template.serviceID)
+	if s == nil || s.phaseCounts[phaseAwaitingExit] == 0 {
+		return
+	}
+	if sl := s.getSlot(t.slot); sl != nil && sl.phase == phaseAwaitingExit && sl.predecessorID == t.id {
+		s = f.editServiceOf(t)
+		f.writeSlot(s, t.slot, slot{rollout: sl.rollout}.vacate(sl.cause))
+		f.enqueueService(s)
+	}
+}
+
+// dropPredecessor records that the predecessor of a slot has left its assignment.
+func (f *Fleet) dropPredecessor(s *service, number uint32) {
+	next := *s.getSlot(number)
+	next.predecessorID, next.moving = 0, false
+	if next.phase == phaseStarting {
+		next = *next.settle()
+	}
+	f.writeSlot(s, number, &next)
+}

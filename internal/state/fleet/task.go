@@ -1,0 +1,192 @@
+package fleet
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+// task is an immutable record of a task whose exit is not confirmed. A change stores a new record.
+type task struct {
+	// id is a sequence number followed by the worker's index, so finding a task needs no table of tasks.
+	id       uint64
+	template *template
+	// cause is why the task was started or, once it is stopping, why it was stopped.
+	cause    *api.Cause
+	revision uint64
+	// removedAt is the change counter of the first assignment that omits the task, or 0.
+	removedAt      uint64
+	updatedAtMs    int64
+	runningClockMs int64
+	slot           uint32
+	// rollout is the number of the rollout that started the task, or 0.
+	rollout          uint32
+	started, healthy bool
+	// lost is set while the task's worker is evicted.
+	lost bool
+}
+
+func getWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
+
+func (t *task) isStopping() bool { return t.removedAt != 0 }
+
+// isReady reports whether the task has started and, if it has a health check, passed it.
+func (t *task) isReady() bool {
+	return t.healthy || t.started && t.template.spec.GetHealthCheck() == nil
+}
+
+// getPublicSlot returns the slot number that workers and operators see.
+func (t *task) getPublicSlot() uint32 {
+	if t.template.global {
+		return 0
+	}
+	return t.slot
+}
+
+// findTask returns the task with id, or nil.
+func (f *Fleet) findTask(id uint64) *task {
+	if w := f.workers.Get(getWorkerIndex(id)); w != nil {
+		if position, found := w.findTaskPosition(id); found {
+			return w.tasks[position]
+		}
+	}
+	return nil
+}
+
+// editServiceOf returns the writable service of a task. Only a stopping task can outlive its service and get nil.
+func (f *Fleet) editServiceOf(t *task) *service {
+	if f.findService(t.template.serviceID) == nil {
+		return nil
+	}
+	return f.editService(getServiceIndex(t.template.serviceID))
+}
+
+// writeTask replaces previous by next, either of which may be nil, and updates everything derived from tasks.
+func (f *Fleet) writeTask(previous, next *task) {
+	subject := previous
+	if next != nil {
+		subject = next
+	}
+	w, s := f.editWorker(getWorkerIndex(subject.id)), f.editServiceOf(subject)
+	switch {
+	case previous == nil:
+		w.tasks = append(w.tasks, next)
+	case next == nil:
+		position, _ := w.findTaskPosition(subject.id)
+		w.tasks = slices.Delete(w.tasks, position, position+1)
+	default:
+		position, _ := w.findTaskPosition(subject.id)
+		w.tasks[position] = next
+	}
+
+	before, after := tallyTask(previous), tallyTask(next)
+	f.totals.runningTasks += after.running - before.running
+	f.totals.startingTasks += after.starting - before.starting
+	f.totals.stoppingTasks += after.stopping - before.stopping
+	if before.assigned+after.assigned > 0 {
+		f.countTemplateUse(s, subject.template, after.assigned-before.assigned, after.running-before.running)
+	}
+	if s != nil && after.stopping > before.stopping {
+		s.stoppingTasks.Set(subject.id, struct{}{})
+	} else if s != nil && after.stopping < before.stopping {
+		s.stoppingTasks.Delete(subject.id)
+	}
+	if added := after.assigned - before.assigned; added != 0 {
+		w.assignedCount += uint32(added)
+		w.free.subtract(subject.template.demand, added)
+		f.publishLoad(w)
+		f.markAssignmentChanged(w)
+	}
+	// A host port stays reserved until the exit is confirmed.
+	if previous == nil || next == nil {
+		for _, port := range subject.template.ports {
+			f.indexTerm(port, w.index, next != nil || w.usesPort(port, nil))
+		}
+	}
+	if next == nil || after.assigned < before.assigned {
+		f.markFreed(w)
+	}
+	f.logTask(subject.id, next)
+}
+
+// taskTally is a task's contribution, 0 or 1, to each count.
+type taskTally struct{ assigned, running, starting, stopping int }
+
+func tallyTask(t *task) taskTally {
+	switch {
+	case t == nil:
+		return taskTally{}
+	case t.isStopping():
+		return taskTally{stopping: 1}
+	case t.lost:
+		return taskTally{assigned: 1}
+	case t.isReady():
+		return taskTally{assigned: 1, running: 1}
+	default:
+		return taskTally{assigned: 1, starting: 1}
+	}
+}
+
+// usesPort reports whether a task on the worker, other than those that ignore selects, reserves port.
+func (w *worker) usesPort(port string, ignore func(*task) bool) bool {
+	return slices.ContainsFunc(w.tasks, func(t *task) bool {
+		return slices.Contains(t.template.ports, port) && (ignore == nil || !ignore(t))
+	})
+}
+
+// startTask assigns a task of the current spec to a worker, and makes it the task of next, which it stores.
+func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint32) {
+	f.taskSequence++
+	t := &task{
+		id: f.taskSequence<<workerIndexBits | uint64(workerIndex), template: s.config.template, cause: next.cause,
+		revision: s.config.revision, updatedAtMs: f.timeMs, slot: number, rollout: next.rollout,
+	}
+	f.writeTask(nil, t)
+	f.recordChange(t, true, t.cause)
+	next.taskID = t.id
+	f.writeSlot(s, number, next.settle())
+}
+
+// stopTask takes a task out of its assignment. It ignores ID 0 and a task that is already stopping.
+func (f *Fleet) stopTask(id uint64, cause *api.Cause) {
+	t := f.findTask(id)
+	if t == nil || t.isStopping() {
+		return
+	}
+	w := f.editWorker(getWorkerIndex(id))
+	f.markAssignmentChanged(w)
+	next := *t
+	next.removedAt, next.cause, next.updatedAtMs = w.changeCounter, cause, f.timeMs
+	f.writeTask(t, &next)
+	f.recordChange(t, false, cause)
+}
+
+// forgetTask deletes a stopping task, and releases the slot that waited for its exit.
+func (f *Fleet) forgetTask(id uint64) {
+	t := f.findTask(id)
+	f.writeTask(t, nil)
+	f.releaseAwaitingSlot(t)
+}
+
+func (f *Fleet) recordChange(t *task, start bool, cause *api.Cause) {
+	f.block.spent += taskChangeCost - slotWriteCost
+	f.block.effects.TaskChanges = append(f.block.effects.TaskChanges, TaskChange{
+		TaskID: t.id, Service: t.template.serviceName, Worker: f.workers.Get(getWorkerIndex(t.id)).spec.GetName(),
+		Start: start, Cause: cause,
+	})
+}
+
+// TaskProgress is what the state has confirmed about a task.
+type TaskProgress struct {
+	WorkerIndex                uint32
+	Started, Healthy, Stopping bool
+}
+
+// GetTaskProgress finds a task. found is false once its exit is confirmed or its worker is removed.
+func (f *Fleet) GetTaskProgress(taskID uint64) (progress TaskProgress, found bool) {
+	t := f.findTask(taskID)
+	if t == nil {
+		return TaskProgress{}, false
+	}
+	return TaskProgress{WorkerIndex: getWorkerIndex(taskID), Started: t.started, Healthy: t.healthy, Stopping: t.isStopping()}, true
+}

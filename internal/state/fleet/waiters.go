@@ -1,0 +1,118 @@
+package fleet
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/fleet/bitmap"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// A blocked service is in no queue. It waits in the group of all services with the same requirements, until a
+// worker that meets them changes. Only the group's first service is then queued, and each service that leaves the
+// group queues the next, so freed capacity wakes no more services than it can hold, plus one.
+
+// waitGroup is an immutable set of blocked services whose tasks fit on the same workers.
+type waitGroup struct {
+	// config is that of any present or past member.
+	config *config
+	// members maps service IDs to indexes, so the oldest service is first.
+	members table.Map[uint64, uint32]
+}
+
+// makeWaitKey encodes all that decides whether a task fits on a worker. Keys sort by CPU demand.
+func makeWaitKey(c *config) string {
+	key := binary.BigEndian.AppendUint32(nil, c.template.demand.cpuMillis)
+	key = binary.BigEndian.AppendUint32(key, c.template.demand.memoryMiB)
+	key = binary.BigEndian.AppendUint32(key, c.template.demand.specKiB)
+	if c.spec.GetPlacement().GetMaxReplicasPerWorker() != 0 {
+		return string(binary.BigEndian.AppendUint64(append(key, 0), c.template.serviceID))
+	}
+	for _, constraint := range c.placement.Constraints {
+		key = append(append(key, '\n', byte(countIf(constraint.Negated))), constraint.Term...)
+	}
+	for _, port := range c.template.ports {
+		key = append(append(key, '\n'), port...)
+	}
+	return string(key)
+}
+
+// setBlocked adds a service to its wait group, or takes it out and queues the next member.
+func (f *Fleet) setBlocked(s *service, blocked bool) {
+	if s.blocked == blocked {
+		return
+	}
+	s.blocked = blocked
+	key, next := makeWaitKey(s.config), &waitGroup{config: s.config}
+	if group, found := f.waitGroups.Get(key); found {
+		next.members = group.members.Fork()
+	} else {
+		f.markContended(s.config)
+	}
+	if blocked {
+		next.members.Set(s.id, s.getIndex())
+	} else {
+		next.members.Delete(s.id)
+		f.wakeFirstMember(next)
+	}
+	if next.members.Len() == 0 {
+		f.waitGroups.Delete(key)
+	} else {
+		f.waitGroups.Set(key, next)
+	}
+}
+
+func (f *Fleet) wakeFirstMember(group *waitGroup) {
+	if _, index, found := group.members.Min(); found && f.services.Get(index).queuePosition == 0 {
+		f.enqueueService(f.editService(index))
+	}
+}
+
+// markContended adds the workers that satisfy the constraints of c to Fleet.contended.
+func (f *Fleet) markContended(c *config) {
+	var arena wordArena
+	uncontended := bitmap.AppendDifference(nil, f.allWorkers, f.contended)
+	uncontended = arena.subtract(uncontended, f.filterByConstraints(&arena, uncontended, c))
+	f.contended = bitmap.AppendDifference(nil, f.allWorkers, uncontended)
+}
+
+// markFreed notes that a task that did not fit on w may fit now.
+func (f *Fleet) markFreed(w *worker) {
+	if f.waitGroups.Len() > 0 || len(f.globalServices) > 0 {
+		f.block.freedWorkers = append(f.block.freedWorkers, w.index)
+	}
+}
+
+// wakeWaiters queues the blocked services that fit on a worker that was freed since the last call.
+func (f *Fleet) wakeWaiters() {
+	slices.Sort(f.block.freedWorkers)
+	for _, index := range slices.Compact(f.block.freedWorkers) {
+		w := f.workers.Get(index)
+		if w == nil {
+			continue
+		}
+		f.wakeGlobalSlots(w)
+		if w.isSchedulable() && f.contended.Has(index) {
+			f.contended = f.contended.With(index, f.wakeGroups(w))
+		}
+	}
+	f.block.freedWorkers = f.block.freedWorkers[:0]
+}
+
+// wakeGroups wakes the groups whose task fits on w, and reports whether the task of any would fit if w were empty.
+func (f *Fleet) wakeGroups(w *worker) (contended bool) {
+	capacity := w.getCapacity()
+	for _, group := range f.waitGroups.All() {
+		demand := group.config.template.demand
+		if demand.cpuMillis > capacity.cpuMillis || contended && demand.cpuMillis > w.free.cpuMillis {
+			break
+		}
+		if contended && !w.free.covers(demand) || !capacity.covers(demand) || !group.config.placement.Admits(w.terms) {
+			continue
+		}
+		if contended = true; w.hasRoomFor(group.config, 0) {
+			f.wakeFirstMember(group)
+		}
+	}
+	return contended
+}

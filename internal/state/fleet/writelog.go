@@ -1,0 +1,105 @@
+package fleet
+
+import (
+	"encoding/binary"
+	"io"
+	"sync"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// recordKind precedes each record in the input of the state hash. The last record of a block is recordFleet.
+type recordKind byte
+
+const (
+	recordFleet recordKind = iota + 1
+	recordWorker
+	recordService
+	recordConfig
+	recordSlot
+	recordTask
+	recordExit
+)
+
+// scratch is the memory that a block reuses from earlier ones.
+type scratch struct {
+	// blockSerial identifies the block within this process.
+	blockSerial uint64
+	// discardWrites is set while a snapshot is read.
+	discardWrites bool
+	writes        []byte
+	task          api.TaskRecord
+	slot          api.SlotRecord
+	service       serviceRecords
+	assignment    assignmentEncoder
+	selector      selector
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+
+func (f *Fleet) getScratch() *scratch {
+	if f.block.scratch == nil {
+		memory := scratchPool.Get().(*scratch)
+		memory.blockSerial, memory.discardWrites = table.NewOwner(), false
+		f.block.scratch, f.block.writes = memory, memory.writes[:0]
+	}
+	return f.block.scratch
+}
+
+// closeBlock drops all that belongs to the block, and returns its scratch memory to the pool.
+func (f *Fleet) closeBlock() {
+	memory := f.getScratch()
+	memory.writes, memory.selector.fleet, memory.selector.service = f.block.writes, nil, nil
+	f.block = block{}
+	scratchPool.Put(memory)
+}
+
+// logRecord appends a write to the input of the state hash. Execution is deterministic, so the order of writes is too.
+func (f *Fleet) logRecord(kind recordKind, record api.Message) {
+	if f.getScratch().discardWrites {
+		return
+	}
+	start := len(f.block.writes) + 1
+	writes := api.AppendEncoded(append(f.block.writes, byte(kind), 0, 0, 0, 0), record)
+	binary.BigEndian.PutUint32(writes[start:], uint32(len(writes)-start-4))
+	f.block.writes = writes
+}
+
+func (f *Fleet) flushWrites(hasher io.Writer) {
+	f.logRecord(recordFleet, f.makeFleetRecord())
+	_, _ = hasher.Write(f.block.writes)
+}
+
+func (f *Fleet) logWorker(w *worker) { f.logRecord(recordWorker, makeWorkerRecord(w)) }
+
+func (f *Fleet) logService(s *service, deleted bool) {
+	if deleted {
+		f.logRecord(recordService, &api.ServiceRecord{Id: s.id})
+	} else {
+		f.logRecord(recordService, f.getScratch().service.fill(s))
+	}
+}
+
+// logConfig logs the current revision and the fallback. Earlier revisions were logged when they were current.
+func (f *Fleet) logConfig(s *service) {
+	revisions := s.config.revisions
+	f.logRecord(recordConfig, &api.ServiceHistoryRecord{Revisions: revisions[len(revisions)-1:], Fallback: s.config.fallback})
+}
+
+func (f *Fleet) logSlot(serviceID uint64, number uint32, sl *slot) {
+	record := &f.getScratch().slot
+	fillSlotRecord(record, serviceID, number, sl)
+	f.logRecord(recordSlot, record)
+}
+
+// logTask logs t, or the deletion of the task with id if t is nil.
+func (f *Fleet) logTask(id uint64, t *task) {
+	record := &f.getScratch().task
+	if t == nil {
+		*record = api.TaskRecord{Id: id}
+	} else {
+		fillTaskRecord(record, t)
+	}
+	f.logRecord(recordTask, record)
+}
