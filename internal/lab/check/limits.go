@@ -1,0 +1,27 @@
+package check
+
+import "time"
+
+const (
+	// maxCommitGap is the bound of promise P5.
+	maxCommitGap = 10 * time.Second
+	// recoveryAllowance is how long after a fault has cut it off a client or worker still counts as cut off.
+	recoveryAllowance = 5 * time.Second
+	// inFlightAllowance is how long before a fault a request may have started and still count as hit by it.
+	inFlightAllowance = time.Second
+	// lateStartAllowance is added to the lease, for the time that an agent needs to start the tasks of an order.
+	lateStartAllowance = 2 * time.Second
+	// clockWindow is how far from a record a clock sample may be. Clocks drift by about 1 ms in that time.
+	clockWindow = 15 * time.Second
+
+	// maxSegmentOperations bounds one linearizability check, whose memory is quadratic in its operations.
+	maxSegmentOperations = 1000
+	// linearizabilityTimeout bounds the time of one such check.
+	linearizabilityTimeout = 5 * time.Second
+	// maxViolationsPerRule bounds the violations that the report spells out.
+	maxViolationsPerRule = 10
+	// busyOperatorCommands is the number of commands from which an operator's p99 is meaningful.
+	busyOperatorCommands = 2000
+	// infiniteMs is the latency of a request that got no answer.
+	infiniteMs = 1e9
+)

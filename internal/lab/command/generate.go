@@ -1,0 +1,79 @@
+package command
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quorate/quorate/internal/lab/generator"
+)
+
+// workloadFlags holds the flags that change a preset.
+type workloadFlags struct {
+	flags     *pflag.FlagSet
+	preset    string
+	multiple  float64
+	overrides generator.Options
+}
+
+func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
+	w := &workloadFlags{flags: flags}
+	flags.StringVar(&w.preset, "preset", "peak", "peak (2,000 workers, 30,000 tasks, 400 commands/s, 60s) or small (20, 300, 40/s, 10s)")
+	flags.Float64Var(&w.multiple, "multiple", 1, "multiply the preset's workers, tasks and rates")
+	flags.Uint64Var(&w.overrides.Seed, "seed", 1, "seed of all random choices")
+	flags.DurationVar(&w.overrides.Duration, "duration", 0, "length of the run phase")
+	flags.IntVar(&w.overrides.Workers, "workers", 0, "number of workers")
+	flags.IntVar(&w.overrides.Tasks, "tasks", 0, "nominal number of tasks")
+	flags.IntVar(&w.overrides.Operators, "operators", 0, "number of operators")
+	flags.Float64Var(&w.overrides.CommandRate, "rate", 0, "commands per second")
+	flags.Float64Var(&w.overrides.ReadRate, "read-rate", 0, "reads per second")
+	flags.StringToIntVar(&w.overrides.Mix, "mix", nil, "weights of the command types (default scale=87,deploy=10,remove=1,drain=2)")
+	flags.IntVar(&w.overrides.BurstCommands, "burst", 0, "additional `commands` within one second")
+	flags.DurationVar(&w.overrides.BurstAt, "burst-at", 5*time.Second, "start of the burst")
+	return w
+}
+
+func (w *workloadFlags) buildOptions() (generator.Options, error) {
+	options, err := generator.GetPreset(w.preset)
+	options.Multiply(w.multiple)
+	given := w.overrides
+	options.Seed, options.BurstCommands, options.BurstAt, options.Faults = given.Seed, given.BurstCommands, given.BurstAt, given.Faults
+	for name, override := range map[string]func(){
+		"duration":  func() { options.Duration = given.Duration },
+		"workers":   func() { options.Workers = given.Workers },
+		"tasks":     func() { options.Tasks = given.Tasks },
+		"operators": func() { options.Operators = given.Operators },
+		"rate":      func() { options.CommandRate = given.CommandRate },
+		"read-rate": func() { options.ReadRate = given.ReadRate },
+		"mix":       func() { options.Mix = given.Mix },
+	} {
+		if w.flags.Changed(name) {
+			override()
+		}
+	}
+	return options, err
+}
+
+func newGenerateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "generate TRACE",
+		Short:   "Write a seeded, uneven workload trace (.jsonl or .jsonl.gz)",
+		Example: "  quorate-lab generate peak.jsonl.gz --seed 7 --fault byzantine:manager:2:slow@10s+0",
+		Args:    cobra.ExactArgs(1),
+	}
+	workload := addWorkloadFlags(command.Flags())
+	command.Flags().StringArrayVar(&workload.overrides.Faults, "fault", nil, "add a `fault`: ACTION:TARGET[:BEHAVIOR[:DELAY_OR_VICTIM]][@START[+DURATION]]")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		options, err := workload.buildOptions()
+		if err != nil {
+			return err
+		}
+		generated, err := generator.Generate(options)
+		if err != nil {
+			return err
+		}
+		return generated.Save(arguments[0])
+	}
+	return command
+}

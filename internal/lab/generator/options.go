@@ -1,0 +1,93 @@
+package generator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/internal/lab/trace"
+)
+
+// maxGeneratedItems bounds each of the numbers of workers, tasks, operators and events.
+const maxGeneratedItems = 20_000_000
+
+// Options describes a workload.
+type Options struct {
+	Name     string
+	Seed     uint64
+	Duration time.Duration
+	Workers  int
+	// Tasks is the nominal number of tasks, around which the run phase varies.
+	Tasks     int
+	Operators int
+	// CommandRate and ReadRate are per second.
+	CommandRate float64
+	ReadRate    float64
+	// Mix holds the relative weights of the command types scale, deploy, remove and drain.
+	// Half of the remove share creates the services that it removes, and half of the drain share activates workers.
+	Mix map[string]int
+	// BurstCommands are sent within the second that starts at BurstAt, on top of CommandRate.
+	BurstCommands int
+	BurstAt       time.Duration
+	// Faults are in the syntax of trace.ParseFault.
+	Faults []string
+}
+
+// GetPreset returns the options of the workload called name: peak or small.
+func GetPreset(name string) (Options, error) {
+	options := Options{
+		Name: name, Seed: 1,
+		Mix: map[string]int{trace.TypeScale: 87, trace.TypeDeploy: 10, trace.TypeRemove: 1, trace.TypeDrain: 2},
+	}
+	switch name {
+	case "peak":
+		options.Duration, options.Workers, options.Tasks, options.Operators = time.Minute, 2000, 30000, 32
+		options.CommandRate, options.ReadRate = 400, 100
+	case "small":
+		options.Duration, options.Workers, options.Tasks, options.Operators = 10*time.Second, 20, 300, 4
+		options.CommandRate, options.ReadRate = 40, 20
+	default:
+		return Options{}, fmt.Errorf("preset is %q, expected peak or small", name)
+	}
+	return options, nil
+}
+
+// Multiply scales the numbers of workers and tasks, and both rates.
+func (o *Options) Multiply(factor float64) {
+	o.Workers = int(float64(o.Workers) * factor)
+	o.Tasks = int(float64(o.Tasks) * factor)
+	o.CommandRate *= factor
+	o.ReadRate *= factor
+}
+
+func (o *Options) validate() error {
+	for _, quantity := range []struct {
+		name           string
+		value, minimum float64
+	}{
+		{"the number of workers", float64(o.Workers), 1},
+		{"the number of tasks", float64(o.Tasks), 1},
+		{"the number of operators", float64(o.Operators), 1},
+		{"the duration in seconds", o.Duration.Seconds(), 0},
+		{"the number of commands", o.CommandRate * o.Duration.Seconds(), 0},
+		{"the number of reads", o.ReadRate * o.Duration.Seconds(), 0},
+		{"the size of the burst", float64(o.BurstCommands), 0},
+	} {
+		if inRange := quantity.value >= quantity.minimum && quantity.value <= maxGeneratedItems; !inRange {
+			return fmt.Errorf("%s is %v, expected %v to %d", quantity.name, quantity.value, quantity.minimum, maxGeneratedItems)
+		}
+	}
+	total := 0
+	for _, name := range slices.Sorted(maps.Keys(o.Mix)) {
+		if !slices.Contains(commandTypes, name) || o.Mix[name] < 0 || o.Mix[name] > maxGeneratedItems {
+			return fmt.Errorf("the mix has %s=%d, expected one of %q with a weight from 0 to %d", name, o.Mix[name], commandTypes, maxGeneratedItems)
+		}
+		total += o.Mix[name]
+	}
+	if total == 0 {
+		return errors.New("the mix has no positive weight")
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package part
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/lab/netem"
+	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// linkKey identifies a link. Every connection is dialed to a manager.
+type linkKey struct {
+	from, to trace.Endpoint
+}
+
+// NewNetwork returns the network as endpoint sees it, with the plan's delays and the partitions in force.
+func (p *Process) NewNetwork(endpoint trace.Endpoint) transport.Network {
+	return transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
+		link, err := p.findLink(endpoint, address)
+		if err != nil {
+			return nil, err
+		}
+		if link == nil {
+			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		}
+		return link.Dial(ctx, address)
+	})
+}
+
+// findLink returns nil if the connection needs no emulation.
+func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, found := p.conditions.SpareIndexes[address]
+	if !found {
+		if index = slices.Index(p.Plan.ManagerAddresses[:certificate.ManagerCount], address); index < 0 {
+			return nil, nil
+		}
+	}
+	key := linkKey{from: from, to: p.Plan.Fleet.GetManagerEndpoint(index)}
+	var roundTrip time.Duration
+	if p.Plan.AddDelay {
+		roundTrip = p.Plan.Fleet.GetRoundTrip(from.Region, key.to.Region)
+	}
+	if p.links[key] == nil && (roundTrip > 0 || p.IsSupervised && p.Plan.BlocksLinks) {
+		link, err := p.emulator.NewLink(roundTrip)
+		if err != nil {
+			return nil, err
+		}
+		link.SetBlocked(p.isBlocked(key))
+		p.links[key] = link
+	}
+	return p.links[key], nil
+}
+
+// isBlocked reports whether a partition crosses the link, or its dialer is paused inside a process that is not.
+func (p *Process) isBlocked(key linkKey) bool {
+	for _, fault := range p.conditions.Faults {
+		if fault.Action == trace.ActionPartition && fault.Target.Contains(key.from) != fault.Target.Contains(key.to) {
+			return true
+		}
+	}
+	return !key.from.IsManager && p.conditions.HasFault(trace.ActionPause, key.from)
+}
+
+// ObserveSends returns network, changed to call onSend with every message sent on channel.
+func ObserveSends(network transport.Network, channel transport.Channel, onSend func(api.Message)) transport.Network {
+	return &observedNetwork{Network: network, channel: channel, onSend: onSend}
+}
+
+type observedNetwork struct {
+	transport.Network
+	channel transport.Channel
+	onSend  func(api.Message)
+}
+
+func (n *observedNetwork) wrapStream(channel transport.Channel, stream transport.Stream) transport.Stream {
+	if channel != n.channel {
+		return stream
+	}
+	return &observedStream{Stream: stream, onSend: n.onSend}
+}
+
+func (n *observedNetwork) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
+	stream, err := n.Network.Dial(ctx, address, channel, key)
+	if err != nil {
+		return nil, err
+	}
+	return n.wrapStream(channel, stream), nil
+}
+
+func (n *observedNetwork) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler transport.Handler) error {
+	return n.Network.Serve(ctx, listener, getKey, func(ctx context.Context, channel transport.Channel, stream transport.Stream) {
+		handler(ctx, channel, n.wrapStream(channel, stream))
+	})
+}
+
+type observedStream struct {
+	transport.Stream
+	onSend func(api.Message)
+}
+
+func (s *observedStream) Send(message api.Message) {
+	s.onSend(message)
+	s.Stream.Send(message)
+}

@@ -1,0 +1,178 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/lab/part"
+)
+
+// child is a running part. It ends when its standard input closes, so it cannot outlive the supervisor.
+type child struct {
+	name    string
+	process *os.Process
+	// conditions holds the encoded lines that await the child's standard input.
+	conditions chan []byte
+	// isStopping is set if the supervisor has caused the exit.
+	isStopping atomic.Bool
+	exited     chan struct{}
+	// exitError is valid once exited is closed.
+	exitError error
+}
+
+type childConfig struct {
+	name      string
+	arguments []string
+	// cores is nil if the child is not pinned.
+	cores          *unix.CPUSet
+	onNotification func(part.Notification)
+	// onExit is called if the child exits by itself.
+	onExit func(error)
+}
+
+func startChild(executable, logDirectory string, config childConfig) (*child, error) {
+	logPath := filepath.Join(logDirectory, config.name+".log")
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+	command := exec.Command(executable, config.arguments...)
+	command.Stderr = logFile
+	// Its own process group keeps a terminal's interrupt from the child, so that the parts stop in order.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, inputError := command.StdinPipe()
+	output, outputError := command.StdoutPipe()
+	if err := errors.Join(inputError, outputError); err != nil {
+		return nil, err
+	}
+	if err := startPinned(command, config.cores); err != nil {
+		return nil, fmt.Errorf("starting %s: %w", config.name, err)
+	}
+	c := &child{name: config.name, process: command.Process, conditions: make(chan []byte, maxQueuedConditions), exited: make(chan struct{})}
+	go func() {
+		for {
+			select {
+			case line := <-c.conditions:
+				_, _ = input.Write(line) // The child has exited, which Wait reports.
+			case <-c.exited:
+				return
+			}
+		}
+	}()
+	go func() {
+		decoder := json.NewDecoder(output)
+		for notification := (part.Notification{}); decoder.Decode(&notification) == nil; notification = (part.Notification{}) {
+			config.onNotification(notification)
+		}
+		if err := command.Wait(); err != nil {
+			log, _ := os.ReadFile(logPath)
+			c.exitError = fmt.Errorf("%s: %w; its log ends with %q", config.name, err, log[max(len(log)-logTailBytes, 0):])
+		}
+		close(c.exited)
+		if !c.isStopping.Load() {
+			config.onExit(c.exitError)
+		}
+	}()
+	return c, nil
+}
+
+// startPinned forks from a thread that is pinned to cores, so that the child's runtime starts with that affinity.
+func startPinned(command *exec.Cmd, cores *unix.CPUSet) error {
+	if cores == nil {
+		return command.Start()
+	}
+	result := make(chan error)
+	go func() {
+		// The thread stays locked, so the runtime discards it with the goroutine.
+		runtime.LockOSThread()
+		err := unix.SchedSetaffinity(0, cores)
+		if err == nil {
+			err = command.Start()
+		}
+		result <- err
+	}()
+	return <-result
+}
+
+// divideCores returns the cores of each manager index, followed by those of all other parts.
+// All are nil if this process may use too few cores.
+func divideCores() (sets [certificate.ManagerCount + 1]*unix.CPUSet) {
+	var available unix.CPUSet
+	if unix.SchedGetaffinity(0, &available) != nil || available.Count() < certificate.ManagerCount*coresPerManager+minOtherCores {
+		return sets
+	}
+	for i := range sets {
+		sets[i] = &unix.CPUSet{}
+	}
+	for core, count := 0, 0; count < available.Count(); core++ {
+		if available.IsSet(core) {
+			sets[min(count/coresPerManager, certificate.ManagerCount)].Set(core)
+			count++
+		}
+	}
+	return sets
+}
+
+func (c *child) sendConditions(line []byte) {
+	select {
+	case c.conditions <- line:
+	default:
+		// Only a child that is paused falls this far behind, and each line supersedes the earlier ones.
+		select {
+		case <-c.conditions:
+		default:
+		}
+		c.conditions <- line
+	}
+}
+
+// signal ignores the error of a child that has exited.
+func (c *child) signal(signal syscall.Signal) { _ = c.process.Signal(signal) }
+
+func (c *child) setPaused(isPaused bool) {
+	if isPaused {
+		c.signal(syscall.SIGSTOP)
+	} else {
+		c.signal(syscall.SIGCONT)
+	}
+}
+
+func (c *child) kill() {
+	c.isStopping.Store(true)
+	c.signal(syscall.SIGKILL)
+	<-c.exited
+}
+
+// stop ends the child with SIGTERM, and returns an error unless it exits cleanly or had exited already.
+func (c *child) stop() error {
+	select {
+	case <-c.exited:
+		return nil
+	default:
+	}
+	c.isStopping.Store(true)
+	c.signal(syscall.SIGTERM)
+	c.signal(syscall.SIGCONT)
+	select {
+	case <-c.exited:
+		if exit, ok := errors.AsType[*exec.ExitError](c.exitError); ok && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM {
+			return nil // The signal arrived before the child had installed its handler.
+		}
+		return c.exitError
+	case <-time.After(stopTimeout):
+		c.kill()
+		return fmt.Errorf("%s did not exit within %v of SIGTERM", c.name, stopTimeout)
+	}
+}

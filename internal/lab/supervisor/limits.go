@@ -1,0 +1,27 @@
+package supervisor
+
+import "time"
+
+const (
+	// agentsPerProcess keeps a fleet process well under 20,000 file descriptors.
+	agentsPerProcess = 500
+	// coresPerManager is the number of cores that each manager is pinned to,
+	// if at least minOtherCores remain for the other parts.
+	coresPerManager = 4
+	minOtherCores   = 4
+
+	// startDelay lets every part learn the start of the run phase in advance.
+	startDelay = 200 * time.Millisecond
+	// statusTimeout is how long a manager may take to say which view it is in.
+	statusTimeout = 50 * time.Millisecond
+	// faultTail is how long after the last event a fault that lasts until the end stays in force.
+	faultTail = 2 * time.Second
+	// recoveryTimeout is how long after the last fault an honest manager may take to become ready.
+	recoveryTimeout = time.Minute
+	// stopTimeout is the time between SIGTERM and SIGKILL. A fleet part stops its tasks meanwhile.
+	stopTimeout = 45 * time.Second
+	// maxQueuedConditions bounds the messages to a part that is paused.
+	maxQueuedConditions = 4096
+	// logTailBytes is how much of the log of a part that failed is quoted.
+	logTailBytes = 1500
+)
