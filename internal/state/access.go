@@ -81,6 +81,16 @@ func (s *State) describeKeyHolder(key certificate.PublicKey) string {
 	return ""
 }
 
+// normalizeLabels validates labels, and returns sorted copies without unknown fields.
+func normalizeLabels(labels []*api.Label) ([]*api.Label, error) {
+	sorted, err := fleet.NormalizeLabels(labels)
+	var copies []*api.Label
+	for _, label := range sorted {
+		copies = append(copies, &api.Label{Key: label.GetKey(), Value: label.GetValue()})
+	}
+	return copies, err
+}
+
 func isAdministrator(operator *api.Operator) bool { return operator.Role == api.Role_ROLE_ADMIN }
 
 func (s *State) addOperator(operator *api.Operator) error {
@@ -133,7 +143,7 @@ func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
 			return err
 		}
 	}
-	labels, err := fleet.NormalizeLabels(token.Labels)
+	labels, err := normalizeLabels(token.Labels)
 	if err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (s *State) putSecret(commandID certificate.Hash, operation *api.PutSecret) 
 	if err := fleet.ValidateName("secret", name); err != nil {
 		return err
 	}
-	labels, err := fleet.NormalizeLabels(operation.Labels)
+	labels, err := normalizeLabels(operation.Labels)
 	if err != nil {
 		return err
 	}

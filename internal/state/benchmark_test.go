@@ -1,0 +1,82 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+const benchmarkServiceCount = 1000
+
+// newLargeCluster returns 2,000 workers that run 30,000 tasks.
+func newLargeCluster(b *testing.B) *cluster {
+	c := newCluster(b)
+	var operations []*api.Operation
+	for index := range 2000 {
+		operations = append(operations, buildAddWorker(fmt.Sprint("w", index)))
+	}
+	for index := range benchmarkServiceCount {
+		operations = append(operations, buildDeploy(fmt.Sprint("web", index), 30))
+	}
+	c.applyOperations(operations...)
+	c.settleTasks()
+	return c
+}
+
+func BenchmarkEmptyBlock(b *testing.B) {
+	c := newLargeCluster(b)
+	for b.Loop() {
+		c.executeBlock(nil)
+	}
+}
+
+func BenchmarkClockReport(b *testing.B) {
+	c := newLargeCluster(b)
+	for index := 0; b.Loop(); index++ {
+		c.clockMs += 60
+		c.executeReports(nil, index%4)
+	}
+}
+
+// BenchmarkScaleCommands measures blocks of commands from 64 sessions. With taskDelta 1, each command starts or stops
+// one task, and the next block holds the facts of all four managers about it.
+func BenchmarkScaleCommands(b *testing.B) {
+	for _, taskDelta := range []uint32{0, 1} {
+		for _, commandCount := range []int{1, 32, 512} {
+			b.Run(fmt.Sprintf("tasks=%d/commands=%d", taskDelta, commandCount), func(b *testing.B) {
+				c, random := newLargeCluster(b), rand.New(rand.NewPCG(1, 1))
+				var sessions []*session
+				for range 64 {
+					sessions = append(sessions, c.openSession("root"))
+				}
+				var extraReplicas [benchmarkServiceCount]uint32
+				var reports []Report
+				var elapsed time.Duration
+				for b.Loop() {
+					var commands []*Command
+					for range commandCount {
+						client, service := sessions[random.IntN(len(sessions))], random.IntN(benchmarkServiceCount)
+						client.acknowledged = max(client.sequence, 16) - 16
+						extraReplicas[service] ^= taskDelta
+						commands = append(commands, client.buildCommand(buildScale(fmt.Sprint("web", service), 30+extraReplicas[service])))
+					}
+					start := time.Now()
+					effects := c.executeBlock(reports, commands...)
+					elapsed += time.Since(start)
+					expectEqual(b, "result count", len(effects.Results), commandCount)
+					report := &api.Report{}
+					for _, change := range effects.TaskChanges {
+						report.Facts = append(report.Facts, &api.TaskFact{TaskId: change.TaskID, Started: true, Healthy: true, Exited: !change.Start})
+					}
+					if reports = nil; len(report.Facts) > 0 {
+						reports = c.buildReports(report, 0, 1, 2, 3)
+					}
+				}
+				b.ReportMetric(float64(elapsed.Nanoseconds())/float64(b.N*commandCount), "execute-ns/command")
+			})
+		}
+	}
+}

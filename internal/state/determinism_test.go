@@ -1,0 +1,209 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
+	service, worker, secretName := fmt.Sprint("web", random.IntN(4)), fmt.Sprint("w", random.IntN(6)), fmt.Sprint("key", random.IntN(3))
+	operations := append(c.buildReshares(c.state.Replacement().GetStagedManagers()),
+		buildDeploy(service, random.Uint32N(6)), buildDeploy(service, random.Uint32N(6), secretName), buildScale(service, random.Uint32N(9)),
+		buildRemoveService(service), buildAddWorker(worker), buildAddWorker(fmt.Sprint("w", random.IntN(6))), buildRemoveWorker(worker),
+		c.buildPutSecret(secretName, fmt.Sprint(random.Uint32())), buildRemoveSecret(secretName),
+		buildAddOperator("alice", api.Role_ROLE_DEPLOYER, "web"), buildRemoveOperator("alice"), c.buildCreateToken("token", 2),
+		&api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: service}}},
+		buildBegin(random.Uint32N(4), deriveManager(fmt.Sprint("m", 3+c.state.Managers().Epoch), c.state.Managers().Epoch+1)),
+		c.buildStage(), c.buildComplete(),
+	)
+	return operations[random.IntN(len(operations))]
+}
+
+func drawReport(c *cluster, random *rand.Rand, silentWorker uint32) *api.Report {
+	report := &api.Report{ClockMs: c.clockMs + random.Int64N(100), SilentWorkers: []uint32{silentWorker}}
+	for index := range c.state.Fleet().ListWorkers() {
+		if index != silentWorker {
+			report.HeardWorkers = append(report.HeardWorkers, index)
+		}
+		for _, taskID := range c.listTaskIDs(index) {
+			report.Facts = append(report.Facts, &api.TaskFact{
+				TaskId: taskID, Started: random.IntN(2) == 0, Healthy: true, Exited: random.IntN(12) == 0, ExitCode: random.Int32N(2),
+			})
+		}
+		for taskID := range c.state.Fleet().ListStoppingTasks(index) {
+			report.Facts = append(report.Facts, &api.TaskFact{TaskId: taskID, Exited: random.IntN(2) == 0})
+		}
+	}
+	return report
+}
+
+// generateHistory returns seeded blocks of valid and invalid commands and reports, and the state before each block
+// and after the last.
+func generateHistory(t testing.TB, seed uint64, blockCount int) (blocks []Block, states []*State) {
+	c, random := newCluster(t), rand.New(rand.NewPCG(seed, 0))
+	sessions := []*session{c.openSession("root"), c.openSession("root"), c.openSession("alice"), c.openSession("token")}
+	for blockIndex := range blockCount {
+		block := Block{Height: c.state.Height() + 1}
+		c.clockMs += random.Int64N(500)
+		for signer := range certificate.ManagerCount {
+			if random.IntN(3) > 0 {
+				block.Reports = append(block.Reports, c.buildReports(drawReport(c, random, uint32(blockIndex/20%6)), signer)...)
+			}
+		}
+		for range random.IntN(4) {
+			index := random.IntN(len(sessions))
+			client, operations := sessions[index], []*api.Operation{drawOperation(c, random)}
+			if index == 3 {
+				operations[0] = buildJoinWorker(buildWorkerSpec(fmt.Sprint("w", random.IntN(6))))
+			} else if random.IntN(4) == 0 {
+				operations = append(operations, drawOperation(c, random))
+			}
+			if client.expiresAtMs = min(client.expiresAtMs, c.clockMs+20_000); client.expiresAtMs < c.clockMs {
+				client.expiresAtMs = c.clockMs + 20_000
+			}
+			nextSequence, _ := c.state.GetSessionProgress(SessionKey{certificate.PublicKey(client.signerKey), [SessionIDSize]byte(client.id), client.expiresAtMs})
+			client.sequence, client.acknowledged = nextSequence-1, random.Uint64N(nextSequence)
+			block.Commands = append(block.Commands, client.buildCommand(operations...))
+		}
+		blocks, states = append(blocks, block), append(states, c.state)
+		c.state, _ = executeAndEnterEpoch(c.state, block)
+	}
+	return blocks, append(states, c.state)
+}
+
+func executeAndEnterEpoch(state *State, block Block) (*State, *Effects) {
+	state, effects := state.Execute(block)
+	if effects.NextManagers != nil {
+		state = state.EnterEpoch(effects.NextManagers)
+	}
+	return state, effects
+}
+
+func TestStateFromASnapshotContinuesIdentically(t *testing.T) {
+	for seed := range uint64(4) {
+		blocks, states := generateHistory(t, seed, 300)
+		for index, block := range blocks {
+			next, effects := executeAndEnterEpoch(reloadState(t, states[index]), block)
+			_, expected := states[index].Execute(block)
+			if next.Hash() != states[index+1].Hash() || next.AssignmentsRoot() != states[index+1].AssignmentsRoot() ||
+				effects.ResultsTree.Root() != expected.ResultsTree.Root() || next.sessions.totalUsage != states[index+1].sessions.totalUsage ||
+				!bytes.Equal(encodeSnapshot(t, next), encodeSnapshot(t, states[index+1])) {
+				t.Fatalf("seed %d: the states differ at height %d", seed, block.Height)
+			}
+		}
+	}
+}
+
+func TestConcurrentExecutionModifiesNeitherParentNorBlock(t *testing.T) {
+	blocks, states := generateHistory(t, 9, 150)
+	var snapshots [][]byte
+	for _, state := range states {
+		snapshots = append(snapshots, encodeSnapshot(t, state))
+	}
+	var group sync.WaitGroup
+	for offset := range 3 {
+		// Each goroutine builds rival blocks on the same parents.
+		group.Go(func() {
+			for index, state := range states[:len(blocks)] {
+				rival := blocks[(index+offset)%len(blocks)]
+				rival.Height = state.Height() + 1
+				state.Execute(rival)
+				state.Query(deriveKey("root").Public(), &api.Query{Kind: api.QueryKind(index % 12)})
+			}
+		})
+	}
+	group.Wait()
+	for index, block := range blocks {
+		if !bytes.Equal(encodeSnapshot(t, states[index]), snapshots[index]) {
+			t.Fatalf("the state at height %d changed", states[index].Height())
+		}
+		for _, command := range block.Commands {
+			if !bytes.Equal(api.Encode(command.Body), command.Signed.Command) {
+				t.Fatalf("a command at height %d changed", block.Height)
+			}
+		}
+	}
+}
+
+// The golden values pin every hashed encoding and every decision across processes, machines and releases.
+// If one changes, managers of the old and the new release diverge: put the change behind a feature level.
+func TestReplayMatchesGoldenHashes(t *testing.T) {
+	_, states := generateHistory(t, 1, 600)
+	last := states[len(states)-1]
+	if last.Managers().Epoch < 2 || last.Fleet().CountWorkers() == 0 {
+		t.Fatalf("the history ends in epoch %d with %d workers, and covers too little", last.Managers().Epoch, last.Fleet().CountWorkers())
+	}
+	actual := fmt.Sprintf("genesis %s\nstate %s\nassignments %s\nsnapshot %x\n",
+		newUntimedCluster(t).state.Hash(), last.Hash(), last.AssignmentsRoot(), sha256.Sum256(encodeSnapshot(t, last)))
+	const path = "testdata/golden-hashes.txt"
+	if *updateGolden {
+		if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expected, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectEqual(t, "hashes", actual, string(expected))
+}
+
+var updateGolden = flag.Bool("update", false, "rewrite testdata/golden-hashes.txt")
+
+func encodeResources(t testing.TB, state *State) []byte {
+	var encoded []byte
+	for _, kind := range []api.QueryKind{
+		api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_TASKS, api.QueryKind_QUERY_KIND_WORKERS,
+		api.QueryKind_QUERY_KIND_OPERATORS, api.QueryKind_QUERY_KIND_JOIN_TOKENS, api.QueryKind_QUERY_KIND_SECRETS,
+	} {
+		result := state.Query(deriveKey("root").Public(), &api.Query{Kind: kind})
+		expectEqual(t, "query code", result.Code, codeApplied)
+		encoded = api.AppendEncoded(encoded, result)
+	}
+	return api.AppendEncoded(encoded, state.membership)
+}
+
+// FuzzExecute checks that any operations, report and query execute without a panic, that a rejected command changes
+// nothing, and that the outcome survives a snapshot.
+func FuzzExecute(f *testing.F) {
+	base, random := newPopulatedCluster(f), rand.New(rand.NewPCG(1, 2))
+	for index := range 64 {
+		command := &api.Command{Operations: []*api.Operation{drawOperation(base, random), drawOperation(base, random)}[:1+index%2]}
+		f.Add(uint8(index), api.Encode(command), api.Encode(drawReport(base, random, 2)), api.Encode(&api.Query{Kind: api.QueryKind(index % 13)}))
+	}
+	f.Fuzz(func(t *testing.T, selector uint8, encodedCommand, encodedReport, encodedQuery []byte) {
+		body, report, query := &api.Command{}, &api.Report{}, &api.Query{}
+		if len(encodedCommand) > api.MaxCommandBytes/2 || errors.Join(body.UnmarshalVT(encodedCommand), report.UnmarshalVT(encodedReport), query.UnmarshalVT(encodedQuery)) != nil {
+			return
+		}
+		c := *base
+		c.t = t
+		keyName := []string{"root", "root", "alice", "token"}[selector%4]
+		reports := c.buildReports(report, []int{0, 1, 2, 3}[:selector/4%5]...)
+		withoutCommand, _ := c.state.Execute(Block{Height: c.state.Height() + 1, Reports: reports})
+		results := c.executeBlock(reports, c.openSession(keyName).buildCommand(body.Operations...)).Results
+		isApplied := slices.ContainsFunc(results, func(result *api.Result) bool { return result.Code == codeApplied })
+		if !isApplied && !bytes.Equal(encodeResources(t, c.state), encodeResources(t, withoutCommand)) {
+			t.Fatalf("the command with results %v changed the state", results)
+		}
+		reloaded := reloadState(t, c.state)
+		if !reloaded.Query(deriveKey(keyName).Public(), query).EqualVT(c.queryAs(keyName, query)) {
+			t.Fatal("the answer differs after a snapshot")
+		}
+		next := Block{Height: c.state.Height() + 1, Reports: c.buildReports(report, 0, 1, 2)}
+		reloaded, _ = reloaded.Execute(next)
+		c.executeBlock(next.Reports)
+		expectEqual(t, "hash after a snapshot", reloaded.Hash(), c.state.Hash())
+	})
+}

@@ -1,0 +1,128 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+func (c *cluster) listSecretVersions(name string) (versions []uint64) {
+	stored, _ := c.state.secrets.Get(name)
+	for _, version := range stored.GetVersions() {
+		versions = append(versions, version.Version)
+	}
+	return versions
+}
+
+// listSecretReferences returns the secret references of all tasks of a worker.
+func (c *cluster) listSecretReferences(workerIndex uint32) (references []*api.SecretReference) {
+	assignment, _, _ := c.state.Fleet().GetAssignment(workerIndex)
+	for _, task := range assignment.Tasks {
+		spec := &api.TaskSpec{}
+		if err := spec.UnmarshalVT(c.state.Fleet().GetTaskSpec(task.SpecHash)); err != nil {
+			c.t.Fatal(err)
+		}
+		references = append(references, spec.Secrets...)
+	}
+	return references
+}
+
+func TestNewSecretVersionRollsItsConsumers(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w0"), c.buildPutSecret("key", "one"), buildDeploy("web", 3, "key"))
+	c.settleTasks()
+	put := c.buildPutSecret("key", "two")
+	c.applyOperations(put)
+	if _, _, err := c.state.GetSecretForWorker(0, "key", 1, 0); err != nil {
+		t.Fatalf("the tasks that have not been replaced yet cannot read their version: %v", err)
+	}
+	c.settleTasks()
+	references := c.listSecretReferences(0)
+	expectEqual(t, "reference count", len(references), 3)
+	for _, reference := range references {
+		expectEqual(t, "version", reference.Version, 2)
+		expectEqual(t, "digest", certificate.Hash(reference.Digest), secret.Digest(put.GetPutSecret().Payload))
+	}
+	if _, _, err := c.state.GetSecretForWorker(0, "key", 1, 0); err == nil {
+		t.Fatal("the worker can read a version that none of its tasks uses")
+	}
+
+	c.expectResult("root", codeConflict, `in use by service "web"`, buildRemoveSecret("key"))
+	c.applyOperations(buildRemoveService("web"))
+	c.settleTasks()
+	c.advanceTime(500)
+	expectEqual(t, "versions without consumers", fmt.Sprint(c.listSecretVersions("key")), "[2]")
+	c.applyOperations(buildRemoveSecret("key"))
+	expectEqual(t, "stored bytes", c.state.header.SecretBytes, 0)
+	expectEqual(t, "stored payloads", c.state.payloads.Len(), 0)
+}
+
+func TestSecretGoesOnlyToWorkersThatRunItsConsumer(t *testing.T) {
+	c := newCluster(t)
+	put := c.buildPutSecret("key", "one")
+	c.applyOperations(buildAddWorker("w0"), put, c.buildPutSecret("other", "two"), buildDeploy("web", 1, "key"))
+	c.applyOperations(buildAddWorker("w1"))
+	payload, share, err := c.state.GetSecretForWorker(0, "key", 1, 2)
+	if err != nil || !payload.EqualVT(put.GetPutSecret().Payload) || !bytes.Equal(share, put.GetPutSecret().Shares.SealedShares[2]) {
+		t.Fatalf("payload %v, share %x, error %v", payload, share, err)
+	}
+	expectRefusal := func(workerIndex uint32, name string, version uint64, managerIndex int) {
+		t.Helper()
+		if _, _, err := c.state.GetSecretForWorker(workerIndex, name, version, managerIndex); err == nil {
+			t.Errorf("worker %d reads version %d of %q from manager %d", workerIndex, version, name, managerIndex)
+		}
+	}
+	expectRefusal(1, "key", 1, 0)
+	expectRefusal(9, "key", 1, 0)
+	expectRefusal(0, "other", 1, 0)
+	expectRefusal(0, "key", 2, 0)
+	expectRefusal(0, "key", 1, -1)
+	c.applyOperations(buildScale("web", 0))
+	expectRefusal(0, "key", 1, 0)
+}
+
+func TestMalformedSecretWritesAreRejected(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(c.buildPutSecret("key", strings.Repeat("x", api.MaxSecretBytes)))
+	for _, test := range []struct {
+		code        api.ResultCode
+		messagePart string
+		mutate      func(*api.PutSecret)
+	}{
+		{codeConflict, "already exists", func(put *api.PutSecret) { put.Mode = api.WriteMode_WRITE_MODE_CREATE }},
+		{codeNotFound, "does not exist", func(put *api.PutSecret) { put.Name, put.Mode = "new", api.WriteMode_WRITE_MODE_UPDATE }},
+		{codeInvalid, "secret", func(put *api.PutSecret) { put.Name = "../key" }},
+		{codeInvalid, "format version", func(put *api.PutSecret) { put.Payload = nil }},
+		{codeInvalid, "ciphertext has", func(put *api.PutSecret) { put.Payload.Ciphertext = make([]byte, secret.MaxCiphertextBytes+1) }},
+		{codeInvalid, "recovery_sealed_key", func(put *api.PutSecret) { put.Payload.RecoverySealedKey = nil }},
+		{codeInvalid, "3 sealed shares", func(put *api.PutSecret) { put.Shares.SealedShares = put.Shares.SealedShares[1:] }},
+		{codeWrongEpoch, "of epoch 2", func(put *api.PutSecret) { put.Shares.Epoch++ }},
+		{codeWrongEpoch, "manager set", func(put *api.PutSecret) { put.Shares.ManagerSetHash[0]++ }},
+	} {
+		operation := c.buildPutSecret("key", "two")
+		test.mutate(operation.GetPutSecret())
+		c.expectResult("root", test.code, test.messagePart, operation)
+	}
+	c.expectResult("root", codeNotFound, "absent", buildDeploy("web", 1, "absent"))
+	expectEqual(t, "versions", fmt.Sprint(c.listSecretVersions("key")), "[1]")
+}
+
+func TestSecretBytesAreLimited(t *testing.T) {
+	c := newCluster(t)
+	// All writes share one ciphertext, so the test does not allocate the quota.
+	put := c.buildPutSecret("", strings.Repeat("x", api.MaxSecretBytes)).GetPutSecret()
+	c.state = c.state.fork()
+	for index := range MaxTotalSecretBytes / secret.MaxCiphertextBytes {
+		put.Name = fmt.Sprint("secret-", index)
+		if err := c.state.putSecret(certificate.Hash{}, put); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.expectResult("root", codeQuota, "limit", c.buildPutSecret("extra", strings.Repeat("x", api.MaxSecretBytes)))
+	c.applyOperations(c.buildPutSecret("secret-0", strings.Repeat("y", api.MaxSecretBytes)))
+}
