@@ -86,6 +86,7 @@ func (a *app) newRootCommand() *cobra.Command {
 
 	addSection(root, "Run workloads:",
 		a.newServiceCommand(),
+		a.newStackCommand(),
 		a.newSecretCommand(),
 	)
 	addSection(root, "Observe and audit:",

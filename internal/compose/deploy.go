@@ -1,0 +1,117 @@
+package compose
+
+import (
+	"math"
+	"strings"
+
+	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/docker/go-units"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
+)
+
+// applyDeploy converts the key deploy. What the file omits stays unset, so that the cluster's default applies, and
+// a redeploy without replicas keeps the current count.
+func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.ServiceConfig) {
+	deploy := config.Deploy
+	if deploy == nil {
+		deploy = &types.DeployConfig{}
+	}
+	service.Global = convertChoice(c, "deploy.mode", deploy.Mode, map[string]bool{"replicated": false, "global": true})
+	replicasKey, replicas := "deploy.replicas", deploy.Replicas
+	if config.Scale != nil {
+		if replicas != nil && *replicas != *config.Scale {
+			c.failKey("scale", "%d differs from deploy.replicas, which is %d", *config.Scale, *replicas)
+		}
+		replicasKey, replicas = "scale", config.Scale
+	}
+	if replicas != nil && service.Global {
+		c.failKey(replicasKey, "a global service runs one task on each worker, and has no replica count")
+	} else if replicas != nil {
+		service.Replicas = new(c.convertNumber(replicasKey, float64(*replicas), *replicas))
+	}
+
+	var err error
+	service.Labels, err = convertLabels(deploy.Labels)
+	c.checkError("deploy.labels", err)
+	service.Placement = c.convertPlacement(deploy.Placement)
+	service.Update = c.convertUpdatePolicy("deploy.update_config", deploy.UpdateConfig)
+	service.Rollback = c.convertUpdatePolicy("deploy.rollback_config", deploy.RollbackConfig)
+	service.Restart = c.convertRestartPolicy(deploy.RestartPolicy)
+	if reserved := deploy.Resources.Reservations; reserved != nil {
+		// The library holds CPUs in a float32, so 0.1 is slightly more than 100 millis and must not be rounded up.
+		cpuMillis := float64(reserved.NanoCPUs) * 1000
+		if cpuMillis >= 1 {
+			cpuMillis = math.Round(cpuMillis)
+		}
+		service.Task.CpuMillis = c.convertNumber("deploy.resources.reservations.cpus", cpuMillis, reserved.NanoCPUs)
+		service.Task.MemoryMib = c.convertNumber("deploy.resources.reservations.memory", float64(reserved.MemoryBytes)/units.MiB, int64(reserved.MemoryBytes))
+	}
+}
+
+func (c *serviceConverter) convertPlacement(config types.Placement) *api.Placement {
+	placement := &api.Placement{MaxReplicasPerWorker: c.convertCount("deploy.placement.max_replicas_per_node", config.MaxReplicas)}
+	for _, expression := range config.Constraints {
+		// Every worker runs Linux.
+		if strings.EqualFold(strings.Join(strings.Fields(expression), ""), "node.platform.os==linux") {
+			continue
+		}
+		_, err := spec.ParsePlacement(&api.Placement{Constraints: []string{expression}})
+		c.checkError("deploy.placement.constraints", err)
+		placement.Constraints = append(placement.Constraints, expression)
+	}
+	for _, preference := range config.Preferences {
+		placement.Spread = append(placement.Spread, preference.Spread)
+	}
+	_, err := spec.ParsePlacement(&api.Placement{Spread: placement.Spread})
+	c.checkError("deploy.placement.preferences", err)
+	if placement.SizeVT() == 0 {
+		return nil
+	}
+	return placement
+}
+
+func (c *serviceConverter) convertUpdatePolicy(key string, config *types.UpdateConfig) *api.UpdatePolicy {
+	if config == nil {
+		return nil
+	}
+	ratio := float64(config.MaxFailureRatio)
+	if !(ratio >= 0 && ratio <= 1) {
+		c.failKey(key+".max_failure_ratio", "%v is not between 0 and 1", config.MaxFailureRatio)
+		ratio = 0
+	}
+	policy := &api.UpdatePolicy{
+		Parallelism:   convertOptional(key+".parallelism", config.Parallelism, c.convertCount),
+		DelayMs:       c.convertDuration(key+".delay", config.Delay),
+		StartFirst:    convertChoice(c, key+".order", config.Order, map[string]bool{"stop-first": false, "start-first": true}),
+		MaxFailurePpm: uint32(math.Round(ratio * 1e6)),
+		FailureAction: convertChoice(c, key+".failure_action", config.FailureAction, map[string]api.FailureAction{
+			"pause":    api.FailureAction_FAILURE_ACTION_PAUSE,
+			"continue": api.FailureAction_FAILURE_ACTION_CONTINUE,
+			"rollback": api.FailureAction_FAILURE_ACTION_ROLLBACK,
+		}),
+	}
+	// As in Swarm, a monitor period of 0 selects the default.
+	if config.Monitor != 0 {
+		policy.MonitorMs = new(c.convertDuration(key+".monitor", config.Monitor))
+	}
+	return policy
+}
+
+func (c *serviceConverter) convertRestartPolicy(config *types.RestartPolicy) *api.RestartPolicy {
+	if config == nil {
+		return nil
+	}
+	const key = "deploy.restart_policy"
+	return &api.RestartPolicy{
+		Condition: convertChoice(c, key+".condition", config.Condition, map[string]api.RestartCondition{
+			"any":        api.RestartCondition_RESTART_CONDITION_ANY,
+			"on-failure": api.RestartCondition_RESTART_CONDITION_ON_FAILURE,
+			"none":       api.RestartCondition_RESTART_CONDITION_NONE,
+		}),
+		DelayMs:     convertOptional(key+".delay", config.Delay, c.convertDuration),
+		MaxAttempts: convertOrZero(key+".max_attempts", config.MaxAttempts, c.convertCount),
+		WindowMs:    convertOrZero(key+".window", config.Window, c.convertDuration),
+	}
+}

@@ -1,0 +1,64 @@
+package compose
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/compose-spec/compose-go/v2/types"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
+)
+
+// extensionKey holds, in a service, the settings that the Compose format has no keys for.
+const extensionKey = "x-quorate"
+
+func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types.ServiceConfig) {
+	settings, isMap := config.Extensions[extensionKey].(map[string]any)
+	if !isMap && config.Extensions[extensionKey] != nil {
+		c.failKey(extensionKey, "expected a mapping")
+	}
+	probe := &api.HealthCheck{}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		// Interpolated values are strings.
+		key, text := extensionKey+"."+name, fmt.Sprint(settings[name])
+		switch name {
+		case "health_http_port":
+			probe.HttpPort = c.parseCount(key, text)
+		case "health_http_path":
+			probe.HttpPath = text
+		case "health_tcp_port":
+			probe.TcpPort = c.parseCount(key, text)
+		case "max_disruptions":
+			service.MaxDisruptions = c.parseCount(key, text)
+		case "progress_deadline":
+			var deadline types.Duration
+			c.checkError(key, deadline.DecodeMapstructure(text))
+			service.Update = cmp.Or(service.Update, &api.UpdatePolicy{})
+			service.Update.ProgressDeadlineMs = c.convertDuration(key, deadline)
+		default:
+			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, max_disruptions or progress_deadline")
+		}
+	}
+	switch {
+	case isHealthCheckDisabled(config.HealthCheck):
+	case probe.SizeVT() > 0:
+		// A network probe replaces the test command, which stays in the file for other tools.
+		check := c.convertHealthTiming(config.HealthCheck)
+		check.HttpPort, check.HttpPath, check.TcpPort = probe.HttpPort, probe.HttpPath, probe.TcpPort
+		service.Task.HealthCheck = check
+	case config.HealthCheck != nil && service.Task.HealthCheck == nil:
+		c.notices.add("a healthcheck without a test has no effect, because the image's own test is not known", c.name)
+	}
+}
+
+func (c *serviceConverter) parseCount(key, text string) uint32 {
+	count, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		c.failKey(key, "%s is not an integer from 0 to 4294967295", spec.Quote(text))
+	}
+	return uint32(count)
+}

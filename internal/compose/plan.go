@@ -1,0 +1,176 @@
+package compose
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quorate/quorate/api"
+)
+
+// Action is what a deploy does to a service or a secret.
+type Action string
+
+// The actions.
+const (
+	ActionCreate    Action = "create"
+	ActionUpdate    Action = "update"
+	ActionUnchanged Action = "unchanged"
+	ActionRemove    Action = "remove"
+	// ActionKeep is for a service of the stack that the files no longer have, unless the deploy prunes.
+	ActionKeep Action = "keep"
+)
+
+// The kinds of object that a deploy changes.
+const (
+	KindService = "service"
+	KindSecret  = "secret"
+)
+
+// Change is the difference between the cluster and the stack files for one service or secret.
+type Change struct {
+	// Kind is KindService or KindSecret.
+	Kind   string        `json:"kind"`
+	Name   string        `json:"name"`
+	Action Action        `json:"action"`
+	Fields []FieldChange `json:"fields,omitempty"`
+}
+
+// FieldChange is a difference in one field of a service spec. An empty value is an unset field.
+type FieldChange struct {
+	Path string `json:"path"`
+	Old  string `json:"old"`
+	New  string `json:"new"`
+}
+
+// Plan is the operations of one atomic command, and what they change.
+type Plan struct {
+	Operations []*api.Operation
+	Changes    []Change
+}
+
+// PlanDeploy returns the command that turns current, the services and the secrets that the cluster has, into the
+// stack. With prune, it removes the stack's services that the files no longer have.
+func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo, sealer Sealer, prune bool) (*Plan, error) {
+	plan := &Plan{}
+	currentSpecs := map[string]*api.ServiceSpec{}
+	for _, service := range current {
+		name := service.GetSpec().GetName()
+		if service.GetSpec().GetStack() != s.Name {
+			continue
+		}
+		currentSpecs[name] = service.Spec
+		if slices.ContainsFunc(s.Services, func(desired *api.ServiceSpec) bool { return desired.Name == name }) {
+			continue
+		}
+		action := ActionKeep
+		if prune {
+			action = ActionRemove
+			plan.Operations = append(plan.Operations, &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: name}}})
+		}
+		plan.Changes = append(plan.Changes, Change{Kind: KindService, Name: name, Action: action})
+	}
+	newestVersions, err := s.planSecrets(plan, secrets, sealer)
+	if err != nil {
+		return nil, err
+	}
+	for _, desired := range s.Services {
+		existing := currentSpecs[desired.Name]
+		if existing == nil && slices.ContainsFunc(current, func(other *api.ServiceInfo) bool { return other.GetSpec().GetName() == desired.Name }) {
+			return nil, fmt.Errorf("service %q exists and does not belong to stack %q: remove it, or rename the stack or its service", desired.Name, s.Name)
+		}
+		plan.addService(desired.CloneVT(), existing, newestVersions)
+	}
+	return plan, nil
+}
+
+func (p *Plan) addService(desired, existing *api.ServiceSpec, newestVersions map[string]uint64) {
+	deploy := &api.DeployService{Spec: desired, Mode: api.WriteMode_WRITE_MODE_CREATE}
+	change := Change{Kind: KindService, Name: desired.Name, Action: ActionCreate}
+	if existing != nil {
+		// Resetting the counter of `service update --force` would replace the tasks again.
+		deploy.Mode, desired.Task.ForceUpdate = api.WriteMode_WRITE_MODE_UPDATE, existing.GetTask().GetForceUpdate()
+		change.Action = ActionUpdate
+	}
+	// The cluster fills in these fields. The operation omits them, so that a concurrent scale command stays in effect.
+	predicted := desired.CloneVT()
+	if predicted.Replicas == nil && existing != nil && !predicted.Global {
+		predicted.Replicas = existing.Replicas
+	}
+	for _, reference := range predicted.Task.Secrets {
+		reference.Version = newestVersions[reference.Name]
+	}
+	if change.Fields = compareSpecs(existing, predicted); len(change.Fields) == 0 {
+		change.Action = ActionUnchanged
+	}
+	p.Operations = append(p.Operations, &api.Operation{Kind: &api.Operation_DeployService{DeployService: deploy}})
+	p.Changes = append(p.Changes, change)
+}
+
+func compareSpecs(before, after *api.ServiceSpec) (changes []FieldChange) {
+	oldValues, newValues := flattenSpec(before), flattenSpec(after)
+	paths := maps.Clone(oldValues)
+	maps.Copy(paths, newValues)
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		if oldValues[path] != newValues[path] {
+			changes = append(changes, FieldChange{Path: path, Old: oldValues[path], New: newValues[path]})
+		}
+	}
+	return changes
+}
+
+// flattenSpec returns the value of each set field of service, which may be nil, by path. Labels and environment
+// variables get a path each, so that adding one is not shown as a change of all.
+func flattenSpec(service *api.ServiceSpec) map[string]string {
+	values := map[string]string{}
+	if service == nil {
+		return values
+	}
+	service = service.CloneVT()
+	for _, label := range service.Labels {
+		values["labels."+label.Key] = strconv.Quote(label.Value)
+	}
+	task := cmp.Or(service.Task, &api.TaskSpec{})
+	for _, entry := range task.Env {
+		key, value, _ := strings.Cut(entry, "=")
+		values["task.env."+key] = strconv.Quote(value)
+	}
+	for _, reference := range task.Secrets {
+		reference.Digest = nil
+	}
+	service.Name, service.Stack, service.Labels, task.Env = "", "", nil, nil
+	flattenMessage(values, "", service.ProtoReflect())
+	return values
+}
+
+func flattenMessage(values map[string]string, prefix string, message protoreflect.Message) {
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		path := prefix + string(field.Name())
+		switch {
+		case field.IsList() && field.Message() != nil:
+			for index := range value.List().Len() {
+				flattenMessage(values, fmt.Sprintf("%s[%d].", path, index), value.List().Get(index).Message())
+			}
+		case field.IsList():
+			items := make([]string, value.List().Len())
+			for index := range items {
+				items[index] = value.List().Get(index).String()
+			}
+			values[path] = fmt.Sprintf("%q", items)
+		case field.Message() != nil:
+			flattenMessage(values, path+".", value.Message())
+		case field.Enum() != nil && field.Enum().Values().ByNumber(value.Enum()) != nil:
+			values[path] = strings.ToLower(string(field.Enum().Values().ByNumber(value.Enum()).Name()))
+		case field.Kind() == protoreflect.StringKind:
+			values[path] = strconv.Quote(value.String())
+		default:
+			values[path] = value.String()
+		}
+		return true
+	})
+}

@@ -1,0 +1,99 @@
+package compose
+
+import (
+	"crypto/hpke"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/secret"
+)
+
+func generateSealingKey(t *testing.T) hpke.PrivateKey {
+	key, err := secret.GenerateSealingKey()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return key
+}
+
+func newSealer(t *testing.T) Sealer {
+	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey(t).PublicKey().Bytes()}
+	for range certificate.ManagerCount {
+		key := certificate.GenerateKey().Public()
+		genesis.Managers.Managers = append(genesis.Managers.Managers, &api.Manager{SigningKey: key[:], SealingKey: generateSealingKey(t).PublicKey().Bytes()})
+	}
+	trust, err := certificate.NewTrust(api.Encode(genesis))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Sealer{Trust: trust, OperatorKey: certificate.GenerateKey()}
+}
+
+func expectChanges(t *testing.T, plan *Plan, err error, expected string) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := fmt.Sprint(plan.Changes); actual != expected {
+		t.Fatalf("changes are %s, expected %s", actual, expected)
+	}
+}
+
+func TestRedeployLeavesTheReplicaCountAndTheForceCounter(t *testing.T) {
+	current := []*api.ServiceInfo{
+		{Spec: &api.ServiceSpec{Name: "other", Task: &api.TaskSpec{Image: "nginx"}}},
+		{Spec: &api.ServiceSpec{Name: "shop_old", Stack: "shop", Task: &api.TaskSpec{Image: "nginx"}}},
+		{Spec: &api.ServiceSpec{Name: "shop_web", Stack: "shop", Replicas: new(uint32(7)), Task: &api.TaskSpec{Image: "nginx", Env: []string{"A=1"}, ForceUpdate: 2}}},
+	}
+	plan, err := loadContents(t, "services: {web: {image: nginx, environment: [A=1]}}").PlanDeploy(current, nil, Sealer{}, false)
+	expectChanges(t, plan, err, "[{service shop_old keep []} {service shop_web unchanged []}]")
+	if spec := plan.Operations[0].GetDeployService().GetSpec(); len(plan.Operations) != 1 || spec.Replicas != nil || spec.Task.ForceUpdate != 2 {
+		t.Fatalf("operations are %v", plan.Operations)
+	}
+
+	plan, err = loadContents(t, "services: {web: {image: 'nginx:2', environment: [A=1, B=2], scale: 1}}").PlanDeploy(current, nil, Sealer{}, true)
+	expectChanges(t, plan, err, `[{service shop_old remove []} {service shop_web update [{replicas 7 1} {task.env.B  "2"} {task.image "nginx" "nginx:2"}]}]`)
+	if plan.Operations[0].GetRemoveService().GetName() != "shop_old" {
+		t.Fatalf("operations are %v", plan.Operations)
+	}
+}
+
+func TestSecretIsWrittenOnlyIfItMayDiffer(t *testing.T) {
+	sealer := newSealer(t)
+	stack := &Stack{Name: "shop", Secrets: []Secret{{Name: "shop_key", Value: []byte("one")}}}
+	plan, err := stack.PlanDeploy(nil, nil, sealer, false)
+	expectChanges(t, plan, err, "[{secret shop_key create []}]")
+	put := plan.Operations[0].GetPutSecret()
+	digest := secret.Digest(put.Payload)
+	stored := []*api.SecretInfo{{Name: put.Name, Labels: put.Labels, Versions: []*api.SecretVersionInfo{{Version: 1, Digest: digest[:]}}}}
+
+	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
+	expectChanges(t, plan, err, "[{secret shop_key unchanged []}]")
+	const update = "[{secret shop_key update []}]"
+	plan, err = stack.PlanDeploy(nil, stored, Sealer{Trust: sealer.Trust, OperatorKey: certificate.GenerateKey()}, false)
+	expectChanges(t, plan, err, update)
+	changed := &Stack{Name: "shop", Secrets: []Secret{{Name: "shop_key", Value: []byte("two")}}}
+	plan, err = changed.PlanDeploy(nil, stored, sealer, false)
+	expectChanges(t, plan, err, update)
+	// A write by another command keeps the labels.
+	digest[0]++
+	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
+	expectChanges(t, plan, err, update)
+}
+
+func TestDeployDoesNotTakeOverWhatItDoesNotOwn(t *testing.T) {
+	stack := loadContents(t, string(readSample(t)))
+	external := &api.SecretInfo{Name: "tls"}
+	for messagePart, current := range map[string]*api.QueryResult{
+		`external secret "tls" does not exist`: {},
+		`secret "shop_api_key" exists`:         {Secrets: []*api.SecretInfo{external, {Name: "shop_api_key"}}},
+		`service "shop_web" exists`:            {Secrets: []*api.SecretInfo{external}, Services: []*api.ServiceInfo{{Spec: &api.ServiceSpec{Name: "shop_web"}}}},
+	} {
+		if _, err := stack.PlanDeploy(current.Services, current.Secrets, newSealer(t), true); err == nil || !strings.Contains(err.Error(), messagePart) {
+			t.Errorf("error is %v, expected one that contains %q", err, messagePart)
+		}
+	}
+}

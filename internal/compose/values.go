@@ -1,0 +1,75 @@
+package compose
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/compose-spec/compose-go/v2/types"
+
+	"github.com/quorate/quorate/internal/state/fleet/spec"
+)
+
+// serviceConverter converts one service. After an error it goes on with zero values, and keeps the first error.
+type serviceConverter struct {
+	name string
+	// secretNames maps the keys of the top-level secrets to their names in the cluster.
+	secretNames map[string]string
+	notices     *noticeSet
+	err         error
+}
+
+func (c *serviceConverter) checkError(key string, err error) {
+	if c.err == nil && err != nil {
+		c.err = fmt.Errorf("services.%s.%s: %w", c.name, key, err)
+	}
+}
+
+func (c *serviceConverter) failKey(key, format string, arguments ...any) {
+	c.checkError(key, fmt.Errorf(format, arguments...))
+}
+
+// convertNumber rounds value, which is written as text in the file, up to an integer.
+func (c *serviceConverter) convertNumber(key string, value float64, text any) uint32 {
+	if !(value >= 0 && value <= math.MaxUint32) {
+		c.failKey(key, "%v is negative or too large", text)
+		return 0
+	}
+	return uint32(math.Ceil(value))
+}
+
+func (c *serviceConverter) convertCount(key string, count uint64) uint32 {
+	return c.convertNumber(key, float64(count), int64(count))
+}
+
+func (c *serviceConverter) convertDuration(key string, duration types.Duration) uint32 {
+	return c.convertNumber(key, float64(duration)/float64(time.Millisecond), duration)
+}
+
+// convertOptional converts a value that may be absent.
+func convertOptional[T any](key string, value *T, convert func(string, T) uint32) *uint32 {
+	if value == nil {
+		return nil
+	}
+	return new(convert(key, *value))
+}
+
+// convertOrZero converts a value whose default is selected by 0.
+func convertOrZero[T any](key string, value *T, convert func(string, T) uint32) uint32 {
+	if value == nil {
+		return 0
+	}
+	return convert(key, *value)
+}
+
+// convertChoice looks text up in choices, in any letter case. Empty text selects the zero value.
+func convertChoice[T any](c *serviceConverter, key, text string, choices map[string]T) T {
+	value, found := choices[strings.ReplaceAll(strings.ToLower(text), "_", "-")]
+	if !found && text != "" {
+		c.failKey(key, "%s is not one of %s", spec.Quote(text), strings.Join(slices.Sorted(maps.Keys(choices)), ", "))
+	}
+	return value
+}
