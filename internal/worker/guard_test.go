@@ -140,6 +140,57 @@ func TestInvalidHeartbeatRepliesGiveNoLease(t *testing.T) {
 	}
 }
 
+func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		// Each manager delays its first reply by almost a lease, and sends no other.
+		for _, manager := range c.managers {
+			manager.tamper = func(response *api.WorkerResponse) bool {
+				if response.GetHeartbeat().GetNumber() == 1 {
+					time.AfterFunc(api.LeaseDuration-time.Millisecond, func() { manager.stream.Send(response) })
+				}
+				return false
+			}
+		}
+		c.startAgent()
+		advanceClock(api.LeaseDuration - time.Millisecond)
+		c.pushFromLiar(c.createOrder(2, 1))
+		advanceClock(time.Millisecond)
+		c.pushFromLiar(c.createOrder(3, 2))
+		c.expectRunning(1)
+	})
+}
+
+func TestLeaseDoesNotCarryIntoTheNextEpoch(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.startAgent()
+		// The new managers answer no heartbeat before their first commit.
+		replaceManagers(c, 1)
+		advanceClock(time.Second)
+		c.pushFromLiar(c.createOrder(5, 1))
+		c.expectStarts()
+	})
+}
+
+func TestAuthorityIsCheckedBeforeEachStart(t *testing.T) {
+	for name, revoke := range map[string]func(*fakeCluster){
+		"a newer order omits the task": func(c *fakeCluster) { c.commit(1) },
+		"the lease lapses":             func(c *fakeCluster) { c.setReachable(false, 0, 1); advanceClock(api.LeaseDuration) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+				release := make(chan struct{})
+				c.driver.beforeStart = func(uint64) { <-release }
+				c.startAgent()
+				c.commit(1, 2)
+				revoke(c)
+				close(release)
+				advanceClock(0)
+				c.expectStarts(1)
+			})
+		})
+	}
+}
+
 func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.commit(1)
@@ -220,6 +271,7 @@ func TestCheckpointThatNamesNextManagersAnswersNoRead(t *testing.T) {
 		checkpoint.NextManagersHash = certificate.HashManagerSet(createManagerSet(c.name, 2))
 		c.commit(1)
 		c.managers[0].order, _ = c.createOrders(checkpoint, 7, createTasks(1))
+		c.setReachable(false, 3)
 		c.startAgent()
 		advanceClock(time.Minute)
 		c.expectStarts()
