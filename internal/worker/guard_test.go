@@ -141,7 +141,7 @@ func TestInvalidHeartbeatRepliesGiveNoLease(t *testing.T) {
 }
 
 func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		// Each manager delays its first reply by almost a lease, and sends no other.
 		for _, manager := range c.managers {
 			manager.tamper = func(response *api.WorkerResponse) bool {
