@@ -29,7 +29,7 @@ const (
 // Outcome is what became of a command.
 type Outcome struct {
 	Status Status
-	// CommandID is zero for a refused command. GetCommandResult resolves an unknown outcome by it.
+	// CommandID is zero for a refused command. LookUpOutcome resolves an unknown outcome by it.
 	CommandID certificate.Hash
 	// Result is set for an applied or rejected command.
 	Result *api.Result
@@ -47,7 +47,7 @@ func newRefusedOutcome(cause error) Outcome {
 }
 
 func newUnknownOutcome(id certificate.Hash, cause error) Outcome {
-	err := fmt.Errorf("%w: command %s was sent and has no receipt: %w", ErrUnknown, id, cause)
+	err := fmt.Errorf("%w: command %s has no receipt: %w", ErrUnknown, id, cause)
 	return Outcome{Status: StatusUnknown, CommandID: id, Err: err, ResolvedAt: time.Now()}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"math/bits"
 	"time"
@@ -71,11 +72,22 @@ func (c *Client) lookUpResult(pending *Pending) {
 		return
 	default:
 	}
-	if result, err := c.GetCommandResult(c.ctx, pending.id); err == nil {
+	if outcome := c.LookUpOutcome(c.ctx, pending.id); outcome.Result != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.resolveSent(pending, newExecutedOutcome(pending.id, result, nil))
+		c.resolveSent(pending, outcome)
 	}
+}
+
+// LookUpOutcome returns the outcome of the command id, which any client may have sent, from GetCommandResult.
+// It has no receipt. If the read fails or finds no result, the outcome stays unknown.
+func (c *Client) LookUpOutcome(ctx context.Context, id certificate.Hash) Outcome {
+	result, err := c.GetCommandResult(ctx, id)
+	if err != nil {
+		// The read's refusal or rejection is not the command's, so it is not wrapped.
+		return newUnknownOutcome(id, errors.New("the lookup was "+err.Error()))
+	}
+	return newExecutedOutcome(id, result, nil)
 }
 
 // abandonExpiredSession gives up the commands in flight once certified cluster time has passed their session's expiry.

@@ -88,6 +88,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newServiceCommand(),
 		a.newStackCommand(),
 		a.newSecretCommand(),
+		a.newGatewayCommand(),
 	)
 	addSection(root, "Observe and audit:",
 		a.newStatusCommand(),

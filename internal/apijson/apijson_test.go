@@ -1,0 +1,55 @@
+package apijson
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestDecodeReversesConvertMessage(t *testing.T) {
+	for _, original := range []proto.Message{
+		&api.ServiceSpec{},
+		&api.ServiceSpec{
+			Name: "web\u202e<b>", Global: true, Replicas: new(uint32(0)), Labels: []*api.Label{{Key: "a"}, {Key: "b", Value: "c"}},
+			Task:    &api.TaskSpec{Env: []string{"A=1"}, ForceUpdate: math.MaxUint64, Secrets: []*api.SecretReference{{Digest: []byte{0xff}}}},
+			Restart: &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_ON_FAILURE},
+		},
+		&api.WorkerSpec{Key: []byte{0xff, 0xfe}},
+		&api.TaskInfo{ExitCode: -1, UpdatedAtMs: math.MinInt64},
+	} {
+		document, err := json.Marshal(ConvertMessage(original))
+		if err != nil {
+			t.Fatal(err)
+		}
+		decoded := original.ProtoReflect().New().Interface()
+		if err := Decode(append([]byte("\ufeff"), document...), decoded); err != nil || !proto.Equal(decoded, original) {
+			t.Errorf("%s decodes to %v, with error %v", document, decoded, err)
+		}
+	}
+}
+
+func TestDecodeNamesThePathOfAnError(t *testing.T) {
+	for document, expected := range map[string]string{
+		``:                                    "invalid JSON",
+		`{} {}`:                               "text follows",
+		`[]`:                                  "$: expected an object",
+		`{"replica": 1}`:                      `unknown member "replica"`,
+		`{"replicas": -1}`:                    `$.replicas: got "-1"`,
+		`{"replicas": 1.5}`:                   `$.replicas: got "1.5"`,
+		`{"replicas": 4294967296}`:            "uint32",
+		`{"replicas": "1"}`:                   "type integer",
+		`{"labels": {"a": "b"}}`:              "$.labels: expected an array",
+		`{"task": {"env": ["A", null]}}`:      "$.task.env[1]",
+		`{"restart": {"condition": "never"}}`: "one of any, on_failure, none",
+		strings.Repeat("[", 20000):            "invalid JSON",
+	} {
+		if err := Decode([]byte(document), &api.ServiceSpec{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%.40s gives %v, expected %q", document, err, expected)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+// Package apijson defines the JSON form of the schema's messages, which the command line and the gateway share.
+//
+// Unlike protojson, it keeps 64-bit integers as numbers, writes zero values, and spells keys, hashes and enumerations
+// as the command line accepts them: keys in URL-safe base64, other bytes in hexadecimal, and RESULT_CODE_NOT_FOUND
+// as "not_found".
+package apijson
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Object is a JSON object.
+type Object = map[string]any
+
+// The values of Proof.Format.
+const (
+	ReceiptFormat  = "quorate-receipt-v1"
+	EvidenceFormat = "quorate-evidence-v1"
+)
+
+// Proof is the JSON document that holds an encoded api.Receipt or api.Evidence.
+type Proof struct {
+	Format string `json:"format"`
+	Proof  []byte `json:"proof"`
+}
+
+// ConvertMessage returns the JSON form of message.
+func ConvertMessage(message proto.Message) Object {
+	reflected := message.ProtoReflect()
+	fields := reflected.Descriptor().Fields()
+	converted := make(Object, fields.Len())
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		if !field.HasPresence() || reflected.Has(field) {
+			converted[string(field.Name())] = ConvertField(field, reflected.Get(field))
+		}
+	}
+	return converted
+}
+
+// ConvertField returns the JSON form of the value of field.
+func ConvertField(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	if !field.IsList() {
+		return convertValue(field, value)
+	}
+	items := make([]any, value.List().Len())
+	for index := range items {
+		items[index] = convertValue(field, value.List().Get(index))
+	}
+	return items
+}
+
+func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		return ConvertMessage(value.Message().Interface())
+	case protoreflect.EnumKind:
+		return formatEnumNumber(field.Enum(), value.Enum())
+	case protoreflect.BytesKind:
+		if isKeyField(field) {
+			return base64.RawURLEncoding.EncodeToString(value.Bytes())
+		}
+		return hex.EncodeToString(value.Bytes())
+	default:
+		return value.Interface()
+	}
+}
+
+func isKeyField(field protoreflect.FieldDescriptor) bool {
+	return strings.HasSuffix(string(field.Name()), "key")
+}
+
+// FormatEnum returns "not_found" for RESULT_CODE_NOT_FOUND.
+func FormatEnum(value protoreflect.Enum) string {
+	return formatEnumNumber(value.Descriptor(), value.Number())
+}
+
+func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
+	value := enum.Values().ByNumber(number)
+	if value == nil {
+		return strconv.Itoa(int(number))
+	}
+	// Each word of the type's name is a word of the prefix.
+	name := string(value.Name())
+	for _, character := range enum.Name() {
+		if unicode.IsUpper(character) {
+			_, name, _ = strings.Cut(name, "_")
+		}
+	}
+	return strings.ToLower(name)
+}
+
+// listEnumNames returns the JSON forms of the values of enum, in their order.
+func listEnumNames(enum protoreflect.EnumDescriptor) []string {
+	names := make([]string, enum.Values().Len())
+	for index := range names {
+		names[index] = formatEnumNumber(enum, enum.Values().Get(index).Number())
+	}
+	return names
+}

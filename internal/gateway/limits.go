@@ -1,0 +1,14 @@
+package gateway
+
+import "time"
+
+const (
+	// DefaultTimeout bounds each read, and the wait for each receipt.
+	DefaultTimeout = 30 * time.Second
+	// maxBodyBytes is the largest request body. The largest service spec has 128 KiB when encoded.
+	maxBodyBytes = 1 << 20
+	// maxConcurrentReads bounds the memory of results. Further reads wait for a turn.
+	maxConcurrentReads = 32
+	// maxUnknownCommands is how many commands that were answered as unknown are remembered.
+	maxUnknownCommands = 8192
+)

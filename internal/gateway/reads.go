@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
+)
+
+func (g *gateway) listReadRoutes() []route {
+	query := &api.Query{}
+	service := parameter{getField(query, "service"), "Only the items of this service."}
+	worker := parameter{getField(query, "worker"), "Only the items of this worker."}
+	stack := parameter{getField(query, "stack"), "Only the items of this stack."}
+	limit := parameter{getField(query, "limit"), "Stop after about this many items. Default: all, or for events the newest 1,000."}
+	afterEvent := parameter{getField(query, "after_event"), "The events after this number, instead of the newest."}
+	commandID := parameter{getField(query, "command_id"), "Only the events of this command."}
+	return []route{
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_CLUSTER, "cluster", "getCluster", "The manager set, the cluster time and a summary of the fleet"),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_SERVICES, "services", "listServices", "The services, with their progress", stack, limit),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_TASKS, "tasks", "listTasks", "The tasks and pending replicas", service, worker, stack, limit),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_WORKERS, "workers", "listWorkers", "The workers", worker, limit),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENTS, "events", "listEvents", "The audit trail, oldest first", service, worker, commandID, afterEvent, limit),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_ENDPOINTS, "endpoints", "listEndpoints", "The running, healthy tasks with their addresses", service, stack),
+		{
+			method: http.MethodGet, path: servicePath, operationID: "getService", summary: "One service, with its revisions",
+			describeResponse: func(schemas apijson.Schemas) apijson.Object {
+				return describeReadResponse("service", schemas.DescribeMessage((&api.ServiceInfo{}).ProtoReflect().Descriptor()))
+			},
+			handle: g.getService,
+		},
+		{
+			method: http.MethodGet, path: "/v1/prometheus/targets", operationID: "listPrometheusTargets",
+			summary:          "The TCP ports of the running, healthy tasks, in Prometheus's HTTP service discovery format",
+			parameters:       []parameter{service, stack},
+			describeResponse: describeTargetGroups,
+			handle: func(ctx context.Context, request *http.Request) (any, error) {
+				result, _, err := g.read(ctx, request, []parameter{service, stack}, &api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS})
+				return listTargetGroups(result.GetEndpoints()), err
+			},
+		},
+	}
+}
+
+// newQueryRoute returns the route /v1/<member>, which answers with that field of the result of a query of kind.
+func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, operationID, summary string, parameters ...parameter) route {
+	field := getField(&api.QueryResult{}, member)
+	return route{
+		method: http.MethodGet, path: "/v1/" + string(member), operationID: operationID, summary: summary, parameters: parameters,
+		describeResponse: func(schemas apijson.Schemas) apijson.Object {
+			return describeReadResponse(string(member), schemas.DescribeField(field))
+		},
+		handle: func(ctx context.Context, request *http.Request) (any, error) {
+			result, height, err := g.read(ctx, request, parameters, &api.Query{Kind: kind})
+			if err != nil {
+				return nil, err
+			}
+			return apijson.Object{"height": height, string(member): apijson.ConvertField(field, result.ProtoReflect().Get(field))}, nil
+		},
+	}
+}
+
+// read completes query from the parameters of request, and runs it.
+func (g *gateway) read(ctx context.Context, request *http.Request, parameters []parameter, query *api.Query) (*api.QueryResult, uint64, error) {
+	if err := applyParameters(request, parameters, query); err != nil {
+		return nil, 0, err
+	}
+	select {
+	case g.readSlots <- struct{}{}:
+		defer func() { <-g.readSlots }()
+	case <-ctx.Done():
+		return nil, 0, fmt.Errorf("%w: %w: %d reads are running", client.ErrRefused, client.ErrOverloaded, maxConcurrentReads)
+	}
+	return g.Client.Read(ctx, query)
+}
+
+func (g *gateway) getService(ctx context.Context, request *http.Request) (any, error) {
+	name := request.PathValue("name")
+	result, height, err := g.read(ctx, request, nil, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Services) != 1 {
+		return nil, fmt.Errorf("the result for service %.64q holds %d services", name, len(result.Services))
+	}
+	return apijson.Object{"height": height, "service": apijson.ConvertMessage(result.Services[0])}, nil
+}
+
+// targetGroup is an element of Prometheus's HTTP service discovery format.
+type targetGroup struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+// listTargetGroups returns one group for each TCP port of each endpoint whose worker has an address.
+func listTargetGroups(endpoints []*api.Endpoint) []targetGroup {
+	groups := []targetGroup{}
+	for _, endpoint := range endpoints {
+		for _, port := range endpoint.Ports {
+			if endpoint.Address == "" || cmp.Or(port.Protocol, "tcp") != "tcp" {
+				continue
+			}
+			groups = append(groups, targetGroup{
+				Targets: []string{net.JoinHostPort(endpoint.Address, strconv.Itoa(int(cmp.Or(port.Published, port.Target))))},
+				Labels: map[string]string{
+					"__meta_quorate_service":     endpoint.Service,
+					"__meta_quorate_task_id":     strconv.FormatUint(endpoint.TaskId, 10),
+					"__meta_quorate_worker":      endpoint.Worker,
+					"__meta_quorate_region":      endpoint.Region,
+					"__meta_quorate_target_port": strconv.Itoa(int(port.Target)),
+				},
+			})
+		}
+	}
+	return groups
+}
