@@ -1,0 +1,255 @@
+package liar_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/lab/liar"
+	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/testcluster"
+)
+
+const (
+	stableReplicas = 6
+	// minRoundCount is the least number of commands under a lie: several rotations of the leader.
+	minRoundCount = 20
+)
+
+// fixture is a cluster with one liar, a service "stable" that no command changes, and a service "web".
+type fixture struct {
+	*testcluster.Cluster
+	t          *testing.T
+	liar       *liar.Liar
+	liarIndex  int
+	roundCount int
+	// stableTasks holds the IDs and workers of the tasks of "stable" before the lie.
+	stableTasks []string
+}
+
+func startFixture(t *testing.T, liarIndex int) *fixture {
+	f := &fixture{t: t, liarIndex: liarIndex}
+	f.Cluster = testcluster.Start(t, testcluster.Options{Workers: 3, ConfigureManager: func(index int, config *manager.Config) {
+		if index != liarIndex {
+			return
+		}
+		var err error
+		if f.liar, err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory}); err != nil {
+			t.Fatal(err)
+		}
+		config.Network, config.Now = f.liar.Network(), f.liar.Now
+	}})
+	for name, replicas := range map[string]uint32{"stable": stableReplicas, "web": 3} {
+		spec := &api.ServiceSpec{Name: name, Replicas: &replicas, Task: &api.TaskSpec{Image: name}}
+		f.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
+		f.WaitForService(name, replicas)
+	}
+	f.stableTasks, _ = f.listTasks("stable")
+	return f
+}
+
+func (f *fixture) setBehavior(behavior liar.Behavior) {
+	f.t.Helper()
+	if err := f.liar.SetBehavior(behavior); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// listTasks describes all tasks of service, or of all services, and returns the sorted IDs of the assigned ones.
+func (f *fixture) listTasks(service string) (descriptions []string, assignedIDs []uint64) {
+	f.t.Helper()
+	f.WaitUntil(func(ctx context.Context) error {
+		tasks, err := f.Client.ListTasks(ctx, service)
+		for _, task := range tasks {
+			descriptions = append(descriptions, fmt.Sprintf("%d on %s is %s", task.Id, task.Worker, task.State))
+			if task.Assigned {
+				assignedIDs = append(assignedIDs, task.Id)
+			}
+		}
+		return err
+	})
+	slices.Sort(assignedIDs)
+	return descriptions, assignedIDs
+}
+
+// scaleAndRead requires that a command applies, and that the next read reflects it.
+func (f *fixture) scaleAndRead(ctx context.Context) uint32 {
+	f.t.Helper()
+	f.roundCount++
+	replicas := uint32(1 + f.roundCount%7)
+	outcome := f.Apply(&api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: "web", Replicas: replicas}}})
+	service, err := f.Client.GetService(ctx, "web")
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	if expected := outcome.Result.ServiceVersions[0]; service.Version != expected || service.Spec.GetReplicas() != replicas {
+		f.t.Fatalf("read version %d with %d replicas, expected version %d with %d", service.Version, service.Spec.GetReplicas(), expected, replicas)
+	}
+	f.Client.GetManagerStatuses(ctx)
+	return replicas
+}
+
+// runUntil runs at least minRoundCount rounds, and more until check returns nil. It then checks the promises.
+func (f *fixture) runUntil(check func() error) {
+	f.t.Helper()
+	var replicas uint32
+	lastRound := f.roundCount + minRoundCount
+	f.WaitUntil(func(ctx context.Context) error {
+		if replicas = f.scaleAndRead(ctx); f.roundCount < lastRound {
+			return fmt.Errorf("only %d of %d commands have applied", f.roundCount, lastRound)
+		}
+		return check()
+	})
+	f.WaitForService("web", replicas)
+	if tasks, _ := f.listTasks("stable"); !slices.Equal(tasks, f.stableTasks) {
+		f.t.Errorf("the tasks of the unchanged service are %q, expected %q", tasks, f.stableTasks)
+	}
+	var runningIDs []uint64
+	for _, worker := range f.Workers {
+		runningIDs = append(runningIDs, worker.Driver.ListRunning()...)
+	}
+	slices.Sort(runningIDs)
+	if _, assignedIDs := f.listTasks(""); !slices.Equal(runningIDs, assignedIDs) {
+		f.t.Errorf("the drivers run tasks %v, expected the certified %v", runningIDs, assignedIDs)
+	}
+	cluster, err := f.Client.GetCluster(f.t.Context())
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	if offset := time.Since(time.UnixMilli(cluster.TimeMs)); offset.Abs() > testcluster.Timeout || cluster.Fleet.DownWorkers != 0 || cluster.Fleet.Services != 2 {
+		f.t.Errorf("cluster time is off by %v, with %v; expected 2 services and no worker down", offset, cluster.Fleet)
+	}
+}
+
+// checkActions returns an error unless the liar has taken each action since it had the counts in before.
+func (f *fixture) checkActions(before map[liar.Action]uint64, actions ...liar.Action) error {
+	counts := f.liar.GetCounts()
+	for _, action := range actions {
+		if counts[action] == before[action] {
+			return fmt.Errorf("the liar has no new %s; its counts are %v", action, counts)
+		}
+	}
+	return nil
+}
+
+// countEvidence verifies the honest managers' evidence with the trust chain alone. All of it must name the liar.
+func (f *fixture) countEvidence() (count int) {
+	f.t.Helper()
+	for index, member := range f.Managers {
+		if index == f.liarIndex {
+			continue
+		}
+		for _, encoded := range member.GetStatus().Evidence {
+			misbehavior, err := f.Client.Trust().VerifyEvidence(encoded)
+			if err != nil || misbehavior.Culprit != f.liarIndex {
+				f.t.Fatalf("manager %d holds evidence of %+v (error %v), expected culprit %d", index, misbehavior, err, f.liarIndex)
+			}
+			count++
+		}
+	}
+	return count
+}
+
+func TestPromisesHoldUnderEachBehavior(t *testing.T) {
+	t.Parallel()
+	expectedActions := map[string][]liar.Action{
+		liar.Slow:            {liar.DelayedProposals, liar.WithheldVotes, liar.WithheldReplies},
+		liar.SlowUnsuspected: {liar.DelayedProposals, liar.InflatedRoundTrips},
+		liar.Censor:          {liar.CensoredCommands},
+		liar.Equivocate:      {liar.ConflictingVotes},
+		liar.ViewChangeFlood: {liar.UnjustifiedSkipVotes},
+		liar.FramePeers:      {liar.UnjustifiedSkipVotes, liar.WithheldBlocks},
+		liar.WithholdBlock:   {liar.WithheldBlocks},
+		liar.ForgeCommands:   {liar.ForgedCommands},
+		liar.ForgeOrders:     {liar.ForgedOrders},
+		liar.ReplayOrders:    {liar.ReplayedOrders},
+		liar.ForgeStatus:     {liar.ForgedReports, liar.ForgedStatuses},
+		liar.DropStatus:      {liar.DroppedStatuses},
+		liar.StaleRead:       {liar.StaleReads},
+		liar.ForgeReceipts:   {liar.ForgedReceipts},
+		liar.SkewClock:       {liar.SkewedClockReadings},
+		liar.Silent:          {liar.SuppressedMessages},
+	}
+	for position, name := range liar.ListBehaviors() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if len(expectedActions[name]) == 0 {
+				t.Fatalf("behavior %s has no expected actions", name)
+			}
+			f := startFixture(t, position%certificate.ManagerCount)
+			if counts := f.liar.GetCounts(); len(counts) != 0 {
+				t.Fatalf("the honest manager has counts %v, expected none", counts)
+			}
+			f.setBehavior(liar.Behavior{Name: name, Victim: f.AdminConfig.Key.Public()})
+			f.runUntil(func() error {
+				if count := f.countEvidence(); name == liar.Equivocate && count == 0 {
+					return errors.New("no honest manager holds evidence")
+				}
+				return f.checkActions(nil, expectedActions[name]...)
+			})
+			t.Log(f.liar.GetCounts())
+
+			// The former liar must be a full member again: nothing commits without it now.
+			f.setBehavior(liar.Behavior{})
+			f.Managers[(f.liarIndex+1)%certificate.ManagerCount].Stop()
+			f.WaitForService("web", f.scaleAndRead(t.Context()))
+		})
+	}
+}
+
+func TestLieContinuesWithTheKeysOfTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	f.setBehavior(liar.Behavior{Name: liar.Equivocate})
+	newcomer := f.AddNewcomer()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	if err := f.Client.ReplaceManager(ctx, client.ReplaceOptions{OldName: f.Managers[3].Identity.Name, Newcomer: newcomer.Identity}); err != nil {
+		t.Fatal(err)
+	}
+	before := f.liar.GetCounts()
+	f.runUntil(func() error {
+		for _, encoded := range newcomer.GetStatus().Evidence {
+			if misbehavior, err := f.Client.Trust().VerifyEvidence(encoded); err == nil && misbehavior.Epoch == 2 && f.countEvidence() > 0 {
+				return f.checkActions(before, liar.ConflictingVotes)
+			}
+		}
+		return errors.New("the newcomer holds no evidence of epoch 2")
+	})
+}
+
+func TestInvalidBehaviorIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 0)
+	for expected, behavior := range map[string]liar.Behavior{
+		`behavior is "fast"`: {Name: "fast"},
+		"needs a victim":     {Name: liar.Censor},
+		"has delay -1s":      {Name: liar.Slow, Delay: -time.Second},
+	} {
+		if err := f.liar.SetBehavior(behavior); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("SetBehavior(%+v) returned %v, expected an error with %q", behavior, err, expected)
+		}
+	}
+	f.scaleAndRead(t.Context())
+	if counts := f.liar.GetCounts(); len(counts) != 0 {
+		t.Errorf("the counts are %v, expected none", counts)
+	}
+}
+
+func TestKeyDirectoryWithoutTrustIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := keystore.Create(directory, "manager1", "127.0.0.1:1"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := liar.New(liar.Config{KeyDirectory: directory}); err == nil {
+		t.Error("New succeeded without a trust chain")
+	}
+}
