@@ -840,12 +840,11 @@ func (x *SnapshotOffer) GetProof() *CheckpointProof {
 // SyncRequest asks for the final blocks above height or, if snapshot_height is not 0, for a snapshot chunk.
 type SyncRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// The asker has no state, and can use only a snapshot.
-	NeedsSnapshot  bool   `protobuf:"varint,3,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	SnapshotHeight uint64 `protobuf:"varint,4,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
-	ChunkIndex     uint64 `protobuf:"varint,5,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	NeedsSnapshot  bool   `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	SnapshotHeight uint64 `protobuf:"varint,3,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
+	ChunkIndex     uint64 `protobuf:"varint,4,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -878,13 +877,6 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
 	return file_consensus_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *SyncRequest) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
 }
 
 func (x *SyncRequest) GetHeight() uint64 {
@@ -968,18 +960,22 @@ func (x *SyncEntry) GetBlock() *Block {
 	return nil
 }
 
-// SyncResponse answers the SyncRequest with the same id.
+// SyncResponse answers a SyncRequest.
 type SyncResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Entries []*SyncEntry           `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Another response with this id follows.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's committed height.
+	Height  uint64       `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Entries []*SyncEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Another response to the same request follows.
 	Continued bool `protobuf:"varint,3,opt,name=continued,proto3" json:"continued,omitempty"`
 	// Sent instead of entries if the log no longer has the blocks.
-	Offers        []*SnapshotOffer `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
-	Chunk         []byte           `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Offers []*SnapshotOffer `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
+	// Empty if the sender no longer has the snapshot.
+	Chunk          []byte `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	SnapshotHeight uint64 `protobuf:"varint,6,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
+	ChunkIndex     uint64 `protobuf:"varint,7,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -1012,9 +1008,9 @@ func (*SyncResponse) Descriptor() ([]byte, []int) {
 	return file_consensus_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *SyncResponse) GetId() uint64 {
+func (x *SyncResponse) GetHeight() uint64 {
 	if x != nil {
-		return x.Id
+		return x.Height
 	}
 	return 0
 }
@@ -1045,6 +1041,20 @@ func (x *SyncResponse) GetChunk() []byte {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *SyncResponse) GetSnapshotHeight() uint64 {
+	if x != nil {
+		return x.SnapshotHeight
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetChunkIndex() uint64 {
+	if x != nil {
+		return x.ChunkIndex
+	}
+	return 0
 }
 
 // PeerMessage is a message between managers. The two sync fields travel on the Sync channel, all others on Peer.
@@ -1282,7 +1292,8 @@ type SigningRecord struct {
 	Justification *Justification  `protobuf:"bytes,6,opt,name=justification,proto3" json:"justification,omitempty"`
 	// If not 0, the log may lack signatures of this epoch, so the manager must rejoin before it votes in it.
 	RejoinEpoch uint64 `protobuf:"varint,7,opt,name=rejoin_epoch,json=rejoinEpoch,proto3" json:"rejoin_epoch,omitempty"`
-	ClusterId   []byte `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Set only in a summary, which replaces all earlier signing records. A log without one has lost its start.
+	ClusterId []byte `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The log is complete only together with a snapshot of at least this height.
 	BaseHeight    uint64 `protobuf:"varint,9,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1572,23 +1583,25 @@ const file_consensus_proto_rawDesc = "" +
 	"\rchunk_digests\x18\x06 \x01(\fR\fchunkDigests\"|\n" +
 	"\rSnapshotOffer\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.quorate.v1.SnapshotManifestR\bmanifest\x121\n" +
-	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\xa6\x01\n" +
-	"\vSyncRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\x12%\n" +
-	"\x0eneeds_snapshot\x18\x03 \x01(\bR\rneedsSnapshot\x12'\n" +
-	"\x0fsnapshot_height\x18\x04 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
-	"\vchunk_index\x18\x05 \x01(\x04R\n" +
+	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\x96\x01\n" +
+	"\vSyncRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
+	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12'\n" +
+	"\x0fsnapshot_height\x18\x03 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
+	"\vchunk_index\x18\x04 \x01(\x04R\n" +
 	"chunkIndex\"k\n" +
 	"\tSyncEntry\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x12'\n" +
-	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\"\xb6\x01\n" +
-	"\fSyncResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
+	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\"\x88\x02\n" +
+	"\fSyncResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.quorate.v1.SyncEntryR\aentries\x12\x1c\n" +
 	"\tcontinued\x18\x03 \x01(\bR\tcontinued\x121\n" +
 	"\x06offers\x18\x04 \x03(\v2\x19.quorate.v1.SnapshotOfferR\x06offers\x12\x14\n" +
-	"\x05chunk\x18\x05 \x01(\fR\x05chunk\"\xb9\x04\n" +
+	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12'\n" +
+	"\x0fsnapshot_height\x18\x06 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
+	"\vchunk_index\x18\a \x01(\x04R\n" +
+	"chunkIndex\"\xb9\x04\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12$\n" +

@@ -324,7 +324,6 @@ func (m *SyncRequest) CloneVT() *SyncRequest {
 		return (*SyncRequest)(nil)
 	}
 	r := new(SyncRequest)
-	r.Id = m.Id
 	r.Height = m.Height
 	r.NeedsSnapshot = m.NeedsSnapshot
 	r.SnapshotHeight = m.SnapshotHeight
@@ -363,8 +362,10 @@ func (m *SyncResponse) CloneVT() *SyncResponse {
 		return (*SyncResponse)(nil)
 	}
 	r := new(SyncResponse)
-	r.Id = m.Id
+	r.Height = m.Height
 	r.Continued = m.Continued
+	r.SnapshotHeight = m.SnapshotHeight
+	r.ChunkIndex = m.ChunkIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*SyncEntry, len(rhs))
 		for k, v := range rhs {
@@ -926,9 +927,6 @@ func (this *SyncRequest) EqualVT(that *SyncRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Id != that.Id {
-		return false
-	}
 	if this.Height != that.Height {
 		return false
 	}
@@ -979,7 +977,7 @@ func (this *SyncResponse) EqualVT(that *SyncResponse) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Id != that.Id {
+	if this.Height != that.Height {
 		return false
 	}
 	if len(this.Entries) != len(that.Entries) {
@@ -1020,6 +1018,12 @@ func (this *SyncResponse) EqualVT(that *SyncResponse) bool {
 		}
 	}
 	if string(this.Chunk) != string(that.Chunk) {
+		return false
+	}
+	if this.SnapshotHeight != that.SnapshotHeight {
+		return false
+	}
+	if this.ChunkIndex != that.ChunkIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2019,12 +2023,12 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.ChunkIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkIndex))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if m.SnapshotHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotHeight))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if m.NeedsSnapshot {
 		i--
@@ -2034,15 +2038,10 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x10
 	}
 	if m.Height != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Height))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Id != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2132,6 +2131,16 @@ func (m *SyncResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChunkIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkIndex))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SnapshotHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotHeight))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Chunk) > 0 {
 		i -= len(m.Chunk)
 		copy(dAtA[i:], m.Chunk)
@@ -2173,8 +2182,8 @@ func (m *SyncResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.Id != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+	if m.Height != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Height))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2909,9 +2918,6 @@ func (m *SyncRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Id != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
-	}
 	if m.Height != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Height))
 	}
@@ -2952,8 +2958,8 @@ func (m *SyncResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Id != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	if m.Height != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Height))
 	}
 	if len(m.Entries) > 0 {
 		for _, e := range m.Entries {
@@ -2973,6 +2979,12 @@ func (m *SyncResponse) SizeVT() (n int) {
 	l = len(m.Chunk)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotHeight))
+	}
+	if m.ChunkIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5080,25 +5092,6 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
-			}
-			m.Id = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Id |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
 			}
 			m.Height = 0
@@ -5116,7 +5109,7 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
+		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsSnapshot", wireType)
 			}
@@ -5136,7 +5129,7 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsSnapshot = bool(v != 0)
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotHeight", wireType)
 			}
@@ -5155,7 +5148,7 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChunkIndex", wireType)
 			}
@@ -5350,9 +5343,9 @@ func (m *SyncResponse) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
 			}
-			m.Id = 0
+			m.Height = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5362,7 +5355,7 @@ func (m *SyncResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint64(b&0x7F) << shift
+				m.Height |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5489,6 +5482,44 @@ func (m *SyncResponse) UnmarshalVT(dAtA []byte) error {
 				m.Chunk = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotHeight", wireType)
+			}
+			m.SnapshotHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChunkIndex", wireType)
+			}
+			m.ChunkIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChunkIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,13 @@ func (m *Managers) VerifyCheckpointProof(proof *api.CheckpointProof) (Checkpoint
 	if err != nil {
 		return Checkpoint{}, err
 	}
-	for _, encoded := range slices.Backward(proof.Ancestors) {
+	return FollowAncestors(checkpoint, proof.Ancestors)
+}
+
+// FollowAncestors returns the first of the encoded ancestors if they lead to the verified checkpoint, which it returns
+// itself if there are none.
+func FollowAncestors(checkpoint Checkpoint, ancestors [][]byte) (Checkpoint, error) {
+	for _, encoded := range slices.Backward(ancestors) {
 		parent, err := DecodeCheckpoint(encoded)
 		if err != nil {
 			return Checkpoint{}, err

@@ -1,12 +1,20 @@
 package consensus
 
 import (
+	"errors"
 	"io"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
+
+// ErrUnsupported, wrapped by Application.Execute, means that this release cannot execute the block, which may be
+// valid. The manager stops and keeps its data.
+var ErrUnsupported = errors.New("this release cannot execute the block")
+
+// ErrDiverged reports that a commit certificate contradicts this manager's execution.
+var ErrDiverged = errors.New("the state has diverged from the cluster's")
 
 // State is the immutable application state after a block.
 type State = any

@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"go.uber.org/goleak"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const waitTimeout = 60 * time.Second
+
+// testApplication adds to a ledger what only the runtime needs.
+type testApplication struct {
+	*ledger.Ledger
+	cluster *testCluster
+	gossip  atomic.Pointer[string]
+}
+
+func (a *testApplication) ReceiveGossip(from int, gossip []byte) {
+	a.gossip.Store(new(fmt.Sprintf("%d: %s", from, gossip)))
+}
+
+func (a *testApplication) IsObserver(key certificate.PublicKey) bool {
+	observer := a.cluster.observer.Load()
+	return observer != nil && *observer == key
+}
+
+func (*testApplication) StatusChanged() {}
+
+type testManager struct {
+	name, dataDirectory string
+	keys                *keystore.Store
+	identity            *api.Manager
+	fs                  vfs.FS
+	onCommit            func(*ledger.State)
+
+	application *testApplication
+	replica     *Replica
+	registry    *prometheus.Registry
+	stop        func()
+}
+
+// testCluster runs real replicas on loopback. Addresses are names, which each start maps to a fresh port.
+type testCluster struct {
+	t         testing.TB
+	trust     *certificate.Trust
+	managers  []*testManager
+	tuning    node.Tuning
+	addresses sync.Map
+	observer  atomic.Pointer[certificate.PublicKey]
+	submitted uint64
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newTestCluster(t testing.TB) *testCluster {
+	cluster := &testCluster{t: t, tuning: node.DefaultTuning}
+	set := &api.ManagerSet{Epoch: 1}
+	for range certificate.ManagerCount {
+		set.Managers = append(set.Managers, cluster.addManager().identity)
+	}
+	var err error
+	cluster.trust, err = certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set}))
+	requireNoError(t, err)
+	for _, manager := range cluster.managers {
+		requireNoError(t, manager.keys.SaveTrust(cluster.trust))
+		requireNoError(t, Init(manager.keys, manager.dataDirectory))
+	}
+	return cluster
+}
+
+func (c *testCluster) addManager() *testManager {
+	directory, name := c.t.TempDir(), fmt.Sprintf("manager-%d", len(c.managers))
+	manager := &testManager{name: name, dataDirectory: filepath.Join(directory, "data"), stop: func() {}}
+	var err error
+	manager.identity, err = keystore.Create(filepath.Join(directory, "keys"), name, name+":1")
+	requireNoError(c.t, err)
+	manager.keys, err = keystore.Open(filepath.Join(directory, "keys"))
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { manager.stop() })
+	c.managers = append(c.managers, manager)
+	return manager
+}
+
+func (c *testCluster) dialManager(ctx context.Context, address string) (net.Conn, error) {
+	listening, found := c.addresses.Load(address)
+	if !found {
+		return nil, fmt.Errorf("%s is not running", address)
+	}
+	return (&net.Dialer{}).DialContext(ctx, "tcp", listening.(string))
+}
+
+func (c *testCluster) startManagers(indexes ...int) {
+	for _, index := range indexes {
+		manager := c.managers[index]
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(c.t, err)
+		network, logger := transport.NewNetwork(c.dialManager), slog.New(slog.DiscardHandler)
+		if _, isTest := c.t.(*testing.T); isTest {
+			logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", manager.name)
+		}
+		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: 10_000, OnCommit: manager.onCommit}, cluster: c}
+		manager.registry = prometheus.NewRegistry()
+		replica, err := New(Config{
+			Keys: manager.keys, DataDirectory: manager.dataDirectory, Network: network, Application: manager.application,
+			Logger: logger, Metrics: manager.registry, FS: manager.fs, Tuning: c.tuning,
+		})
+		requireNoError(c.t, err)
+		c.addresses.Store(manager.identity.Address, listener.Addr().String())
+		ctx, cancel := context.WithCancel(context.Background())
+		var group sync.WaitGroup
+		reportError := func(err error) {
+			if err != nil {
+				c.t.Errorf("%s: %v", manager.name, err)
+			}
+		}
+		group.Go(func() { reportError(replica.Run(ctx)) })
+		group.Go(func() {
+			reportError(network.Serve(ctx, listener, func() *certificate.PrivateKey { return replica.GetStatus().Keys.Signing }, replica.ServeStream))
+		})
+		manager.replica, manager.stop = replica, func() {
+			c.addresses.Delete(manager.identity.Address)
+			cancel()
+			group.Wait()
+		}
+	}
+}
+
+func (c *testCluster) waitUntil(what string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			for _, manager := range c.managers {
+				c.t.Logf("%s: %v", manager.name, manager.replica.Describe())
+			}
+			c.t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+func (c *testCluster) waitUntilReady(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		c.waitUntil(c.managers[index].name+" is ready", func() bool { return c.managers[index].replica.GetStatus().Ready })
+	}
+}
+
+func (c *testCluster) submitCommand(command ledger.Command, indexes ...int) {
+	c.submitted++
+	command.Number = c.submitted
+	for _, index := range indexes {
+		c.managers[index].application.Submit(time.Now(), command)
+		c.managers[index].replica.NotifyWork()
+	}
+}
+
+func (c *testCluster) waitUntilApplied(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		c.waitUntil(fmt.Sprintf("manager %d has applied command %d", index, c.submitted), func() bool {
+			return c.managers[index].application.GetCommitted().Applied == c.submitted
+		})
+	}
+}
+
+// commitCommands commits count commands, one after the other, on the given managers.
+func (c *testCluster) commitCommands(count int, indexes ...int) {
+	c.t.Helper()
+	for range count {
+		c.submitCommand(ledger.Command{Body: make([]byte, 200)}, indexes...)
+		c.waitUntilApplied(indexes...)
+	}
+}

@@ -1,0 +1,32 @@
+package replica
+
+import "time"
+
+// Limits on one peer, for each channel. A peer that exceeds a rate is slowed down, and delays only itself.
+const (
+	maxMessagesPerSecond   = 20_000
+	maxBytesPerSecond      = 256 << 20
+	maxSignaturesPerSecond = 10_000
+	// maxSyncRequestsPerSecond limits the responses, of about 1 MiB each, that a peer can ask for.
+	maxSyncRequestsPerSecond = 100
+	// maxSignaturesPerMessage limits the new signatures in one message. It must be below signatureCacheSize.
+	maxSignaturesPerMessage = 8192
+	// maxQueuedMessages and maxQueuedBytes limit what waits for the event loop.
+	maxQueuedMessages = 256
+	maxQueuedBytes    = 32 << 20
+)
+
+const (
+	// messagesPerTurn is how many messages of one peer the event loop takes before it serves the next.
+	messagesPerTurn = 16
+	// signatureCacheSize is the number of verdicts in each of the cache's two generations.
+	signatureCacheSize = 16_384
+
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+	// minReopenDelay and maxReopenDelay bound the pause after a disk failure or a divergence.
+	minReopenDelay = 250 * time.Millisecond
+	maxReopenDelay = time.Minute
+	// describeInterval is the age that Describe and the metrics may have.
+	describeInterval = 50 * time.Millisecond
+)

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// Run runs the replica until ctx ends. It fails only if the data directory cannot be opened at first. After a later
+// disk failure the replica stops voting and reports why; it then reopens its files periodically, as a restart would.
+// After a divergence it sets its data aside and rejoins.
+func (r *Replica) Run(ctx context.Context) error {
+	statistics := &consensus.Statistics{}
+	var failure error
+	for delay, isFirst := minReopenDelay, true; ; delay, isFirst = min(2*delay, maxReopenDelay), false {
+		startedAt := time.Now()
+		loop := &eventLoop{replica: r, ctx: ctx, statistics: statistics}
+		failure = loop.openNode(errors.Is(failure, consensus.ErrDiverged))
+		if failure == nil {
+			failure = loop.runNode()
+		} else if isFirst {
+			return failure
+		}
+		r.reportStop(failure)
+		if failure == nil {
+			return nil
+		}
+		if time.Since(startedAt) > maxReopenDelay {
+			delay = minReopenDelay
+		}
+		r.config.Logger.Error("the replica has stopped voting", "error", failure, "retry_after", delay)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (r *Replica) reportStop(failure error) {
+	status := r.GetStatus()
+	stopped := node.Status{Phase: node.PhaseFailed, Reason: "the manager is shutting down", Trust: status.Trust, Index: status.Index, EpochEnding: status.EpochEnding}
+	if failure != nil {
+		stopped.Reason = "the manager has stopped voting: " + failure.Error()
+	}
+	if r.storeStatus(stopped) {
+		r.config.Application.StatusChanged()
+	}
+}
+
+// eventLoop owns one node from its opening to its stop, and is its node.Environment.
+type eventLoop struct {
+	replica    *Replica
+	ctx        context.Context
+	statistics *consensus.Statistics
+	node       *node.Node
+	mesh       *mesh
+	// goroutines holds the background jobs and the dialers.
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	calls []func()
+}
+
+func (l *eventLoop) openNode(discardData bool) (err error) {
+	config := &l.replica.config
+	l.node, err = node.Open(node.Config{
+		FS: config.FS, DataDirectory: config.DataDirectory, Keys: keyDirectory{config.Keys}, Application: config.Application,
+		Environment: l, Scheme: l.replica.signatures, Random: rand.Reader, Logger: config.Logger, Statistics: l.statistics,
+		Tuning: config.Tuning, DiscardData: discardData,
+	}, time.Now())
+	return err
+}
+
+// runNode returns the node's failure, or nil when the context ends.
+func (l *eventLoop) runNode() error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var describedAt time.Time
+	for l.ctx.Err() == nil && l.node.Err() == nil {
+		l.followTrust()
+		l.runCalls()
+		hasMore := l.mesh.deliverMessages(l.node)
+		now := time.Now()
+		wakeAt := l.node.Step(now)
+		if now.Sub(describedAt) >= describeInterval {
+			describedAt = now
+			l.replica.description.Store(&description{status: l.node.Describe(), statistics: *l.statistics})
+		}
+		if hasMore || !wakeAt.After(now) {
+			continue
+		}
+		timer.Reset(time.Until(wakeAt))
+		select {
+		case <-l.replica.wake:
+		case <-timer.C:
+		case <-l.ctx.Done():
+		}
+	}
+	l.replica.mesh.Store(nil)
+	if l.mesh != nil {
+		l.mesh.close()
+	}
+	l.goroutines.Wait()
+	if err := l.node.Close(); err != nil {
+		l.replica.config.Logger.Warn("closing the log failed", "error", err)
+	}
+	return l.node.Err()
+}
+
+// followTrust replaces all streams after a handover, because every manager then has a new key.
+func (l *eventLoop) followTrust() {
+	if status := l.replica.GetStatus(); l.mesh == nil || l.mesh.status.Trust != status.Trust {
+		if l.mesh != nil {
+			l.mesh.close()
+		}
+		l.mesh = openMesh(l, status, l.node.IsRetired())
+		l.replica.mesh.Store(l.mesh)
+	}
+}
+
+// postCall runs call on the event loop.
+func (l *eventLoop) postCall(call func()) {
+	l.mutex.Lock()
+	l.calls = append(l.calls, call)
+	l.mutex.Unlock()
+	l.replica.NotifyWork()
+}
+
+func (l *eventLoop) runCalls() {
+	l.mutex.Lock()
+	calls := l.calls
+	l.calls = nil
+	l.mutex.Unlock()
+	for _, call := range calls {
+		call()
+		l.followTrust()
+	}
+}
+
+// Send implements node.Environment.
+func (l *eventLoop) Send(peer int, message *api.PeerMessage) {
+	if l.mesh != nil {
+		l.mesh.sendMessage(peer, message)
+	}
+}
+
+// RunInBackground implements node.Environment.
+func (l *eventLoop) RunInBackground(job func() (finish func())) {
+	l.goroutines.Go(func() { l.postCall(job()) })
+}
+
+// PublishStatus implements node.Environment.
+func (l *eventLoop) PublishStatus(status node.Status) {
+	if l.replica.storeStatus(status) {
+		l.replica.config.Application.StatusChanged()
+		l.replica.NotifyWork()
+	}
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// mesh holds the streams to the manager set of one epoch. Every manager dials every other, which is how it learns of
+// handovers, and either stream of a pair carries both directions, so a restarted manager waits for nobody's backoff.
+type mesh struct {
+	loop   *eventLoop
+	status Status
+	ctx    context.Context
+	close  context.CancelFunc
+	routes [node.ObserverSlot + 1]struct{ peer, sync *route }
+}
+
+// route is one channel to one peer.
+type route struct {
+	peer    int
+	channel transport.Channel
+	inbox   *inbox
+
+	mutex sync.Mutex
+	// streams has at most one dialed and one accepted stream. The last is the newest, and is used for sending.
+	streams []*openStream
+}
+
+type openStream struct {
+	transport.Stream
+	isDialed bool
+}
+
+func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
+	opened := &mesh{loop: loop, status: status}
+	opened.ctx, opened.close = context.WithCancel(loop.ctx)
+	for peer := range opened.routes {
+		routes := &opened.routes[peer]
+		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox()}
+		routes.sync = &route{peer: peer, channel: transport.ChannelSync, inbox: newInbox()}
+		if isRetired || peer == status.Index || peer == node.ObserverSlot {
+			continue
+		}
+		loop.goroutines.Go(func() { opened.maintainStream(routes.sync) })
+		if status.Index >= 0 {
+			loop.goroutines.Go(func() { opened.maintainStream(routes.peer) })
+		}
+	}
+	return opened
+}
+
+func (m *mesh) maintainStream(target *route) {
+	config, trust := &m.loop.replica.config, m.status.Trust
+	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+		stream, err := link.Dial(m.ctx, config.Network, target.channel, m.status.Keys.Signing, trust, trust.Current().Set().Managers[target.peer])
+		if handover, isHandover := errors.AsType[*link.HandoverError](err); isHandover {
+			m.loop.postCall(func() { m.loop.node.ExtendTrust(handover.Trust) })
+		} else if err != nil {
+			config.Logger.Debug("dialing a peer failed", "peer", target.peer, "channel", target.channel, "error", err)
+		} else {
+			openedAt := time.Now()
+			if m.serveStream(m.ctx, target, &openStream{stream, true}); time.Since(openedAt) > maxRedialDelay {
+				delay = minRedialDelay
+			}
+		}
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+// ServeStream serves an accepted Peer or Sync stream, before Hello. It shows the handovers to anyone.
+func (r *Replica) ServeStream(ctx context.Context, channel transport.Channel, stream transport.Stream) {
+	current, trust := r.mesh.Load(), r.GetStatus().Trust
+	var target *route
+	err := link.Accept(stream, trust, func() (err error) {
+		if current == nil || current.status.Trust != trust {
+			return errors.New("the replica is not running")
+		}
+		target, err = current.findRoute(channel, stream.PeerKey())
+		return err
+	})
+	if err == nil {
+		current.serveStream(ctx, target, &openStream{stream, false})
+	}
+}
+
+func (m *mesh) findRoute(channel transport.Channel, key certificate.PublicKey) (*route, error) {
+	peer, isManager := m.status.Trust.Current().FindIndex(key)
+	switch {
+	case m.status.Index < 0:
+		return nil, errors.New("this manager is not in the current manager set")
+	case isManager && peer != m.status.Index && channel == transport.ChannelPeer:
+		return m.routes[peer].peer, nil
+	case isManager && peer != m.status.Index && channel == transport.ChannelSync:
+		return m.routes[peer].sync, nil
+	case !isManager && channel == transport.ChannelSync && m.loop.replica.config.Application.IsObserver(key):
+		return m.routes[node.ObserverSlot].sync, nil
+	}
+	return nil, fmt.Errorf("key %s is neither a peer's nor that of the newcomer of a replacement", key)
+}
+
+func (m *mesh) serveStream(ctx context.Context, target *route, stream *openStream) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.ctx, cancel)()
+	context.AfterFunc(ctx, stream.Close)
+	m.updateStreams(target, func(streams []*openStream) []*openStream {
+		if index := slices.IndexFunc(streams, func(other *openStream) bool { return other.isDialed == stream.isDialed }); index >= 0 {
+			streams[index].Close()
+			streams = slices.Delete(streams, index, index+1)
+		}
+		return append(streams, stream)
+	})
+	err := m.receiveMessages(ctx, target, stream)
+	m.loop.replica.config.Logger.Debug("a peer stream ended", "peer", target.peer, "channel", target.channel, "error", err)
+	m.updateStreams(target, func(streams []*openStream) []*openStream {
+		return slices.DeleteFunc(streams, func(other *openStream) bool { return other == stream })
+	})
+}
+
+// updateStreams tells the node of every change, because any of them may have lost messages.
+func (m *mesh) updateStreams(target *route, update func([]*openStream) []*openStream) {
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	target.streams = update(target.streams)
+	isConnected := len(target.streams) > 0
+	m.loop.postCall(func() {
+		switch {
+		case m.loop.mesh != m:
+		case target.channel == transport.ChannelPeer:
+			m.loop.node.SetConnected(target.peer, isConnected)
+		default:
+			m.loop.node.SetSyncConnected(target.peer, isConnected)
+		}
+	})
+}
+
+func (m *mesh) sendMessage(peer int, message *api.PeerMessage) {
+	target := m.routes[peer].peer
+	if node.IsSyncMessage(message) {
+		target = m.routes[peer].sync
+	}
+	var stream *openStream
+	target.mutex.Lock()
+	if len(target.streams) > 0 {
+		stream = target.streams[len(target.streams)-1]
+	}
+	target.mutex.Unlock()
+	if stream != nil {
+		m.loop.replica.metrics.sentBytes[classifyMessage(message)].Add(float64(message.SizeVT()))
+		stream.Send(message)
+	}
+}
+
+// deliverMessages gives the node a turn of each peer's messages, and reports whether more are waiting.
+func (m *mesh) deliverMessages(receiver *node.Node) bool {
+	hasMore := false
+	for peer := range m.routes {
+		hasMore = m.routes[peer].peer.inbox.deliverTurn(receiver, peer) || hasMore
+		hasMore = m.routes[peer].sync.inbox.deliverTurn(receiver, peer) || hasMore
+	}
+	return hasMore
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// ExtendTrust adopts a longer trust chain, which a peer has shown. The manager stops signing in the old epoch at once,
+// and votes in the new one when its state has reached the handover.
+func (n *Node) ExtendTrust(trust *certificate.Trust) {
+	if n.failure != nil || trust.Current().Epoch() <= n.trust.Current().Epoch() {
+		return
+	}
+	if n.stopOnError(n.config.Keys.SaveTrust(trust)) {
+		return
+	}
+	n.adoptTrust(trust)
+	if n.core != nil {
+		n.core.SetVoting(false)
+		n.offerHandover()
+	}
+	n.publishStatus()
+}
+
+func (n *Node) adoptTrust(trust *certificate.Trust) {
+	managers := trust.Current()
+	index, key := n.config.Keys.FindSigningKey(managers.Set())
+	n.trust, n.signer = trust, consensus.Signer{Scheme: n.config.Scheme, Managers: managers, Index: index, Key: key}
+	n.policy = consensus.NewLeaderPolicy(index, n.config.Tuning.MaxTimeout, n.config.Statistics)
+	n.isRetired = false
+	for epoch := managers.Epoch() - 1; index < 0 && epoch > 0 && !n.isRetired; epoch-- {
+		if earlier, err := trust.GetManagers(epoch); err == nil {
+			formerIndex, _ := n.config.Keys.FindSigningKey(earlier.Set())
+			n.isRetired = formerIndex >= 0
+		}
+	}
+	for peer := range n.peers {
+		n.peers[peer] = peerState{client: n.peers[peer].client}
+	}
+	n.recovery.check = startupCheck{}
+	n.pingAt = time.Time{}
+}
+
+// offerHandover gives the core the certificate that ends its epoch. The core may hold the only copy of the block.
+func (n *Node) offerHandover() {
+	epoch := n.core.Managers().Epoch()
+	if handovers := n.trust.ListHandoversSince(epoch); len(handovers) > 0 && !n.recovery.isReplaying {
+		commit, _, err := consensus.VerifyCommit(n.config.Scheme, n.core.Managers(), handovers[0].Certificate)
+		if !n.stopOnError(err) {
+			n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: epoch, Commit: commit})
+		}
+	}
+}
+
+// startCore replaces the core with one for the epoch of managers.
+func (n *Node) startCore(managers *certificate.Managers, root consensus.Root) {
+	signer := n.signer
+	if managers.Epoch() != n.trust.Current().Epoch() {
+		signer = consensus.Signer{Scheme: n.config.Scheme, Managers: managers, Index: -1}
+	}
+	n.core, n.isEpochOver = consensus.New(consensus.Config{
+		Signer: signer, Application: n.config.Application, Policy: n.policy, Statistics: n.config.Statistics, Root: root,
+	}), false
+	n.offerHandover()
+}
+
+// enterNextEpoch follows the committed block that names the next manager set.
+func (n *Node) enterNextEpoch(last *consensus.Committed) {
+	commit := last.Proof.Certificate
+	trust, err := n.trust.Extend(&api.Handover{Certificate: commit, NextManagers: last.Execution.NextManagers})
+	if err != nil {
+		n.stopOnError(fmt.Errorf("the committed handover of epoch %d is unusable: %w", last.Checkpoint.Epoch, err))
+		return
+	}
+	if trust != n.trust {
+		n.sendMessage(consensus.AllManagers, &api.PeerMessage{Epoch: last.Checkpoint.Epoch, Commit: commit})
+		if n.stopOnError(n.config.Keys.SaveTrust(trust)) {
+			return
+		}
+		n.adoptTrust(trust)
+	}
+	managers, err := n.trust.GetManagers(last.Checkpoint.Epoch + 1)
+	if n.stopOnError(err) {
+		return
+	}
+	n.config.Logger.Info("entered an epoch", "epoch", managers.Epoch(), "height", last.Checkpoint.Height)
+	n.startCore(managers, consensus.Root{
+		Checkpoint: last.Checkpoint, State: n.config.Application.EnterEpoch(last.Execution.State, managers),
+	})
+}
+
+// eraseOldKeys runs after a commit that does not end the epoch.
+func (n *Node) eraseOldKeys() {
+	if epoch := n.trust.Current().Epoch(); n.isCoreCurrent() && n.signer.Index >= 0 && n.erasedEpoch < epoch {
+		n.erasedEpoch = epoch
+		n.stopOnError(n.config.Keys.EraseOldKeys(n.trust.Current().Set()))
+	}
+}

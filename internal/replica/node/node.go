@@ -1,0 +1,288 @@
+// Package node is all of a replica that is deterministic: it runs a consensus.Core on a log, and adds the start-up
+// check, rejoin, catch-up, snapshots, compaction and handovers.
+//
+// A Node has no goroutine, clock or socket, and reaches the disk through a vfs.FS. Production and the simulator
+// therefore run the same code.
+package node
+
+import (
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+const (
+	// ObserverSlot is the peer index of the newcomer of a replacement, which sends only sync requests.
+	ObserverSlot = certificate.ManagerCount
+	peerSlots    = ObserverSlot + 1
+)
+
+// KeyDirectory is the part of a manager's key directory that a Node uses.
+type KeyDirectory interface {
+	LoadTrust() (*certificate.Trust, error)
+	SaveTrust(trust *certificate.Trust) error
+	// FindSigningKey returns this manager's index and key in set, or -1 and nil.
+	FindSigningKey(set *api.ManagerSet) (int, *certificate.PrivateKey)
+	// EraseOldKeys erases the keys of the epochs before that of set.
+	EraseOldKeys(set *api.ManagerSet) error
+	MarkPath() string
+}
+
+// Environment is what a Node acts on. No method may block or call the Node.
+type Environment interface {
+	// Send queues message for peer, on the Sync channel if IsSyncMessage.
+	Send(peer int, message *api.PeerMessage)
+	// RunInBackground runs job concurrently, and then the function that it returns like any other call on the Node.
+	RunInBackground(job func() (finish func()))
+	// PublishStatus is called before the vote that changed the status is sent. After a change of Status.Trust, the
+	// Node counts all peers as disconnected, and the caller replaces every stream.
+	PublishStatus(status Status)
+}
+
+// IsSyncMessage reports whether message travels on the Sync channel.
+func IsSyncMessage(message *api.PeerMessage) bool {
+	return message.SyncRequest != nil || message.SyncResponse != nil
+}
+
+// Config configures a Node.
+type Config struct {
+	FS            vfs.FS
+	DataDirectory string
+	Keys          KeyDirectory
+	Application   consensus.Application
+	Environment   Environment
+	Scheme        consensus.Scheme
+	// Random supplies rejoin nonces.
+	Random     io.Reader
+	Logger     *slog.Logger
+	Statistics *consensus.Statistics
+	Tuning     Tuning
+	// DiscardData sets the data directory aside, and rejoins. It follows a stop with consensus.ErrDiverged.
+	DiscardData bool
+}
+
+// Node is one manager's replica. It is not safe for concurrent use. After each other call, the caller calls Step.
+type Node struct {
+	config Config
+	now    time.Time
+	// openedAt is the origin of the clock in pings.
+	openedAt time.Time
+	wakeAt   time.Time
+	failure  error
+	status   Status
+
+	trust *certificate.Trust
+	// signer is for the current set of trust, which may be ahead of the core's.
+	signer    consensus.Signer
+	isRetired bool
+	policy    *consensus.LeaderPolicy
+	// core is nil while the manager has no state.
+	core *consensus.Core
+	// isEpochOver is set from the commit that ends the core's epoch until the next core exists.
+	isEpochOver bool
+	erasedEpoch uint64
+
+	log       *blockLog
+	recovery  recoveryState
+	snapshots snapshotStore
+	download  *snapshotDownload
+	peers     [peerSlots]peerState
+	pingAt    time.Time
+	evidence  []*api.Evidence
+}
+
+type peerState struct {
+	isConnected bool
+	// pingSentAtUs is from the peer's last ping, which arrived at pingArrivedAt.
+	pingSentAtUs  int64
+	pingArrivedAt time.Time
+	source        syncSource
+	client        syncClient
+}
+
+// Err returns why the Node has stopped, or nil. A stopped Node signs and sends nothing.
+func (n *Node) Err() error { return n.failure }
+
+// stopOnError stops the Node if err is not nil, and reports whether it has stopped.
+func (n *Node) stopOnError(err error) bool {
+	if err != nil && n.failure == nil {
+		n.failure = err
+		n.publishStatus()
+	}
+	return n.failure != nil
+}
+
+// Close closes the files. The caller first waits for the background jobs.
+func (n *Node) Close() error { return n.log.close() }
+
+// SetConnected records that the Peer stream to peer has been opened, replaced or closed.
+func (n *Node) SetConnected(peer int, isConnected bool) {
+	n.peers[peer].isConnected = isConnected
+	n.policy.SetConnected(peer, isConnected)
+	if isConnected && n.failure == nil {
+		n.pingAt = time.Time{}
+		if n.core != nil {
+			n.core.ResendState(peer)
+		}
+	}
+}
+
+// Receive handles a message that arrived from peer at arrivedAt. The Node keeps parts of it.
+func (n *Node) Receive(arrivedAt time.Time, peer int, message *api.PeerMessage) {
+	if n.failure != nil {
+		return
+	}
+	if message.SyncRequest != nil {
+		n.serveSyncRequest(peer, message.SyncRequest)
+	}
+	if peer == ObserverSlot {
+		return
+	}
+	if message.SyncResponse != nil {
+		n.receiveSyncResponse(peer, message.SyncResponse)
+	}
+	if message.Ping != nil {
+		n.receivePing(arrivedAt, peer, message)
+	}
+	if message.StartupReply != nil {
+		n.receiveStartupReply(peer, message.StartupReply)
+	}
+	if message.Evidence != nil {
+		n.receiveEvidence(message.Evidence)
+	}
+	if n.core != nil {
+		n.core.Receive(arrivedAt, peer, message)
+	}
+}
+
+// Step does a bounded amount of work, and returns when to call it next. That is now if there is more to do, and
+// zero if the Node has stopped.
+func (n *Node) Step(now time.Time) time.Time {
+	if n.failure != nil {
+		return time.Time{}
+	}
+	n.now, n.wakeAt = now, time.Time{}
+	n.advanceRecovery()
+	if n.stepCore() || n.feedSyncEntries() {
+		n.scheduleWake(now)
+	} else {
+		n.requestSync()
+	}
+	n.sendPings()
+	if n.failure != nil {
+		return time.Time{}
+	}
+	n.publishStatus()
+	return n.wakeAt
+}
+
+func (n *Node) scheduleWake(at time.Time) {
+	if !at.IsZero() && (n.wakeAt.IsZero() || at.Before(n.wakeAt)) {
+		n.wakeAt = at
+	}
+}
+
+// isDue reports whether deadline has passed, and otherwise schedules a Step for it.
+func (n *Node) isDue(deadline time.Time) bool {
+	if n.now.Before(deadline) {
+		n.scheduleWake(deadline)
+		return false
+	}
+	return true
+}
+
+// stepCore carries out one Step of the core, and reports whether the core has more to do.
+func (n *Node) stepCore() bool {
+	if n.core == nil || n.failure != nil {
+		return false
+	}
+	output := n.core.Step(n.now)
+	if n.stopOnError(output.Failure) {
+		return false
+	}
+	for _, block := range output.Blocks {
+		if n.stopOnError(n.log.appendBlock(block)) {
+			return false
+		}
+	}
+	if output.SyncBlocks {
+		// A failure is permanent, so the sync before the vote reports it.
+		n.runInBackground(func() func() { _ = n.log.records.Sync(); return func() {} })
+	}
+	if output.Signed != nil {
+		if n.stopOnError(n.log.storeSignatures(output.Signed, n.recovery.rejoinEpoch)) {
+			return false
+		}
+		n.publishStatus()
+	}
+	for _, envelope := range output.Messages {
+		n.sendMessage(envelope.To, envelope.Message)
+	}
+	for _, evidence := range output.Evidence {
+		n.storeEvidence(evidence)
+	}
+	if len(output.Commits) > 0 {
+		n.applyCommits(output.Commits, output.RejoinNonces)
+	}
+	n.scheduleWake(output.WakeAt)
+	return output.WakeAt.Equal(n.now)
+}
+
+func (n *Node) sendMessage(to consensus.PeerSet, message *api.PeerMessage) {
+	for peer := range certificate.ManagerCount {
+		if to.Contains(peer) && n.peers[peer].isConnected && n.failure == nil {
+			n.config.Environment.Send(peer, message)
+		}
+	}
+}
+
+func (n *Node) runInBackground(job func() (finish func())) {
+	n.config.Environment.RunInBackground(func() func() {
+		finish := job()
+		return func() {
+			if n.failure == nil {
+				finish()
+			}
+		}
+	})
+}
+
+// applyCommits delivers final blocks before anything else, and then records them.
+func (n *Node) applyCommits(commits []consensus.Committed, rejoinNonces []certificate.Hash) {
+	last := &commits[len(commits)-1]
+	if n.isEpochOver = last.Checkpoint.EndsEpoch(); n.isEpochOver {
+		n.publishStatus()
+	}
+	n.config.Application.Commit(commits)
+	n.finishRejoin(rejoinNonces)
+	n.publishStatus()
+	if !n.recovery.isReplaying && n.stopOnError(n.log.appendCommit(commits)) {
+		return
+	}
+	for index := range commits {
+		n.scheduleSnapshot(&commits[index])
+	}
+	if n.isEpochOver {
+		n.enterNextEpoch(last)
+	} else {
+		n.eraseOldKeys()
+	}
+}
+
+func (n *Node) getCommittedHeight() uint64 {
+	if n.core == nil {
+		return 0
+	}
+	return n.core.CommittedHeight()
+}
+
+// isCoreCurrent reports whether the state is in the newest known epoch.
+func (n *Node) isCoreCurrent() bool {
+	return n.core != nil && !n.isEpochOver && n.core.Managers().Epoch() == n.trust.Current().Epoch()
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// getPingClock returns a positive time in microseconds.
+func (n *Node) getPingClock(at time.Time) int64 { return at.Sub(n.openedAt).Microseconds() + 1 }
+
+func (n *Node) sendPings() {
+	if !n.isDue(n.pingAt) {
+		return
+	}
+	n.pingAt = n.now.Add(n.config.Tuning.PingInterval)
+	n.scheduleWake(n.pingAt)
+	for peer := range certificate.ManagerCount {
+		if state := &n.peers[peer]; state.isConnected {
+			n.sendMessage(consensus.SelectPeer(peer), n.buildPing(peer))
+			state.pingSentAtUs = 0
+		}
+	}
+}
+
+func (n *Node) buildPing(peer int) *api.PeerMessage {
+	phase := n.getPhase()
+	ping := &api.Ping{
+		SentAtUs: n.getPingClock(n.now), Height: n.getCommittedHeight(), Voting: phase == PhaseVoting,
+		Starting: !n.recovery.isChecked && !n.recovery.check.replied.Contains(peer),
+	}
+	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
+		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
+	}
+	if phase == PhaseRejoining {
+		nonce := n.recovery.nonce
+		ping.RejoinNonce = nonce[:]
+	}
+	if n.core == nil {
+		return &api.PeerMessage{Ping: ping}
+	}
+	ping.View = n.core.View()
+	ping.Commit, _ = n.core.HighestCommit()
+	return &api.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
+}
+
+func (n *Node) receivePing(arrivedAt time.Time, peer int, message *api.PeerMessage) {
+	ping, state := message.Ping, &n.peers[peer]
+	var roundTrip time.Duration
+	if clock := n.getPingClock(arrivedAt); ping.EchoUs > 0 && ping.EchoUs < clock {
+		roundTrip = time.Duration(clock-ping.EchoUs) * time.Microsecond
+	}
+	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
+	n.policy.RecordPing(arrivedAt, peer, ping.Voting, roundTrip)
+	state.source.recordHeight(arrivedAt, ping.Height, n.getCommittedHeight())
+	if n.core != nil && n.core.Managers().Epoch() == message.Epoch {
+		n.core.ReceivePing(arrivedAt, peer, ping)
+	}
+	if ping.Starting {
+		reply := &api.StartupReply{}
+		if n.isCoreCurrent() {
+			reply = n.core.BuildStartupReply(peer)
+		}
+		n.sendMessage(consensus.SelectPeer(peer), &api.PeerMessage{StartupReply: reply})
+	}
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// recoveryState decides when a manager that has started may sign.
+type recoveryState struct {
+	isReplaying bool
+	// isChecked is set once the start-up check, or a rejoin, has completed.
+	isChecked bool
+	check     startupCheck
+	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that its log lacks, or 0.
+	// It has signed nothing in a later epoch, so a handover ends a rejoin too.
+	rejoinEpoch uint64
+	nonce       certificate.Hash
+}
+
+// startupCheck collects the replies of the current manager set.
+type startupCheck struct {
+	replied consensus.PeerSet
+	// quorumAt is when the second reply arrived.
+	quorumAt time.Time
+	// commitView is the highest view of a commit certificate in the replies.
+	commitView uint64
+}
+
+func (n *Node) mustRejoin() bool { return n.recovery.rejoinEpoch >= n.trust.Current().Epoch() }
+
+func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
+	check := &n.recovery.check
+	if n.signer.Index < 0 || check.replied.Contains(peer) {
+		return
+	}
+	check.replied |= consensus.SelectPeer(peer)
+	if _, checkpoint, err := consensus.VerifyCommit(n.config.Scheme, n.trust.Current(), reply.Commit); err == nil {
+		check.commitView = max(check.commitView, checkpoint.View)
+	}
+	var history *api.SigningHistory
+	if n.isCoreCurrent() {
+		history = n.core.History()
+	}
+	if !n.mustRejoin() && consensus.ProvesStaleLog(&n.signer, history, reply) {
+		n.stopOnError(n.beginRejoin(n.trust.Current().Epoch(), fmt.Sprintf("manager %d holds a signature that the log lacks", peer)))
+	}
+}
+
+// advanceRecovery completes the start-up check, and tells the core whether it may sign.
+func (n *Node) advanceRecovery() {
+	if check := &n.recovery.check; !n.recovery.isChecked {
+		replyCount := bits.OnesCount8(uint8(check.replied))
+		if replyCount >= certificate.Witnesses && check.quorumAt.IsZero() {
+			check.quorumAt = n.now
+		}
+		hasReplies := replyCount == certificate.ManagerCount-1 || !check.quorumAt.IsZero() && n.isDue(check.quorumAt.Add(startupGrace))
+		n.recovery.isChecked = hasReplies && n.isCoreCurrent() && n.core.CommittedView() >= check.commitView
+	}
+	if n.core != nil {
+		n.core.SetVoting(n.getPhase() == PhaseVoting)
+	}
+}
+
+// beginRejoin durably forbids signing in epoch until a fresh nonce has committed.
+func (n *Node) beginRejoin(epoch uint64, reason string) error {
+	if n.recovery.rejoinEpoch = max(n.recovery.rejoinEpoch, epoch); n.mustRejoin() {
+		n.config.Logger.Warn("the replica must rejoin before it votes", "reason", reason)
+	}
+	n.publishStatus()
+	return n.writeSummary()
+}
+
+// renewNonce draws the nonce of a rejoin. A jump to a snapshot needs a new one, because it may pass the old one.
+func (n *Node) renewNonce() error {
+	_, err := io.ReadFull(n.config.Random, n.recovery.nonce[:])
+	return err
+}
+
+// finishRejoin ends a rejoin if the blocks just committed hold its nonce. The commit is then newer than the lost log,
+// so no lost signature is for a later view, except an early skip vote for the next.
+func (n *Node) finishRejoin(committedNonces []certificate.Hash) {
+	if n.isCoreCurrent() && n.recovery.rejoinEpoch == n.trust.Current().Epoch() && slices.Contains(committedNonces, n.recovery.nonce) {
+		n.core.SetFloor()
+		n.recovery.rejoinEpoch, n.recovery.isChecked = 0, true
+		n.stopOnError(n.renewNonce())
+		n.stopOnError(n.writeSummary())
+	}
+}
+
+// writeSummary syncs a record that replaces all earlier signing records.
+func (n *Node) writeSummary() error {
+	summary := &api.SigningRecord{}
+	if n.core != nil {
+		summary = n.core.SummarizeSignatures()
+	}
+	clusterID := n.trust.ClusterID()
+	summary.ClusterId, summary.BaseHeight = clusterID[:], n.snapshots.getNewestHeight()
+	return n.log.syncSigningRecord(summary, n.recovery.rejoinEpoch)
+}

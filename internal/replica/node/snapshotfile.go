@@ -1,0 +1,201 @@
+package node
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+// The content of a snapshot file is the application's bytes, an api.SnapshotOffer, and the big-endian size of that.
+const (
+	snapshotFormatVersion = 1
+	snapshotSuffix        = ".snapshot"
+	offerSizeBytes        = 4
+)
+
+// snapshotInfo describes a snapshot whose proof is verified or the manager's own. It is immutable.
+type snapshotInfo struct {
+	offer      *api.SnapshotOffer
+	checkpoint certificate.Checkpoint
+}
+
+func (s *snapshotInfo) countChunks() uint64 {
+	return uint64(len(s.offer.Manifest.ChunkDigests) / sha256.Size)
+}
+
+// snapshotStore is the directory of snapshots. Background jobs use only fs and directory.
+type snapshotStore struct {
+	fs        vfs.FS
+	directory string
+	// stored is sorted by height.
+	stored []*snapshotInfo
+	// chainWeight is that of the committed chain.
+	chainWeight uint64
+	// queued is the newest block whose snapshot is due and not started.
+	queued    *snapshotTask
+	isWriting bool
+}
+
+func (s *snapshotStore) getPath(height uint64) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%016x%s", height, snapshotSuffix))
+}
+
+func (s *snapshotStore) getNewestHeight() uint64 {
+	if len(s.stored) == 0 {
+		return 0
+	}
+	return s.stored[len(s.stored)-1].checkpoint.Height
+}
+
+func (s *snapshotStore) getNewestSize() uint64 {
+	if len(s.stored) == 0 {
+		return 0
+	}
+	return s.stored[len(s.stored)-1].offer.Manifest.Size
+}
+
+// listFiles returns the sorted heights of the snapshot files, and the names of the unfinished ones.
+func (s *snapshotStore) listFiles() (heights []uint64, unfinished []string, err error) {
+	names, err := s.fs.List(s.directory)
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if height, err := strconv.ParseUint(strings.TrimSuffix(name, snapshotSuffix), 16, 64); err == nil {
+			heights = append(heights, height)
+		} else if strings.HasSuffix(name, storage.TemporarySuffix) {
+			unfinished = append(unfinished, name)
+		}
+	}
+	return heights, unfinished, err
+}
+
+func (s *snapshotStore) findNewestFile() (uint64, error) {
+	heights, _, err := s.listFiles()
+	return slices.Max(append(heights, 0)), err
+}
+
+// writeFile stores what writeState writes, and completes the manifest of offer with its size and chunk digests.
+func (s *snapshotStore) writeFile(height uint64, offer *api.SnapshotOffer, writeState func(io.Writer) error) error {
+	file, err := storage.CreateSnapshot(s.fs, s.getPath(height))
+	if err != nil {
+		return err
+	}
+	defer file.Abort()
+	chunks := &chunkHasher{chunkBytes: offer.Manifest.ChunkSize, hasher: sha256.New()}
+	if err := writeState(io.MultiWriter(file, chunks)); err != nil {
+		return err
+	}
+	offer.Manifest.Size, offer.Manifest.ChunkDigests = chunks.size, chunks.finishDigests()
+	encoded := api.Encode(offer)
+	if _, err := file.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded)))); err != nil {
+		return err
+	}
+	return file.Commit()
+}
+
+// readFile verifies a snapshot file. If application is not nil, it also decodes the state.
+func (s *snapshotStore) readFile(height uint64, application consensus.Application) (*snapshotInfo, consensus.State, error) {
+	file, err := storage.OpenSnapshot(s.fs, s.getPath(height))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	info, err := readOffer(file)
+	if err != nil {
+		return nil, nil, fmt.Errorf("snapshot at height %d: %w", height, err)
+	}
+	if application == nil {
+		return info, nil, nil
+	}
+	state, err := decodeState(application, info, bufio.NewReader(io.NewSectionReader(file, 0, int64(info.offer.Manifest.Size))))
+	return info, state, err
+}
+
+func readOffer(file *storage.Snapshot) (*snapshotInfo, error) {
+	var sizeField [offerSizeBytes]byte
+	if _, err := file.ReadAt(sizeField[:], file.Size()-offerSizeBytes); err != nil {
+		return nil, err
+	}
+	encoded := make([]byte, min(int64(binary.BigEndian.Uint32(sizeField[:])), file.Size()-offerSizeBytes))
+	if _, err := file.ReadAt(encoded, file.Size()-offerSizeBytes-int64(len(encoded))); err != nil {
+		return nil, err
+	}
+	info := &snapshotInfo{offer: &api.SnapshotOffer{}}
+	err := info.offer.UnmarshalVT(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if version := info.offer.Manifest.GetFormatVersion(); version != snapshotFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", version, snapshotFormatVersion)
+	}
+	info.checkpoint, err = certificate.DecodeCheckpoint(info.offer.Manifest.Checkpoint)
+	return info, err
+}
+
+// decodeState returns the state of a snapshot if it has the certified hashes.
+func decodeState(application consensus.Application, info *snapshotInfo, content io.Reader) (consensus.State, error) {
+	execution, err := application.ReadSnapshot(content)
+	if err != nil {
+		return nil, fmt.Errorf("snapshot at height %d: %w", info.checkpoint.Height, err)
+	}
+	if execution.StateHash != info.checkpoint.StateHash || execution.AssignmentsRoot != info.checkpoint.AssignmentsRoot {
+		return nil, fmt.Errorf("%w: the snapshot at height %d does not match its checkpoint", consensus.ErrDiverged, info.checkpoint.Height)
+	}
+	return execution.State, nil
+}
+
+func (s *snapshotStore) readChunk(info *snapshotInfo, index uint64) ([]byte, error) {
+	file, err := s.fs.Open(s.getPath(info.checkpoint.Height))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	manifest := info.offer.Manifest
+	offset := index * manifest.ChunkSize
+	chunk := make([]byte, min(manifest.ChunkSize, manifest.Size-offset))
+	_, err = file.ReadAt(chunk, int64(offset))
+	return chunk, err
+}
+
+// chunkHasher computes the digest of every chunkBytes written to it.
+type chunkHasher struct {
+	chunkBytes, size uint64
+	hasher           hash.Hash
+	digests          []byte
+}
+
+func (h *chunkHasher) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		count := min(uint64(len(rest)), h.chunkBytes-h.size%h.chunkBytes)
+		h.hasher.Write(rest[:count])
+		if rest, h.size = rest[count:], h.size+count; h.size%h.chunkBytes == 0 {
+			h.digests = h.hasher.Sum(h.digests)
+			h.hasher.Reset()
+		}
+	}
+	return len(data), nil
+}
+
+func (h *chunkHasher) finishDigests() []byte {
+	if h.size%h.chunkBytes != 0 {
+		return h.hasher.Sum(h.digests)
+	}
+	return h.digests
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// Phase is a stage in the life of a replica.
+type Phase string
+
+// The phases. Only PhaseVoting signs or answers reads.
+const (
+	PhaseStarting  Phase = "starting"
+	PhaseRejoining Phase = "rejoining"
+	PhaseVoting    Phase = "voting"
+	PhaseObserving Phase = "observing"
+	PhaseRetired   Phase = "retired"
+	PhaseFailed    Phase = "failed"
+)
+
+// Position is a view of an epoch.
+type Position struct{ Epoch, View uint64 }
+
+// Reaches reports whether p is at or past other.
+func (p Position) Reaches(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.View, other.View)) >= 0
+}
+
+// Status is what other goroutines need to know about a Node.
+type Status struct {
+	Phase Phase
+	// Reason says why the manager is not ready. It is empty if it is.
+	Reason string
+	// EpochEnding is true from a vote for a checkpoint that names a next manager set, until a conflicting block commits
+	// or the state has reached the newest epoch.
+	EpochEnding bool
+	Trust       *certificate.Trust
+	// Index is the manager's index in the current set of Trust, or -1.
+	Index int
+	// A read that begins in PhaseVoting may be answered once Committed reaches the ReadBarrier of that moment.
+	// The application has received Committed, with a certificate.
+	ReadBarrier, Committed Position
+}
+
+func (n *Node) getPhase() Phase {
+	switch {
+	case n.failure != nil:
+		return PhaseFailed
+	case n.isRetired:
+		return PhaseRetired
+	case n.signer.Index < 0:
+		return PhaseObserving
+	case n.mustRejoin():
+		return PhaseRejoining
+	case !n.recovery.isChecked || !n.isCoreCurrent():
+		return PhaseStarting
+	}
+	return PhaseVoting
+}
+
+func (n *Node) explainUnreadiness(phase Phase) string {
+	switch phase {
+	case PhaseFailed:
+		return "the manager has stopped voting: " + n.failure.Error()
+	case PhaseRetired:
+		return "the manager has been replaced"
+	case PhaseObserving:
+		return "the manager is not in the manager set yet"
+	case PhaseRejoining:
+		return "the manager is rejoining after the loss of its log"
+	case PhaseStarting:
+		return "the manager is asking its peers and catching up"
+	}
+	availableCount := 0
+	for peer := range certificate.ManagerCount {
+		if peer != n.signer.Index && n.policy.IsAvailable(n.now, peer) {
+			availableCount++
+		}
+	}
+	switch {
+	case availableCount < certificate.Quorum-1:
+		return "the manager is connected to fewer than two voting peers"
+	case n.core.IsFarBehind() || !n.core.HasCommitCertificate():
+		return "the manager is catching up"
+	}
+	return ""
+}
+
+func (n *Node) publishStatus() {
+	status := Status{Phase: n.getPhase(), Trust: n.trust, Index: n.signer.Index, EpochEnding: n.core != nil && !n.isCoreCurrent()}
+	status.Reason = n.explainUnreadiness(status.Phase)
+	if n.isCoreCurrent() {
+		history := n.core.History()
+		status.EpochEnding = history.LastEndingVoteView > n.core.CommittedView()
+		status.ReadBarrier = Position{history.Epoch, history.LastBlockVoteView}
+		if n.core.HasCommitCertificate() {
+			status.Committed = Position{history.Epoch, n.core.CommittedView()}
+		}
+	}
+	if status == n.status {
+		return
+	}
+	if status.Phase != n.status.Phase {
+		n.config.Logger.Info("the replica changed its phase", "phase", status.Phase, "height", n.getCommittedHeight())
+		n.pingAt = time.Time{}
+		n.scheduleWake(n.now)
+	}
+	n.status = status
+	n.config.Environment.PublishStatus(status)
+}
+
+// Describe returns the consensus fields of the manager's status.
+func (n *Node) Describe() *api.ManagerStatus {
+	status := &api.ManagerStatus{
+		Phase: string(n.getPhase()), Epoch: n.trust.Current().Epoch(), Height: n.getCommittedHeight(),
+		Peers: n.policy.DescribePeers(n.now), SkippedViews: n.config.Statistics.SkippedViews,
+	}
+	if n.core != nil {
+		status.View, status.TimeoutMs = n.core.View(), uint32(n.core.GetTimeout().Milliseconds())
+	}
+	for _, evidence := range n.evidence {
+		status.Evidence = append(status.Evidence, api.Encode(evidence))
+	}
+	if n.failure != nil {
+		status.Error = n.failure.Error()
+	}
+	return status
+}
+
+// IsRetired reports whether the manager was in an earlier manager set, and is not in the current one.
+func (n *Node) IsRetired() bool { return n.isRetired }

@@ -1,0 +1,218 @@
+// Package replica runs a manager's member of the replicated log on goroutines and streams.
+//
+// All protocol logic is in packages consensus and node, which are deterministic. One event loop owns the node. Each
+// stream has a goroutine that decodes messages, verifies their signatures into a cache, and fills its peer's queue.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// The types that an Application exchanges with the replica.
+type (
+	// State is the immutable application state after a block.
+	State = consensus.State
+	// Execution is the outcome of executing a block.
+	Execution = consensus.Execution
+	// Committed is a final block.
+	Committed = consensus.Committed
+)
+
+// ErrUnsupported, wrapped by Application.Execute, stops the replica without marking the block invalid.
+var ErrUnsupported = consensus.ErrUnsupported
+
+// Application is what a replica replicates. All methods must be safe for concurrent use.
+type Application interface {
+	consensus.Application
+	// ReceiveGossip is called on the receive goroutine of peer from.
+	ReceiveGossip(from int, gossip []byte)
+	// IsObserver reports whether key belongs to the newcomer of a replacement, which may copy snapshots and blocks.
+	IsObserver(key certificate.PublicKey) bool
+	// StatusChanged is called after the result of GetStatus has changed. It must not block.
+	StatusChanged()
+}
+
+// Config configures a Replica.
+type Config struct {
+	Keys          *keystore.Store
+	DataDirectory string
+	Network       transport.Network
+	Application   Application
+	Logger        *slog.Logger
+	// Metrics is optional.
+	Metrics prometheus.Registerer
+	// FS is optional. It must be the file system of Keys.
+	FS vfs.FS
+	// Tuning is optional, and replaces node.DefaultTuning.
+	Tuning node.Tuning
+}
+
+// Status is what the application needs to know about its replica.
+type Status struct {
+	// Ready reports whether the replica has caught up, votes and is connected to two peers. Reason explains false.
+	Ready  bool
+	Reason string
+	// EpochEnding becomes true before a vote for a checkpoint that names a next manager set is sent.
+	EpochEnding bool
+	Trust       *certificate.Trust
+	// Index is the replica's index in the current manager set, or -1.
+	Index int
+	// Keys is the current identity for TLS and reports.
+	Keys *keystore.Keys
+}
+
+// Replica is one manager's member of the replicated log. Its methods are safe for concurrent use.
+type Replica struct {
+	config     Config
+	metrics    *metrics
+	signatures *signatureCache
+	// mesh is nil while no node is open.
+	mesh        atomic.Pointer[mesh]
+	status      atomic.Pointer[Status]
+	description atomic.Pointer[description]
+	// wake has room for one signal that the event loop has something to do.
+	wake chan struct{}
+
+	mutex      sync.Mutex
+	nodeStatus node.Status
+	// nodeStatusChanged is closed at the next change of nodeStatus. It is nil if nobody waits.
+	nodeStatusChanged chan struct{}
+}
+
+// Init writes the first log record of a manager of a new cluster.
+func Init(keys *keystore.Store, dataDirectory string) error {
+	return node.Init(vfs.Default, keyDirectory{keys}, dataDirectory)
+}
+
+// New returns a replica that does nothing before Run.
+func New(config Config) (*Replica, error) {
+	trust, err := config.Keys.LoadTrust()
+	if err != nil {
+		return nil, err
+	}
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Tuning = cmp.Or(config.Tuning, node.DefaultTuning)
+	replica := &Replica{config: config, wake: make(chan struct{}, 1)}
+	replica.metrics = newMetrics(replica.description.Load)
+	replica.signatures = newSignatureCache(replica.metrics)
+	index, _ := keyDirectory{config.Keys}.FindSigningKey(trust.Current().Set())
+	replica.storeStatus(node.Status{Phase: node.PhaseStarting, Reason: "the manager is reading its log", Trust: trust, Index: index})
+	replica.description.Store(&description{status: &api.ManagerStatus{}})
+	return replica, replica.metrics.register(config.Metrics)
+}
+
+// NotifyWork tells the replica that the pool has something new. It never blocks.
+func (r *Replica) NotifyWork() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Gossip sends gossip to the connected peers.
+func (r *Replica) Gossip(gossip []byte) {
+	if current := r.mesh.Load(); current != nil {
+		for peer := range certificate.ManagerCount {
+			current.sendMessage(peer, &api.PeerMessage{Gossip: gossip})
+		}
+	}
+}
+
+// WaitForReadBarrier returns once the application has received a commit at or past the highest view in which this
+// manager had cast a block vote at the time of the call. It fails unless the manager votes throughout.
+func (r *Replica) WaitForReadBarrier(ctx context.Context) error {
+	var barrier node.Position
+	for {
+		r.mutex.Lock()
+		status := r.nodeStatus
+		barrier = cmp.Or(barrier, status.ReadBarrier)
+		if r.nodeStatusChanged == nil {
+			r.nodeStatusChanged = make(chan struct{})
+		}
+		changed := r.nodeStatusChanged
+		r.mutex.Unlock()
+		if status.Phase != node.PhaseVoting {
+			return errors.New(status.Reason)
+		}
+		if status.Committed.Reaches(barrier) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// GetStatus returns the current status. It is cheap.
+func (r *Replica) GetStatus() Status { return *r.status.Load() }
+
+// storeStatus makes status visible, and reports whether the result of GetStatus has changed.
+func (r *Replica) storeStatus(status node.Status) bool {
+	r.mutex.Lock()
+	r.nodeStatus = status
+	if r.nodeStatusChanged != nil {
+		close(r.nodeStatusChanged)
+		r.nodeStatusChanged = nil
+	}
+	r.mutex.Unlock()
+	previous := r.status.Load()
+	next := Status{Ready: status.Reason == "", Reason: status.Reason, EpochEnding: status.EpochEnding, Trust: status.Trust, Index: status.Index}
+	if previous != nil && previous.Trust == next.Trust {
+		if next.Keys = previous.Keys; next == *previous {
+			return false
+		}
+	} else if _, next.Keys, _ = r.config.Keys.FindKeys(next.Trust.Current().Set()); next.Keys == nil {
+		next.Keys = r.config.Keys.GetOldestKeys()
+	}
+	r.status.Store(&next)
+	return true
+}
+
+// Describe returns the consensus fields of the manager's status. The caller may modify the result.
+func (r *Replica) Describe() *api.ManagerStatus {
+	status := r.description.Load().status.CloneVT()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	status.Phase, status.Epoch = string(r.nodeStatus.Phase), r.nodeStatus.Trust.Current().Epoch()
+	if r.nodeStatus.Phase == node.PhaseFailed {
+		status.Error = r.nodeStatus.Reason
+	}
+	return status
+}
+
+// keyDirectory implements node.KeyDirectory.
+type keyDirectory struct{ *keystore.Store }
+
+func (k keyDirectory) FindSigningKey(set *api.ManagerSet) (int, *certificate.PrivateKey) {
+	if index, keys, found := k.FindKeys(set); found {
+		return index, keys.Signing
+	}
+	return -1, nil
+}
+
+func (k keyDirectory) EraseOldKeys(set *api.ManagerSet) error {
+	if _, keys, found := k.FindKeys(set); found {
+		return k.EraseKeysBefore(keys)
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/simulation/ledger"
+)
+
+func TestFourReplicasCommitGossipAndCount(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.waitUntilReady(0, 1, 2, 3)
+	cluster.commitCommands(20, 0, 1, 2, 3)
+	first := cluster.managers[0]
+	requireNoError(t, first.replica.WaitForReadBarrier(t.Context()))
+	cluster.waitUntil("gossip arrives", func() bool {
+		first.replica.Gossip([]byte("report"))
+		received := cluster.managers[2].application.gossip.Load()
+		return received != nil && *received == "0: report"
+	})
+	cluster.waitUntil("the metrics count the commits", func() bool {
+		families, err := first.registry.Gather()
+		requireNoError(t, err)
+		for _, family := range families {
+			if family.GetName() == "quorate_consensus_committed_blocks_total" {
+				return family.Metric[0].Counter.GetValue() >= 20
+			}
+		}
+		return false
+	})
+}
+
+func TestReplicaWithoutPeersRefusesReads(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0)
+	if replica := cluster.managers[0].replica; replica.WaitForReadBarrier(t.Context()) == nil || replica.GetStatus().Ready {
+		t.Fatal("a replica without peers is ready or answers reads")
+	}
+}
+
+func TestInitRefusesKeysThatHaveSigned(t *testing.T) {
+	manager := newTestCluster(t).managers[0]
+	if err := Init(manager.keys, t.TempDir()); !errors.Is(err, os.ErrExist) {
+		t.Fatalf("a second Init returned %v, expected os.ErrExist", err)
+	}
+}
+
+func TestStoppedReplicaCatchesUpAndAllRestart(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.commitCommands(5, 0, 1, 2, 3)
+	cluster.managers[3].stop()
+	cluster.commitCommands(100, 0, 1, 2)
+	cluster.startManagers(3)
+	cluster.waitUntilApplied(3)
+	for _, manager := range cluster.managers {
+		manager.stop()
+	}
+	cluster.startManagers(1, 2, 3)
+	cluster.waitUntilApplied(1, 2, 3)
+	cluster.commitCommands(5, 1, 2, 3)
+}
+
+func TestWipedReplicaRejoinsFromSnapshotAndIsNeeded(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.tuning.SnapshotWeight, cluster.tuning.ChunkBytes, cluster.tuning.SegmentBytes = 4<<10, 1<<10, 16<<10
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.commitCommands(60, 0, 1, 2, 3)
+	cluster.managers[1].stop()
+	requireNoError(t, os.RemoveAll(cluster.managers[1].dataDirectory))
+	cluster.startManagers(1)
+	cluster.waitUntilReady(1)
+	cluster.managers[2].stop()
+	cluster.commitCommands(10, 0, 1, 3)
+}
+
+func TestDivergedReplicaRejoins(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.commitCommands(3, 0, 1, 2, 3)
+	cluster.managers[2].application.CorruptExecution()
+	cluster.commitCommands(3, 0, 1, 2, 3)
+	cluster.waitUntilReady(2)
+	cluster.managers[0].stop()
+	cluster.commitCommands(3, 1, 2, 3)
+}
+
+func TestFullDiskStopsVotingUntilItHasRoom(t *testing.T) {
+	var isFull atomic.Bool
+	cluster := newTestCluster(t)
+	failing := cluster.managers[0]
+	failing.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileSyncData {
+			return unix.ENOSPC
+		}
+		return nil
+	}))
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.waitUntilReady(0, 1, 2, 3)
+	isFull.Store(true)
+	cluster.waitUntil("the manager reports its failure", func() bool {
+		cluster.commitCommands(1, 1, 2, 3)
+		status := failing.replica.Describe()
+		return status.Phase == string(node.PhaseFailed) && status.Error != ""
+	})
+	if failing.replica.WaitForReadBarrier(t.Context()) == nil {
+		t.Fatal("a manager with a full disk answers reads")
+	}
+	isFull.Store(false)
+	cluster.waitUntilReady(0)
+	cluster.managers[3].stop()
+	cluster.commitCommands(3, 0, 1, 2)
+}
+
+func TestHandoverToNewcomerErasesOldKeys(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.commitCommands(5, 0, 1, 2, 3)
+	newcomer := cluster.addManager()
+	requireNoError(t, newcomer.keys.SaveTrust(cluster.trust))
+	cluster.observer.Store(new(newcomer.keys.GetOldestKeys().Signing.Public()))
+	cluster.startManagers(4)
+	cluster.waitUntilApplied(4)
+
+	next := &api.ManagerSet{Epoch: 2}
+	for _, survivor := range cluster.managers[:3] {
+		keys, err := survivor.keys.GetNextKeys(1)
+		requireNoError(t, err)
+		next.Managers = append(next.Managers, keys.Identity)
+	}
+	next.Managers = append(next.Managers, newcomer.identity)
+	cluster.submitCommand(ledger.Command{NextManagers: next}, 0, 1, 2, 3)
+	cluster.waitUntilApplied(0, 1, 2, 4)
+	cluster.commitCommands(5, 0, 1, 2, 4)
+	cluster.waitUntil("the old manager has retired", func() bool {
+		return cluster.managers[3].replica.Describe().Phase == string(node.PhaseRetired)
+	})
+	for index, survivor := range cluster.managers[:3] {
+		if !bytes.Equal(survivor.keys.GetOldestKeys().Identity.SigningKey, next.Managers[index].SigningKey) {
+			t.Errorf("%s still has its key of epoch 1", survivor.name)
+		}
+	}
+	for _, index := range []int{0, 1, 4} {
+		cluster.managers[index].stop()
+	}
+	cluster.startManagers(1, 4)
+	cluster.commitCommands(5, 1, 2, 4)
+}

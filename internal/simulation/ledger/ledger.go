@@ -1,0 +1,223 @@
+// Package ledger is a small application for tests and benchmarks of the replication layer. Its state is a hash chain
+// of numbered commands, which must apply in order.
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// A payload is a list of commands: number (8) | flag that the body is the next manager set (1) | size (4) | body.
+const commandHeaderSize = 13
+
+// Command is one entry of the ledger.
+type Command struct {
+	// Number starts at 1 and has no gaps.
+	Number uint64
+	Body   []byte
+	// NextManagers ends the epoch if it names the next one.
+	NextManagers *api.ManagerSet
+}
+
+// State is the immutable state after a block.
+type State struct {
+	// Applied is the number of the last applied command.
+	Applied uint64
+	Hash    certificate.Hash
+}
+
+type pendingCommand struct {
+	encoded []byte
+	arrival time.Time
+}
+
+// Ledger implements consensus.Application. Its exported fields are set before the first use.
+type Ledger struct {
+	// SnapshotPadding is the number of filler bytes in a snapshot.
+	SnapshotPadding int
+	// LacksGenesis makes GetGenesisState fail.
+	LacksGenesis bool
+	// OnCommit is called after each Commit and Install. It is optional.
+	OnCommit func(state *State)
+
+	mutex     sync.Mutex
+	pool      map[uint64]pendingCommand
+	committed *State
+	isFaulty  bool
+}
+
+// Submit adds command to the pool.
+func (l *Ledger) Submit(arrival time.Time, command Command) {
+	body, flag := command.Body, byte(0)
+	if command.NextManagers != nil {
+		body, flag = api.Encode(command.NextManagers), 1
+	}
+	encoded := append(binary.BigEndian.AppendUint64(make([]byte, 0, commandHeaderSize+len(body)), command.Number), flag)
+	encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(body))), body...)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pool == nil {
+		l.pool = map[uint64]pendingCommand{}
+	}
+	if _, isKnown := l.pool[command.Number]; !isKnown && (l.committed == nil || command.Number > l.committed.Applied) {
+		l.pool[command.Number] = pendingCommand{encoded, arrival}
+	}
+}
+
+// GetCommitted returns the committed state.
+func (l *Ledger) GetCommitted() State {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.committed == nil {
+		return State{}
+	}
+	return *l.committed
+}
+
+// CorruptExecution makes every execution until the next Install give a wrong hash.
+func (l *Ledger) CorruptExecution() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isFaulty = true
+}
+
+// BuildPayload implements consensus.Application.
+func (l *Ledger) BuildPayload(parent consensus.State) []byte {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var payload []byte
+	for number := parent.(*State).Applied + 1; ; number++ {
+		command, found := l.pool[number]
+		if !found || len(payload)+len(command.encoded) > api.MaxPayloadBytes {
+			return payload
+		}
+		payload = append(payload, command.encoded...)
+	}
+}
+
+// HasWork implements consensus.Application.
+func (l *Ledger) HasWork(parent consensus.State) bool {
+	_, found := l.GetOldestPending(parent)
+	return found
+}
+
+// GetOldestPending implements consensus.Application.
+func (l *Ledger) GetOldestPending(parent consensus.State) (time.Time, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	command, found := l.pool[parent.(*State).Applied+1]
+	return command.arrival, found
+}
+
+// GetOldestOmitted implements consensus.Application.
+func (l *Ledger) GetOldestOmitted(after consensus.State, payloadBytes int) (time.Time, bool) {
+	arrival, found := l.GetOldestPending(after)
+	return arrival, found && payloadBytes < api.MaxPayloadBytes/2
+}
+
+// Execute implements consensus.Application. A command out of order has no effect, except on the hash.
+func (l *Ledger) Execute(parent consensus.State, managers *certificate.Managers, height uint64, payload []byte) (consensus.Execution, error) {
+	state := *parent.(*State)
+	state.Hash = certificate.HashTagged("quorate/test-ledger/v1", state.Hash[:], binary.BigEndian.AppendUint64(nil, height), payload)
+	var nextManagers *api.ManagerSet
+	for len(payload) > 0 {
+		if len(payload) < commandHeaderSize || len(payload)-commandHeaderSize < int(binary.BigEndian.Uint32(payload[9:])) {
+			return consensus.Execution{}, errors.New("the payload ends inside a command")
+		}
+		end := commandHeaderSize + int(binary.BigEndian.Uint32(payload[9:]))
+		if binary.BigEndian.Uint64(payload) == state.Applied+1 && nextManagers == nil {
+			if state.Applied++; payload[8] == 1 {
+				nextManagers = decodeNextManagers(managers, payload[commandHeaderSize:end])
+			}
+		}
+		payload = payload[end:]
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isFaulty {
+		state.Hash[0]++
+	}
+	return consensus.Execution{State: &state, StateHash: state.Hash, NextManagers: nextManagers}, nil
+}
+
+func decodeNextManagers(current *certificate.Managers, encoded []byte) *api.ManagerSet {
+	set := &api.ManagerSet{}
+	if set.UnmarshalVT(encoded) != nil || set.Epoch != current.Epoch()+1 {
+		return nil
+	}
+	return set
+}
+
+// EnterEpoch implements consensus.Application.
+func (*Ledger) EnterEpoch(handover consensus.State, _ *certificate.Managers) consensus.State {
+	return handover
+}
+
+// Commit implements consensus.Application.
+func (l *Ledger) Commit(blocks []consensus.Committed) {
+	l.storeCommitted(blocks[len(blocks)-1].Execution.State.(*State), false)
+}
+
+// Install implements consensus.Application.
+func (l *Ledger) Install(state consensus.State, _ *api.CommitCertificate, _ certificate.Checkpoint) {
+	l.storeCommitted(state.(*State), true)
+}
+
+func (l *Ledger) storeCommitted(state *State, isJump bool) {
+	l.mutex.Lock()
+	if isJump {
+		l.isFaulty = false
+	} else {
+		for number := l.committed.Applied + 1; number <= state.Applied; number++ {
+			delete(l.pool, number)
+		}
+	}
+	l.committed = state
+	l.mutex.Unlock()
+	if l.OnCommit != nil {
+		l.OnCommit(state)
+	}
+}
+
+// GetGenesisState implements consensus.Application.
+func (l *Ledger) GetGenesisState() (consensus.State, error) {
+	if l.LacksGenesis {
+		return nil, errors.New("this ledger has no genesis state")
+	}
+	return &State{}, nil
+}
+
+// WriteSnapshot implements consensus.Application.
+func (l *Ledger) WriteSnapshot(state consensus.State, w io.Writer) error {
+	if err := binary.Write(w, binary.BigEndian, state.(*State)); err != nil {
+		return err
+	}
+	_, err := w.Write(buildPadding(state.(*State), l.SnapshotPadding))
+	return err
+}
+
+// ReadSnapshot implements consensus.Application.
+func (l *Ledger) ReadSnapshot(r io.Reader) (consensus.Execution, error) {
+	state := &State{}
+	if err := binary.Read(r, binary.BigEndian, state); err != nil {
+		return consensus.Execution{}, err
+	}
+	padding, err := io.ReadAll(r)
+	if err == nil && !bytes.Equal(padding, buildPadding(state, l.SnapshotPadding)) {
+		err = fmt.Errorf("the %d bytes of snapshot padding are wrong", len(padding))
+	}
+	return consensus.Execution{State: state, StateHash: state.Hash}, err
+}
+
+func buildPadding(state *State, size int) []byte {
+	return bytes.Repeat(state.Hash[:31], size/31+1)[:size]
+}
