@@ -141,15 +141,3 @@ func (h *history) pin(height uint64, pinned *state.State) {
 		h.pinned[height] = retainedState{height, pinned, time.Now().Add(pinDuration)}
 	}
 }
-
-// waitForRead performs the read wait, and returns a state that reflects every command acknowledged before the call.
-func (m *Manager) waitForRead(ctx context.Context) (*committedState, error) {
-	if err := m.replica.WaitForReadBarrier(ctx); err != nil {
-		return nil, fmt.Errorf("read wait: %w", err)
-	}
-	committed, err := m.history.waitUntil(ctx, (*committedState).isAnswerable)
-	if err != nil {
-		return nil, fmt.Errorf("wait for the epoch's first commit: %w", err)
-	}
-	return committed, nil
-}

@@ -25,6 +25,11 @@ const (
 	// requestTimeout bounds the wait for a read barrier, a height or a relayed answer.
 	requestTimeout = 10 * time.Second
 
+	// freshnessInterval is the time between a manager's own read waits.
+	freshnessInterval = 250 * time.Millisecond
+	// maxLeaseStaleness is how long after the start of its last successful read wait a manager confirms leases.
+	maxLeaseStaleness = 2 * time.Second
+
 	// maxOperatorStreams bounds the open streams of one operator or join token.
 	maxOperatorStreams = 1024
 	// maxClientRequests bounds the unanswered requests of one client stream, commands aside.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -63,8 +64,10 @@ type Manager struct {
 	reports    *reportInbox
 	verifiers  verifierCache
 	peerLimits [certificate.ManagerCount]gossipLimits
-	history    *history
-	backup     backupFile
+	// freshAt is when the read wait that finished last had begun.
+	freshAt atomic.Pointer[time.Time]
+	history *history
+	backup  backupFile
 	// querySlots is a semaphore of maxConcurrentQueries.
 	querySlots chan struct{}
 
@@ -143,7 +146,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		return m.config.Network.Serve(ctx, m.config.Listener, getKey, m.serveStream)
 	})
-	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runMaintenanceLoop} {
+	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

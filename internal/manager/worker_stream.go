@@ -151,20 +151,6 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 	return nil
 }
 
-// confirmLease returns nil unless this manager can vouch that the stream's epoch is current.
-func (m *Manager) confirmLease(worker *workerStream, heartbeat *api.Heartbeat) *api.HeartbeatReply {
-	status := m.replica.GetStatus()
-	if !status.Ready || status.EpochEnding || status.Trust.Current().Epoch() != worker.epoch {
-		return nil
-	}
-	return &api.HeartbeatReply{
-		Number:        heartbeat.Number,
-		Epoch:         worker.epoch,
-		ChangeCounter: m.history.getLatest().state.Fleet().GetChangeCounter(worker.index),
-		ClockMs:       m.config.Now().UnixMilli(),
-	}
-}
-
 func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *api.Heartbeat) {
 	if _, err := m.waitForRead(ctx); err != nil {
 		return
