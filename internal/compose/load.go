@@ -18,6 +18,7 @@ import (
 	"github.com/compose-spec/compose-go/v2/loader"
 	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/mattn/go-shellwords"
 	"github.com/sirupsen/logrus"
 
 	"github.com/quorate/quorate/api"
@@ -138,7 +139,24 @@ func loadProject(ctx context.Context, stackName string, files []File, environmen
 		// Without content, even empty content, the library would open the path.
 		details.ConfigFiles = append(details.ConfigFiles, types.ConfigFile{Filename: file.Path, Content: append([]byte{}, file.Content...)})
 	}
-	return loader.LoadWithContext(ctx, details, loader.WithSupportedAttributes(enforcedKeys, notices.addUnenforcedKeys), func(options *loader.Options) {
+	var truncatedCommands []loader.UnsupportedAttribute
+	project, err = loader.LoadWithContext(ctx, details, func(options *loader.Options) {
+		options.UnsupportedAttributesCheck = &loader.UnsupportedAttributesCheck{
+			Supported: enforcedKeys,
+			Patterns: []loader.UnsupportedAttributePattern{
+				{Path: "services.*.command", Detect: hasShellOperator},
+				{Path: "services.*.entrypoint", Detect: hasShellOperator},
+			},
+			Report: func(attributes []loader.UnsupportedAttribute) {
+				for _, attribute := range attributes {
+					if attribute.Path.Matches("services.*.command") || attribute.Path.Matches("services.*.entrypoint") {
+						truncatedCommands = append(truncatedCommands, attribute)
+					} else {
+						notices.addUnenforcedKey(attribute.Path)
+					}
+				}
+			},
+		}
 		options.SetProjectName(loader.NormalizeProjectName(stackName), true)
 		// Both implement rules of single-host Compose, mostly about networks and volumes, that Swarm does not have.
 		options.SkipNormalization, options.SkipConsistencyCheck = true, true
@@ -148,4 +166,18 @@ func loadProject(ctx context.Context, stackName string, files []File, environmen
 			return template.Substitute(text, lookup)
 		}
 	})
+	if err == nil && len(truncatedCommands) > 0 {
+		return nil, fmt.Errorf(`%s: %s has an unquoted ; & | < or >, and no shell runs it: quote the character, or write sh -c "..."`,
+			truncatedCommands[0].Path.String(), spec.Quote(fmt.Sprint(truncatedCommands[0].Value)))
+	}
+	return project, err
+}
+
+// hasShellOperator reports whether compose-go would silently drop the rest of a command string: its word splitter
+// stops at the first shell operator.
+func hasShellOperator(command any) bool {
+	text, _ := command.(string)
+	parser := shellwords.NewParser()
+	_, err := parser.Parse(text)
+	return err == nil && parser.Position >= 0
 }

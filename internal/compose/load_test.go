@@ -139,6 +139,14 @@ func TestEnvironmentFileFromWindows(t *testing.T) {
 	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" env: ["A=1", "B=two words"] }`)
 }
 
+func TestQuotedOperatorsAndNoBreakSpacesStayInTheCommand(t *testing.T) {
+	stack := loadContents(t, "services: {web: {image: nginx, command: \"sh -c 'a && b'\u00a0c\"}}")
+	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" command: ["sh", "-c", "a && b\u00a0c"] }`)
+	if len(stack.Notices) != 1 || !strings.Contains(stack.Notices[0], "no-break space") {
+		t.Errorf("notices are %q", stack.Notices)
+	}
+}
+
 func TestLaterFileOverridesEarlierOne(t *testing.T) {
 	stack := loadContents(t,
 		"services: {web: {image: nginx, environment: [A=1, B=2], healthcheck: {test: [CMD, probe]}}, debug: {image: sh, profiles: [debug]}}",
@@ -160,6 +168,8 @@ func TestErrorNamesFileKeyAndCause(t *testing.T) {
 		{"services: {web: {build: .}}", "services.web.image", "builds no images"},
 		{"services: {web: {image: a}, web: {image: b}}", "web", "already defined"},
 		{"services: {web: {image: '${IMAGE:?set it}'}}", "services.web.image", "set it"},
+		{inService("command: migrate && serve"), "services.web.command", "sh -c"},
+		{inService("entrypoint: serve > log"), "services.web.entrypoint", "sh -c"},
 		{inService("imgae: x"), "services.web", "imgae"},
 		{inService("deploy: {placement: {constraints: [node.role == manager]}}"), "services.web.deploy.placement.constraints", "label a worker"},
 		{inService("deploy: {placement: {constraints: [disk=ssd]}}"), "services.web.deploy.placement.constraints", "ATTRIBUTE==VALUE"},

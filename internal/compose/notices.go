@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/compose-spec/compose-go/v2/loader"
 	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/tree"
 )
@@ -16,7 +15,7 @@ import (
 var enforcedKeys = slices.Concat(
 	expandKeys("", "name version"),
 	expandKeys("secrets.*.", "name file environment external labels labels.* labels.[]"),
-	expandKeys("services.*.", "image command command.[] entrypoint entrypoint.[] environment environment.* environment.[] "+
+	expandKeys("services.*.", "image command entrypoint environment environment.* environment.[] "+
 		"env_file.[].* working_dir stop_grace_period stop_signal scale profiles.[] secrets.[].source secrets.[].target "+
 		"ports.[].target ports.[].published ports.[].protocol ports.[].mode"),
 	expandKeys("services.*.healthcheck.", "test test.[] interval timeout retries start_period disable"),
@@ -48,17 +47,15 @@ func addName(namesByKey *map[string][]string, key string, names ...string) {
 
 func (n *noticeSet) add(text, name string) { addName(&n.namesByText, text, name) }
 
-func (n *noticeSet) addUnenforcedKeys(attributes []loader.UnsupportedAttribute) {
-	for _, attribute := range attributes {
-		// Path.String restores the dots within one part, such as a service's name.
-		parts := attribute.Path.Parts()
-		if len(parts) < 3 || parts[0] != "services" {
-			addName(&n.servicesByKey, "top-level "+attribute.Path.String())
-			continue
-		}
-		key := strings.ReplaceAll(tree.NewPath(parts[2:]...).String(), "."+tree.PathMatchList, "")
-		addName(&n.servicesByKey, key, tree.Path(parts[1]).String())
+func (n *noticeSet) addUnenforcedKey(path tree.Path) {
+	// Path.String restores the dots within one part, such as a service's name.
+	parts := path.Parts()
+	if len(parts) < 3 || parts[0] != "services" {
+		addName(&n.servicesByKey, "top-level "+path.String())
+		return
 	}
+	key := strings.ReplaceAll(tree.NewPath(parts[2:]...).String(), "."+tree.PathMatchList, "")
+	addName(&n.servicesByKey, key, tree.Path(parts[1]).String())
 }
 
 // addUnsetVariables notes the variables of text that are unset and have no default.

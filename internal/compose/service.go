@@ -36,6 +36,9 @@ func (c *serviceConverter) convertService(stackName string, config types.Service
 			Ports:             c.convertPorts(config.Ports),
 		},
 	}
+	if strings.ContainsAny(strings.Join(slices.Concat(service.Task.Command, service.Task.Env), ""), "\u00a0\r") {
+		c.notices.add("the command or the environment has a no-break space or a carriage return, which separates nothing and was kept", c.name)
+	}
 	c.applyDeploy(service, config)
 	c.applyExtension(service, config)
 	if c.err != nil {
