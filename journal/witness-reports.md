@@ -46,7 +46,8 @@ Old clocks are harmless, because cluster time never goes back, and so are old fa
 
 ## Bounds
 
-A manager has at most one claim per live task, and claims about unknown tasks are dropped. Tasks can vanish without a
+A manager has at most one claim per live task, and claims about unknown tasks are dropped. Its first outcome stands: the
+first version let a newer one replace it, with which a liar could have had the same rows rewritten and hashed in every block. Tasks can vanish without a
 confirmed exit, so a cursor sweeps the claims: two rows for each row added, and 32 more whenever time advances. Facts are
 grouped by task within a block, so one that two reports of the block hold is never stored. A worker that three lists hold
 is in one of the two shortest, so a liar's long list of silent workers costs a sort and binary searches, not a lookup for

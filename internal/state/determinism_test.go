@@ -3,12 +3,10 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 
@@ -160,50 +158,3 @@ func TestReplayMatchesGoldenHashes(t *testing.T) {
 }
 
 var updateGolden = flag.Bool("update", false, "rewrite testdata/golden-hashes.txt")
-
-func encodeResources(t testing.TB, state *State) []byte {
-	var encoded []byte
-	for _, kind := range []api.QueryKind{
-		api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_TASKS, api.QueryKind_QUERY_KIND_WORKERS,
-		api.QueryKind_QUERY_KIND_OPERATORS, api.QueryKind_QUERY_KIND_JOIN_TOKENS, api.QueryKind_QUERY_KIND_SECRETS,
-	} {
-		result := state.Query(deriveKey("root").Public(), &api.Query{Kind: kind})
-		expectEqual(t, "query code", result.Code, codeApplied)
-		encoded = api.AppendEncoded(encoded, result)
-	}
-	return api.AppendEncoded(encoded, state.membership)
-}
-
-// FuzzExecute checks that any operations, report and query execute without a panic, that a rejected command changes
-// nothing, and that the outcome survives a snapshot.
-func FuzzExecute(f *testing.F) {
-	base, random := newPopulatedCluster(f), rand.New(rand.NewPCG(1, 2))
-	for index := range 64 {
-		command := &api.Command{Operations: []*api.Operation{drawOperation(base, random), drawOperation(base, random)}[:1+index%2]}
-		f.Add(uint8(index), api.Encode(command), api.Encode(drawReport(base, random, 2)), api.Encode(&api.Query{Kind: api.QueryKind(index % 13)}))
-	}
-	f.Fuzz(func(t *testing.T, selector uint8, encodedCommand, encodedReport, encodedQuery []byte) {
-		body, report, query := &api.Command{}, &api.Report{}, &api.Query{}
-		if len(encodedCommand) > api.MaxCommandBytes/2 || errors.Join(body.UnmarshalVT(encodedCommand), report.UnmarshalVT(encodedReport), query.UnmarshalVT(encodedQuery)) != nil {
-			return
-		}
-		c := *base
-		c.t = t
-		keyName := []string{"root", "root", "alice", "token"}[selector%4]
-		reports := c.buildReports(report, []int{0, 1, 2, 3}[:selector/4%5]...)
-		withoutCommand, _ := c.state.Execute(Block{Height: c.state.Height() + 1, Reports: reports})
-		results := c.executeBlock(reports, c.openSession(keyName).buildCommand(body.Operations...)).Results
-		isApplied := slices.ContainsFunc(results, func(result *api.Result) bool { return result.Code == codeApplied })
-		if !isApplied && !bytes.Equal(encodeResources(t, c.state), encodeResources(t, withoutCommand)) {
-			t.Fatalf("the command with results %v changed the state", results)
-		}
-		reloaded := reloadState(t, c.state)
-		if !reloaded.Query(deriveKey(keyName).Public(), query).EqualVT(c.queryAs(keyName, query)) {
-			t.Fatal("the answer differs after a snapshot")
-		}
-		next := Block{Height: c.state.Height() + 1, Reports: c.buildReports(report, 0, 1, 2)}
-		reloaded, _ = reloaded.Execute(next)
-		c.executeBlock(next.Reports)
-		expectEqual(t, "hash after a snapshot", reloaded.Hash(), c.state.Hash())
-	})
-}

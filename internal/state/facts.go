@@ -25,10 +25,11 @@ type claim struct {
 // taskClaims is indexed by manager.
 type taskClaims [certificate.ManagerCount]claim
 
-// addFact returns c extended by fact. Flags stay set, and a newer outcome replaces an older one.
+// addFact returns c extended by fact. Flags stay set and the first outcome stands, so a manager can make the state
+// rewrite a task's claims at most three times.
 func (c claim) addFact(fact *api.TaskFact) claim {
 	c.started, c.healthy = c.started || fact.GetStarted(), c.healthy || fact.GetHealthy()
-	if fact.GetExited() {
+	if fact.GetExited() && !c.exited {
 		c.exited, c.exitCode, c.message = true, fact.ExitCode, truncateText(fact.Message, api.MaxFactMessageBytes)
 	}
 	return c

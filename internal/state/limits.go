@@ -40,8 +40,6 @@ const (
 	// A report is recent if it was signed after a block of the last reportLifetimeMs of cluster time committed.
 	reportLifetimeMs     = 5000
 	timeSampleIntervalMs = 500
-	// maxReportedWorkers bounds each worker list of a stored report, above the largest fleet.
-	maxReportedWorkers = 1 << 17
 
 	// Rows that the sweeps visit in a block that advances cluster time. The first two also visit two more for
 	// each row that a block adds, so that they keep up under any load.

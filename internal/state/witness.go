@@ -66,7 +66,7 @@ func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 		}
 		reporter := &api.Reporter{
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
-			FeatureLevel: body.FeatureLevel, SilentWorkers: sortWorkerList(body.SilentWorkers), HeardWorkers: sortWorkerList(body.HeardWorkers),
+			FeatureLevel: body.FeatureLevel, SilentWorkers: s.sortWorkerList(body.SilentWorkers), HeardWorkers: s.sortWorkerList(body.HeardWorkers),
 		}
 		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
 		accepted, reporters = append(accepted, report), append(reporters, reporter)
@@ -81,8 +81,10 @@ func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 	return accepted
 }
 
-func sortWorkerList(indexes []uint32) []uint32 {
-	sorted := slices.Clone(indexes[:min(len(indexes), maxReportedWorkers)])
+// sortWorkerList returns a sorted copy of indexes. It ignores entries beyond the size of the fleet, which an honest
+// list has only just after workers were removed.
+func (s *State) sortWorkerList(indexes []uint32) []uint32 {
+	sorted := slices.Clone(indexes[:min(len(indexes), s.fleet.CountWorkers())])
 	slices.Sort(sorted)
 	return slices.Compact(sorted)
 }
