@@ -71,11 +71,11 @@ func (c *checker) alignClocks() {
 	}
 	for _, s := range c.sources {
 		samples := s.offsets
-		if len(samples) == 0 {
+		if len(samples) == 0 && s.Machine != c.primary.Machine {
 			samples = machineSamples[s.Machine]
 		}
 		// Cloned virtual machines can share a name, so the samples must not contradict it.
-		contradictsZero := func(sample timedSample) bool { return max(sample.Offset, -sample.Offset) > sample.RoundTrip }
+		contradictsZero := func(sample timedSample) bool { return max(sample.Offset, -sample.Offset) > sample.RoundTrip/2+1 }
 		switch {
 		case s.Machine == c.primary.Machine && !slices.ContainsFunc(samples, contradictsZero):
 			s.offsets = []timedSample{{}}

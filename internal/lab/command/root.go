@@ -28,7 +28,7 @@ func Main() int {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		newGenerateCommand(), newRunCommand(), newMatrixCommand(),
+		newDemoCommand(), newGenerateCommand(), newRunCommand(), newMatrixCommand(),
 		newPrepareCommand(), newManagerCommand(), newFleetCommand(), newReplayCommand(), newReplaceManagerCommand(), newCheckCommand(),
 	)
 	if err := root.ExecuteContext(ctx); err != nil {

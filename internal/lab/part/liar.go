@@ -1,15 +1,47 @@
 package part
 
 import (
-	"errors"
-
+	"github.com/quorate/quorate/internal/lab/history"
+	"github.com/quorate/quorate/internal/lab/liar"
+	"github.com/quorate/quorate/internal/lab/trace"
 	"github.com/quorate/quorate/internal/manager"
 )
 
-// attachLiar lets the byzantine faults in force control the manager of config.
-func (m *managerPart) attachLiar(*manager.Config) error {
-	if m.Plan.HasLies || len(m.Faults) > 0 {
-		return errors.New("this build has no Byzantine behaviors")
+// attachLiar lets the newest byzantine fault in force control the manager of config.
+// A manager that no fault can make a liar runs without the wrapper.
+func (m *managerPart) attachLiar(config *manager.Config) (err error) {
+	if !m.Plan.MayLie[m.options.Index] && len(m.Faults) == 0 {
+		return nil
 	}
+	if m.liar, err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory}); err != nil {
+		return err
+	}
+	config.Network, config.Now = m.liar.Network(), m.liar.Now
+	m.Watch(func(c *Conditions) {
+		var behavior liar.Behavior
+		for _, fault := range c.Faults {
+			if fault.Action == trace.ActionByzantine && fault.Target == trace.NewManagerTarget(m.options.Index) {
+				behavior = liar.Behavior{Name: fault.Behavior, Delay: fault.Delay()}
+				if fault.Victim != "" {
+					behavior.Victim = m.Plan.DeriveOperatorKey(fault.Victim).Public()
+				}
+			}
+		}
+		if err := m.liar.SetBehavior(behavior); err != nil {
+			m.History.Append(history.Record{Failure: err.Error()})
+		}
+	})
 	return nil
+}
+
+// listLies returns how often the liar has taken each of its actions.
+func (m *managerPart) listLies() []history.Counter {
+	if m.liar == nil {
+		return nil
+	}
+	var counters []history.Counter
+	for action, count := range m.liar.GetCounts() {
+		counters = append(counters, history.Counter{Name: "lie,action=" + string(action), Value: float64(count)})
+	}
+	return counters
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
+	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/lab/plan"
 	"github.com/quorate/quorate/internal/lab/trace"
 	"github.com/quorate/quorate/internal/manager"
@@ -54,8 +55,10 @@ func getKeyDirectory(directory string) string { return filepath.Join(directory, 
 // managerPart is a real manager with the lab's instruments attached.
 type managerPart struct {
 	*Process
-	options        ManagerOptions
-	manager        *manager.Manager
+	options ManagerOptions
+	manager *manager.Manager
+	// liar is nil if the manager is always honest.
+	liar           *liar.Liar
 	registry       *prometheus.Registry
 	workerIndexes  trace.WorkerIndexes
 	consensusBytes atomic.Int64
@@ -187,7 +190,7 @@ func (m *managerPart) gatherCounters() []history.Counter {
 	if err != nil {
 		m.Logger.Warn("gathering metrics failed", "error", err)
 	}
-	var counters []history.Counter
+	counters := m.listLies()
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			name := family.GetName()

@@ -44,8 +44,8 @@ type Plan struct {
 	Trust *certificate.Trust `json:"trust"`
 	// BlocksLinks is set if a fault of the trace needs connections that can be blocked.
 	BlocksLinks bool `json:"blocks_links"`
-	// HasLies is set if the trace has a byzantine fault.
-	HasLies bool `json:"has_lies"`
+	// MayLie is set for each manager index that a byzantine fault of the trace can hit.
+	MayLie [certificate.ManagerCount]bool `json:"may_lie"`
 
 	Directory string `json:"-"`
 }
@@ -57,10 +57,15 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 	}
 	p := &Plan{Version: formatVersion, Options: options, Fleet: workload.Fleet, Directory: directory}
 	rand.Read(p.Seed[:])
-	p.BlocksLinks = slices.ContainsFunc(workload.ListFaults(), func(event trace.Event) bool {
+	faults := workload.ListFaults()
+	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
 		return event.Action == trace.ActionPartition || event.Action == trace.ActionPause && !event.Target.ResolveView(0).IsSingleManager()
 	})
-	p.HasLies = slices.ContainsFunc(workload.ListFaults(), func(event trace.Event) bool { return event.Action == trace.ActionByzantine })
+	for index := range p.MayLie {
+		p.MayLie[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
+			return event.Action == trace.ActionByzantine && event.Target.MaySelectManager(index)
+		})
+	}
 	cluster, err := bootstrap.CreateLocalCluster(filepath.Join(directory, clusterDirectory), [certificate.ManagerCount]string(options.ManagerAddresses))
 	if err != nil {
 		return nil, err

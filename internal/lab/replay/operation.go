@@ -8,13 +8,12 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/lab/trace"
-	"github.com/quorate/quorate/internal/secret"
 )
 
 // buildOperation translates a command of the trace. It fails if the API cannot express the command.
-func buildOperation(event *trace.Event, trust *certificate.Trust) (*api.Operation, error) {
+func buildOperation(event *trace.Event, sender *client.Client) (*api.Operation, error) {
 	for _, number := range []*int64{event.Replicas, event.UpdateParallelism, &event.CPUMillis, &event.MemoryMiB} {
 		if number != nil && (*number < 0 || *number > math.MaxUint32) {
 			return nil, fmt.Errorf("the %s has the number %d, expected 0 to %d", event.Type, *number, uint32(math.MaxUint32))
@@ -37,13 +36,7 @@ func buildOperation(event *trace.Event, trust *certificate.Trust) (*api.Operatio
 	case trace.TypeSecret:
 		value := make([]byte, event.SizeBytes)
 		rand.Read(value)
-		payload, shares, err := secret.Seal(event.Name, value, trust.Current(), trust.Genesis().RecoveryKey)
-		if err != nil {
-			return nil, err
-		}
-		operation.Kind = &api.Operation_PutSecret{PutSecret: &api.PutSecret{
-			Name: event.Name, Mode: api.WriteMode_WRITE_MODE_CREATE, Payload: payload, Shares: shares,
-		}}
+		return sender.SealSecret(event.Name, value, api.WriteMode_WRITE_MODE_CREATE, nil)
 	}
 	if size := operation.SizeVT(); size > api.MaxCommandBytes {
 		return nil, fmt.Errorf("the %s has %d bytes, expected at most %d", event.Type, size, api.MaxCommandBytes)

@@ -216,7 +216,7 @@ func (s *session) send(next request) {
 		finish(r.recorder.recordCommand(command, next.dueAt, client.Outcome{Status: client.StatusRefused, Err: errClientKilled}, s.trust))
 		return
 	}
-	operation, err := buildOperation(event, sender.Trust())
+	operation, err := buildOperation(event, sender)
 	if err != nil {
 		finish(r.recorder.recordCommand(command, next.dueAt, client.Outcome{Status: client.StatusRejected, Err: err}, s.trust))
 		return

@@ -47,8 +47,7 @@ func (i *injector) startPhase(phase string) error {
 	err := i.update(func() (err error) {
 		for _, host := range i.members {
 			isRolledBack := slices.ContainsFunc(i.events, func(event trace.Event) bool {
-				return event.Phase == phase && event.Action == trace.ActionRollback &&
-					(!event.Target.IsSingleManager() || event.Target == trace.NewManagerTarget(host.index))
+				return event.Phase == phase && event.Action == trace.ActionRollback && event.Target.MaySelectManager(host.index)
 			})
 			if isRolledBack {
 				err = errors.Join(err, host.copyData())

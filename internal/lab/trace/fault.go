@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/lab/liar"
 )
 
 // The values of Fault.Action.
@@ -23,17 +24,11 @@ const (
 	ActionReplace = TypeReplaceManager
 )
 
-// The behaviors that take a parameter.
-const (
-	BehaviorSlow   = "slow"
-	BehaviorCensor = "censor"
-)
+// BehaviorCensor is the behavior that takes a victim.
+const BehaviorCensor = "censor"
 
 // Behaviors lists the values of Fault.Behavior.
-var Behaviors = []string{
-	BehaviorSlow, BehaviorCensor, "equivocate", "view-change-flood", "forge-orders", "replay-orders", "forge-status",
-	"drop-status", "stale-read", "withhold-block", "skew-clock", "silent",
-}
+var Behaviors = liar.ListBehaviors()
 
 // Fault holds the fields of a fault event.
 type Fault struct {
@@ -181,6 +176,11 @@ func (t Target) ListManagers(fleet *Fleet) []int {
 
 // IsSingleManager reports whether the target selects one manager by its index.
 func (t Target) IsSingleManager() bool { return strings.HasPrefix(string(t), "manager:") }
+
+// MaySelectManager reports whether the target is manager index, or can resolve to it.
+func (t Target) MaySelectManager(index int) bool {
+	return t == TargetLeader || t == TargetFollower || t == NewManagerTarget(index)
+}
 
 func (t Target) isManager() bool { return t.ResolveView(0).IsSingleManager() }
 

@@ -1,0 +1,89 @@
+package generator
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/quorate/quorate/internal/lab/trace"
+)
+
+func generatePeak(t *testing.T, change func(*Options)) *trace.Trace {
+	t.Helper()
+	options, err := GetPreset("peak")
+	if err != nil {
+		t.Fatal(err)
+	}
+	change(&options)
+	generated, err := Generate(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return generated
+}
+
+func TestSeedDeterminesTheTrace(t *testing.T) {
+	generate := func(seed uint64) *trace.Trace { return generatePeak(t, func(o *Options) { o.Seed = seed }) }
+	if !reflect.DeepEqual(generate(1), generate(1)) || reflect.DeepEqual(generate(1), generate(2)) {
+		t.Error("expected equal traces for equal seeds only")
+	}
+}
+
+func TestPeakLoadIsUnevenAndKeepsItsTaskCount(t *testing.T) {
+	for seed := range uint64(3) {
+		generated := generatePeak(t, func(o *Options) { o.Seed = seed })
+		replicas, serviceCounts := map[string]int64{}, map[string]int{}
+		taskCount, commandCount, hottest := int64(0), 0, 0
+		for _, event := range generated.Events {
+			if event.Replicas != nil {
+				taskCount += *event.Replicas - replicas[event.Service]
+				replicas[event.Service] = *event.Replicas
+			} else if event.Type == trace.TypeRemove {
+				taskCount -= replicas[event.Service]
+			}
+			if event.Phase == trace.PhaseRun && event.IsCommand() {
+				commandCount++
+				serviceCounts[event.Service]++
+				hottest = max(hottest, serviceCounts[event.Service])
+				if taskCount < 28500 || taskCount > 31500 {
+					t.Fatalf("seed %d: %d tasks at %v ms, expected 30000 within 5%%", seed, taskCount, event.AtMs)
+				}
+			}
+		}
+		if workerCount := len(generated.Fleet.ListWorkers()); workerCount != 2000 || commandCount != 24000 || hottest < commandCount/10 {
+			t.Errorf("seed %d: %d workers and %d commands, %d of them for the hottest service", seed, workerCount, commandCount, hottest)
+		}
+	}
+}
+
+func TestMixBurstAndFaults(t *testing.T) {
+	generated := generatePeak(t, func(o *Options) {
+		o.Mix, o.CommandRate, o.ReadRate = map[string]int{trace.TypeScale: 1}, 0, 0
+		o.BurstCommands, o.Faults = 3000, []string{"byzantine:leader:censor@1s"}
+	})
+	scaleCount := 0
+	for _, event := range generated.Events {
+		if event.Phase == trace.PhaseRun && event.Type == trace.TypeScale && event.AtMs < 1000 {
+			scaleCount++
+		}
+	}
+	if faults := generated.ListFaults(); scaleCount != 3000 || len(faults) != 1 || faults[0].Victim != "operator-0" {
+		t.Errorf("%d scale commands in the burst, and the faults %+v", scaleCount, faults)
+	}
+}
+
+func TestInvalidOptionsAreRefused(t *testing.T) {
+	for name, change := range map[string]func(*Options){
+		"no workers":    func(o *Options) { o.Workers = 0 },
+		"negative rate": func(o *Options) { o.CommandRate = -1 },
+		"huge rate":     func(o *Options) { o.CommandRate = 1e12 },
+		"unknown type":  func(o *Options) { o.Mix = map[string]int{"reboot": 1} },
+		"empty mix":     func(o *Options) { o.Mix = nil },
+		"bad target":    func(o *Options) { o.Faults = []string{"kill:manager:9@1s"} },
+	} {
+		options, _ := GetPreset("small")
+		change(&options)
+		if _, err := Generate(options); err == nil {
+			t.Errorf("%s: Generate succeeded", name)
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package netem
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// startEchoLink returns a link, and the address of a server that echoes.
+func startEchoLink(t testing.TB, roundTrip time.Duration) (*Link, string) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer accepted.Close()
+				// The wrappers keep io.Copy from splicing, which takes two more descriptors.
+				_, _ = io.CopyBuffer(struct{ io.Writer }{accepted}, struct{ io.Reader }{accepted}, make([]byte, 4096))
+			}()
+		}
+	}()
+	emulator := &Emulator{}
+	t.Cleanup(func() {
+		emulator.Close()
+		_ = listener.Close()
+	})
+	link, err := emulator.NewLink(roundTrip)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return link, listener.Addr().String()
+}
+
+func dialLink(t testing.TB, link *Link, address string) net.Conn {
+	t.Helper()
+	opened, err := link.Dial(t.Context(), address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+func measureRoundTrip(opened net.Conn) (time.Duration, error) {
+	start, message := time.Now(), make([]byte, 100)
+	_, writeError := opened.Write(message)
+	_, readError := io.ReadFull(opened, message)
+	return time.Since(start), errors.Join(writeError, readError)
+}
+
+func TestRoundTripIsNeverShorterThanTheDelay(t *testing.T) {
+	link, address := startEchoLink(t, 20*time.Millisecond)
+	opened := dialLink(t, link, address)
+	for range 5 {
+		if elapsed, err := measureRoundTrip(opened); err != nil || elapsed < 19990*time.Microsecond {
+			t.Fatalf("round trip = %v, %v; expected at least 20ms", elapsed, err)
+		}
+	}
+}
+
+func TestStreamLargerThanTheWindowArrivesIntact(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 4 * time.Millisecond} {
+		link, address := startEchoLink(t, roundTrip)
+		opened := dialLink(t, link, address)
+		sent := make([]byte, 4*windowBytes)
+		_, _ = rand.NewChaCha8([32]byte{1}).Read(sent)
+		go func() {
+			for chunk := range slices.Chunk(sent, 100_003) {
+				_, _ = opened.Write(chunk)
+			}
+		}()
+		time.Sleep(100 * time.Millisecond) // The windows fill meanwhile.
+		received := make([]byte, len(sent))
+		if _, err := io.ReadFull(opened, received); err != nil || !bytes.Equal(received, sent) {
+			t.Errorf("round trip %v: the echo differs (error %v)", roundTrip, err)
+		}
+	}
+}
+
+func TestBlockedLinkHoldsTrafficUntilItIsUnblocked(t *testing.T) {
+	link, address := startEchoLink(t, 0)
+	opened := dialLink(t, link, address)
+	link.SetBlocked(true)
+	_ = opened.SetReadDeadline(time.Now().Add(50 * time.Millisecond))
+	if _, err := measureRoundTrip(opened); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("round trip on a blocked link: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if _, err := link.Dial(ctx, address); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("Dial on a blocked link: %v", err)
+	}
+	link.SetBlocked(false)
+	_ = opened.SetReadDeadline(time.Time{})
+	if _, err := io.ReadFull(opened, make([]byte, 100)); err != nil {
+		t.Fatalf("reading the held data: %v", err)
+	}
+}
+
+func TestCloseDeliversDataInFlightAndInterruptsRead(t *testing.T) {
+	link, _ := startEchoLink(t, 10*time.Millisecond)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	opened := dialLink(t, link, listener.Addr().String())
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	readError := make(chan error)
+	go func() {
+		_, err := opened.Read(make([]byte, 1))
+		readError <- err
+	}()
+	_, _ = opened.Write([]byte("last"))
+	_ = opened.Close()
+	if received, err := io.ReadAll(accepted); err != nil || string(received) != "last" {
+		t.Errorf("the peer read %q, %v", received, err)
+	}
+	if err := <-readError; !errors.Is(err, net.ErrClosed) {
+		t.Errorf("Read after Close: %v", err)
+	}
+}
+
+// BenchmarkDelayError reports by how much round trips exceed 40 ms, with one connection and with 2,000 busy ones.
+func BenchmarkDelayError(b *testing.B) {
+	const roundTrip = 40 * time.Millisecond
+	for name, connectionCount := range map[string]int{"idle": 1, "busy": 2000} {
+		b.Run(name, func(b *testing.B) {
+			_, address := startEchoLink(b, 0)
+			var emulator Emulator
+			defer emulator.Close()
+			var clients sync.WaitGroup
+			excesses := make([][]time.Duration, connectionCount)
+			for i := range connectionCount {
+				link, err := emulator.NewLink(roundTrip)
+				if err != nil {
+					b.Fatal(err)
+				}
+				clients.Go(func() {
+					time.Sleep(time.Duration(i) * 10 * roundTrip / time.Duration(connectionCount))
+					opened := dialLink(b, link, address)
+					for range b.N {
+						elapsed, err := measureRoundTrip(opened)
+						if err != nil {
+							b.Error(err)
+						}
+						excesses[i] = append(excesses[i], elapsed-roundTrip)
+					}
+				})
+			}
+			clients.Wait()
+			sorted := slices.Sorted(slices.Values(slices.Concat(excesses...)))
+			b.ReportMetric(float64(sorted[len(sorted)/2].Microseconds()), "p50-excess-us")
+			b.ReportMetric(float64(sorted[len(sorted)*99/100].Microseconds()), "p99-excess-us")
+		})
+	}
+}
