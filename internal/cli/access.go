@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 	"github.com/quorate/quorate/internal/bootstrap"
 )
 
@@ -74,7 +75,7 @@ func (a *app) newJoinTokenCreateCommand() *cobra.Command {
 var operatorListing = listing[*api.Operator]{
 	headers: []any{"NAME", "ROLE", "PREFIX", "KEY"},
 	getRow: func(operator *api.Operator) []any {
-		return []any{operator.Name, formatEnum(operator.Role), operator.ServicePrefix, formatKey(operator.Key)}
+		return []any{operator.Name, apijson.FormatEnum(operator.Role), operator.ServicePrefix, formatKey(operator.Key)}
 	},
 }
 

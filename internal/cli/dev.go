@@ -111,7 +111,7 @@ func (a *app) createSampleService(ctx context.Context, cluster *devcluster.Clust
 		return err
 	}
 	wait := &waitOptions{detach: cluster.Workers == 0, progressTimeout: defaultProgressTimeout}
-	return s.waitForGoals(ctx, wait, outcome, s.observeDeploy(sampleServiceName, nil))
+	return s.waitForGoals(ctx, wait, outcome, s.observeDeploy(sampleServiceName))
 }
 
 func (a *app) printDevCluster(cluster *devcluster.Cluster) error {

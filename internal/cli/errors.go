@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 // The exit codes.
@@ -91,7 +92,7 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 			document["outcome"] = outcome
 		}
 		if rejection, found := errors.AsType[*client.RejectedError](err); found {
-			document["code"] = formatEnum(rejection.Code)
+			document["code"] = apijson.FormatEnum(rejection.Code)
 		}
 		// The error is already on standard error, so a failure to repeat it needs no report.
 		_ = writeJSON(a.stdout, document, true)

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 func (a *app) newEventsCommand() *cobra.Command {
@@ -54,7 +55,7 @@ func (s *session) printEvents(ctx context.Context, query *api.Query) error {
 		}
 		for _, event := range result.Events {
 			if s.useJSON {
-				err = writeJSON(s.stdout, convertMessage(event), false)
+				err = writeJSON(s.stdout, apijson.ConvertMessage(event), false)
 			} else {
 				_, err = fmt.Fprintln(s.stdout, sanitize(formatEvent(event)))
 			}
@@ -72,7 +73,7 @@ func (s *session) printEvents(ctx context.Context, query *api.Query) error {
 func formatEvent(event *api.Event) string {
 	parts := []string{formatTime(event.TimeMs), event.Action, event.Target}
 	if event.Signer != "" {
-		parts = append(parts, "by "+event.Signer, formatEnum(event.Code), fmt.Sprintf("command=%x", event.CommandId))
+		parts = append(parts, "by "+event.Signer, apijson.FormatEnum(event.Code), fmt.Sprintf("command=%x", event.CommandId))
 	}
 	if event.Message != "" {
 		parts = append(parts, "("+event.Message+")")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/manager"
@@ -100,7 +101,7 @@ func getListenAddress(address string) string {
 
 func (a *app) printIdentity(identity *api.Manager) error {
 	text := strings.TrimSpace(string(bootstrap.EncodeIdentity(identity)))
-	document := convertMessage(identity)
+	document := apijson.ConvertMessage(identity)
 	document["identity"] = text
 	return a.printLines(document, text)
 }

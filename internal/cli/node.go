@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 var nodeListing = listing[*api.WorkerInfo]{
@@ -17,7 +19,7 @@ var nodeListing = listing[*api.WorkerInfo]{
 			status = "down"
 		}
 		return []any{
-			spec.GetName(), status, formatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
+			spec.GetName(), status, apijson.FormatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
 			formatCPUs(node.ReservedCpuMillis) + "/" + formatCPUs(spec.GetCpuMillis()),
 			formatMemory(node.ReservedMemoryMib) + "/" + formatMemory(spec.GetMemoryMib()),
 			formatLabels(spec.GetLabels()), node.Message,
@@ -106,9 +108,32 @@ func (s *session) observeDrain(name string) observer {
 			return observation{}, err
 		}
 		current := describeStoppingTasks(name, countLiveTasks(result.Tasks), &initialCount)
-		current.blocker = node.Message
-		return current, nil
+		current.cause = node.Message
+		current.isBlocked, err = s.areReplacementsPending(ctx, result.Tasks)
+		return current, err
 	}
+}
+
+// areReplacementsPending reports whether each of tasks belongs to a service with replicas that fit on no worker.
+func (s *session) areReplacementsPending(ctx context.Context, tasks []*api.TaskInfo) (bool, error) {
+	isPending := map[string]bool{}
+	for _, task := range tasks {
+		if !task.Assigned {
+			return false, nil
+		}
+		if isPending[task.Service] {
+			continue
+		}
+		service, err := s.getService(ctx, task.Service)
+		if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
+			return false, nil
+		}
+		if service.GetPendingTasks() == 0 {
+			return false, err
+		}
+		isPending[task.Service] = true
+	}
+	return true, nil
 }
 
 func (a *app) newNodeRemoveCommand() *cobra.Command {

@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,9 +15,9 @@ import (
 
 	"github.com/docker/go-units"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 // sanitize escapes every rune that a terminal could interpret instead of displaying: control characters, line
@@ -69,7 +68,7 @@ func (t *table) write(writer io.Writer) error {
 }
 
 // object is a JSON object.
-type object = map[string]any
+type object = apijson.Object
 
 // writeJSON writes value as one JSON document, indented or on one line, that is also safe for a terminal.
 func writeJSON(writer io.Writer, value any, indent bool) error {
@@ -97,69 +96,8 @@ func writeJSON(writer io.Writer, value any, indent bool) error {
 	return err
 }
 
-// convertMessage returns the JSON form of message. Unlike protojson, it keeps 64-bit integers as numbers and spells
-// keys, hashes and enumerations as the command line accepts them.
-func convertMessage(message proto.Message) object {
-	reflected := message.ProtoReflect()
-	fields := reflected.Descriptor().Fields()
-	converted := make(object, fields.Len())
-	for index := range fields.Len() {
-		field := fields.Get(index)
-		if field.HasPresence() && !reflected.Has(field) {
-			continue
-		}
-		value := reflected.Get(field)
-		if !field.IsList() {
-			converted[string(field.Name())] = convertValue(field, value)
-			continue
-		}
-		items := make([]any, value.List().Len())
-		for itemIndex := range items {
-			items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
-		}
-		converted[string(field.Name())] = items
-	}
-	return converted
-}
-
 func convertMessages[M proto.Message](messages []M) []object {
-	return mapItems(messages, func(message M) object { return convertMessage(message) })
-}
-
-func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
-	switch field.Kind() {
-	case protoreflect.MessageKind:
-		return convertMessage(value.Message().Interface())
-	case protoreflect.EnumKind:
-		return formatEnumNumber(field.Enum(), value.Enum())
-	case protoreflect.BytesKind:
-		if strings.HasSuffix(string(field.Name()), "key") {
-			return formatKey(value.Bytes())
-		}
-		return hex.EncodeToString(value.Bytes())
-	default:
-		return value.Interface()
-	}
-}
-
-// formatEnum returns "not_found" for RESULT_CODE_NOT_FOUND.
-func formatEnum(value protoreflect.Enum) string {
-	return formatEnumNumber(value.Descriptor(), value.Number())
-}
-
-func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
-	value := enum.Values().ByNumber(number)
-	if value == nil {
-		return strconv.Itoa(int(number))
-	}
-	// Each word of the type's name is a word of the prefix.
-	name := string(value.Name())
-	for _, character := range enum.Name() {
-		if unicode.IsUpper(character) {
-			_, name, _ = strings.Cut(name, "_")
-		}
-	}
-	return strings.ToLower(name)
+	return mapItems(messages, func(message M) object { return apijson.ConvertMessage(message) })
 }
 
 func formatKey(key []byte) string { return base64.RawURLEncoding.EncodeToString(key) }

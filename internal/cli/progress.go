@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -39,10 +40,19 @@ type observation struct {
 	done      bool
 	// stabilityPeriod is how long done must hold.
 	stabilityPeriod time.Duration
-	// blocker is the cluster's reason why there is no progress.
-	blocker string
+	// cause is the cluster's explanation of what the goal waits for.
+	cause string
+	// isBlocked says that waiting is unlikely to help.
+	isBlocked bool
 	// hasDeadline says that the cluster itself ends the wait if progress stops.
 	hasDeadline bool
+}
+
+func (o observation) String() string {
+	if o.cause == "" {
+		return o.description
+	}
+	return o.description + ": " + o.cause
 }
 
 // observer reads the progress of one goal. An error ends the wait.
@@ -64,13 +74,13 @@ func (t *tracker) update(now time.Time, current observation, progressTimeout tim
 		return now.Sub(t.steadyAt) >= current.stabilityPeriod, nil
 	}
 	t.steadyAt = now
-	if current.blocker == "" {
+	if !current.isBlocked {
 		t.blockedAt = now
 	} else if now.Sub(t.blockedAt) >= min(blockedTimeout, progressTimeout) {
-		return false, fmt.Errorf("%s: %s", current.description, current.blocker)
+		return false, errors.New(current.String())
 	}
 	if !current.hasDeadline && now.Sub(t.progressAt) >= progressTimeout {
-		return false, fmt.Errorf("%s: no progress in %v", current.description, progressTimeout)
+		return false, fmt.Errorf("%s (no progress in %v)", current, progressTimeout)
 	}
 	return false, nil
 }
@@ -135,7 +145,7 @@ func newProgressDisplay(writer io.Writer) *progressDisplay {
 }
 
 func (d *progressDisplay) update(current observation) {
-	d.newest = sanitize(current.description)
+	d.newest = sanitize(current.String())
 	if d.columns > 0 && current.total > 0 {
 		filled := int(uint64(min(current.completed, current.total)) * progressBarColumns / uint64(current.total))
 		d.newest = fmt.Sprintf("[%-*s] %s", progressBarColumns, strings.Repeat("=", filled), d.newest)

@@ -14,22 +14,11 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
-
-// The values of proofFile.Format.
-const (
-	receiptFormat  = "quorate-receipt-v1"
-	evidenceFormat = "quorate-evidence-v1"
-)
-
-// proofFile is the JSON file that holds an encoded api.Receipt or api.Evidence.
-type proofFile struct {
-	Format string `json:"format"`
-	Proof  []byte `json:"proof"`
-}
 
 func saveProof(path, format string, proof []byte) error {
-	encoded, err := json.Marshal(proofFile{format, proof})
+	encoded, err := json.Marshal(apijson.Proof{Format: format, Proof: proof})
 	if err != nil {
 		return err
 	}
@@ -41,7 +30,7 @@ func (a *app) loadProof(path, format string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var file proofFile
+	var file apijson.Proof
 	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &file); err != nil {
 		return nil, fmt.Errorf("not a %s file: %w", format, err)
 	}
@@ -79,12 +68,12 @@ func saveReceipt(directory string, outcome client.Outcome) error {
 	if outcome.Receipt == nil {
 		return errors.New("the managers no longer held it")
 	}
-	return saveProof(filepath.Join(directory, outcome.CommandID.String()+".receipt"), receiptFormat, api.Encode(outcome.Receipt))
+	return saveProof(filepath.Join(directory, outcome.CommandID.String()+".receipt"), apijson.ReceiptFormat, api.Encode(outcome.Receipt))
 }
 
 func (a *app) newReceiptCommand() *cobra.Command {
 	return newGroup("receipt", "Check the receipts that --receipt-dir saves",
-		a.newVerifyCommand("Verify, offline, that three managers certified a command's result", receiptFormat, verifyReceipt))
+		a.newVerifyCommand("Verify, offline, that three managers certified a command's result", apijson.ReceiptFormat, verifyReceipt))
 }
 
 func verifyReceipt(trust *certificate.Trust, encoded []byte) (any, string, error) {
@@ -127,7 +116,7 @@ type verifiedEvidence struct {
 }
 
 func (e verifiedEvidence) String() string {
-	return fmt.Sprintf("%s misbehaved in view %d of epoch %d: %s", e.Manager, e.View, e.Epoch, e.Description)
+	return fmt.Sprintf("%s %s of epoch %d", e.Manager, e.Description, e.Epoch)
 }
 
 func (e verifiedEvidence) provesSame(other verifiedEvidence) bool {
@@ -152,9 +141,9 @@ func saveEvidence(directory string, items []verifiedEvidence) error {
 		return err
 	}
 	for _, evidence := range items {
-		digest := certificate.HashTagged(evidenceFormat, evidence.encoded)
+		digest := certificate.HashTagged(apijson.EvidenceFormat, evidence.encoded)
 		name := fmt.Sprintf("epoch%d-view%d-%x.evidence", evidence.Epoch, evidence.View, digest[:4])
-		if err := saveProof(filepath.Join(directory, name), evidenceFormat, evidence.encoded); err != nil {
+		if err := saveProof(filepath.Join(directory, name), apijson.EvidenceFormat, evidence.encoded); err != nil {
 			return err
 		}
 	}
@@ -163,7 +152,7 @@ func saveEvidence(directory string, items []verifiedEvidence) error {
 
 func (a *app) newEvidenceCommand() *cobra.Command {
 	return newGroup("evidence", "Check the evidence that `status --evidence-dir` saves",
-		a.newVerifyCommand("Verify, offline, that a manager signed conflicting messages", evidenceFormat,
+		a.newVerifyCommand("Verify, offline, that a manager signed conflicting messages", apijson.EvidenceFormat,
 			func(trust *certificate.Trust, encoded []byte) (any, string, error) {
 				evidence, err := verifyEvidence(trust, encoded)
 				return evidence, "valid: " + evidence.String(), err

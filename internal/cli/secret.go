@@ -106,7 +106,7 @@ func (s *session) observeConsumers(ctx context.Context, name string) ([]observer
 	for _, service := range result.Services {
 		for _, reference := range service.GetSpec().GetTask().GetSecrets() {
 			if reference.Name == name {
-				observers = append(observers, s.observeDeploy(service.Spec.Name, service))
+				observers = append(observers, s.observeDeploy(service.Spec.Name))
 				break
 			}
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -78,7 +79,7 @@ func (a *app) newServiceCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.waitAndPrint(ctx, wait, outcome, []string{spec.Name}, func(name string) observer { return s.observeDeploy(name, nil) })
+		return s.waitAndPrint(ctx, wait, outcome, []string{spec.Name}, s.observeDeploy)
 	})
 	return command
 }
@@ -122,33 +123,29 @@ func (a *app) newServiceUpdateCommand() *cobra.Command {
 		if *rollback {
 			return s.rollBackService(ctx, wait, names[0], 0)
 		}
-		before, outcome, err := s.updateService(ctx, names[0], editor, *expectedVersion)
+		outcome, err := s.updateService(ctx, names[0], editor, *expectedVersion)
 		if err != nil {
 			return err
 		}
-		return s.waitAndPrint(ctx, wait, outcome, names, func(name string) observer { return s.observeDeploy(name, before) })
+		return s.waitAndPrint(ctx, wait, outcome, names, s.observeDeploy)
 	})
 	return command
 }
 
 // updateService edits the current spec and writes it back with compare-and-set, so that it never undoes a concurrent
-// change. It returns the service that it edited.
-func (s *session) updateService(ctx context.Context, name string, editor *specEditor, expectedVersion uint64) (*api.ServiceInfo, client.Outcome, error) {
+// change.
+func (s *session) updateService(ctx context.Context, name string, editor *specEditor, expectedVersion uint64) (client.Outcome, error) {
 	for attempt := 1; ; attempt++ {
 		before, err := s.getService(ctx, name)
 		if err != nil {
-			return nil, client.Outcome{}, err
+			return client.Outcome{}, err
 		}
 		spec := before.Spec.CloneVT()
 		spec.Replicas = nil
 		editor.apply(spec)
-		if expectedVersion != 0 {
-			outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, expectedVersion))
-			return before, outcome, err
-		}
-		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, before.Version))
-		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || attempt == maxUpdateAttempts {
-			return before, outcome, err
+		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version)))
+		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
+			return outcome, err
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 var serviceListing = listing[*api.ServiceInfo]{
@@ -45,16 +46,16 @@ func describePending(service *api.ServiceInfo) string {
 
 func describeRollout(service *api.ServiceInfo) string {
 	if service.RolloutMessage == "" {
-		return formatEnum(service.RolloutState)
+		return apijson.FormatEnum(service.RolloutState)
 	}
-	return formatEnum(service.RolloutState) + ": " + service.RolloutMessage
+	return apijson.FormatEnum(service.RolloutState) + ": " + service.RolloutMessage
 }
 
 var taskListing = listing[*api.TaskInfo]{
 	headers: []any{"ID", "NAME", "IMAGE", "NODE", "DESIRED STATE", "CURRENT STATE", "MESSAGE"},
 	getRow: func(task *api.TaskInfo) []any {
 		var id any = task.Id
-		state := formatEnum(task.State)
+		state := apijson.FormatEnum(task.State)
 		if task.Id == 0 {
 			id = "-"
 		} else {
@@ -78,7 +79,7 @@ func getDesiredState(task *api.TaskInfo) string {
 // taskFilterKeys maps each key of --filter to the value of a task that it compares.
 var taskFilterKeys = newChoiceValue(map[string]func(*api.TaskInfo) string{
 	"desired-state": getDesiredState,
-	"state":         func(task *api.TaskInfo) string { return formatEnum(task.State) },
+	"state":         func(task *api.TaskInfo) string { return apijson.FormatEnum(task.State) },
 	"node":          (*api.TaskInfo).GetWorker,
 })
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -21,15 +22,8 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing new output")
 	flags.Uint64Var(&options.TaskID, "task", 0, "only the task with this ID")
-	valueType[uint32]{"string", func(text string) (uint32, error) {
-		if text == "all" {
-			return 0, nil
-		}
-		if count, err := parseCount(text); err == nil && count > 0 {
-			return count, nil
-		}
-		return 0, fmt.Errorf(`expected a positive line count or "all"`)
-	}}.bind(flags, "tail,n", "lines to print from the end of each task's output (default all)", func(count uint32) { options.TailLines = int(count) })
+	valueType[int]{"string", parseTailLines}.bind(flags, "tail,n", "lines to print from the end of each task's output (default all)",
+		func(count int) { options.TailLines = count })
 	raw := flags.Bool("raw", false, "omit the task and worker before each line")
 
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
@@ -59,9 +53,18 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 		}
 		if err == nil && failureCount > 0 {
 			a.printed = true
-			return fmt.Errorf("the output of %d tasks could not be read", failureCount)
+			return fmt.Errorf("the output has %d gaps", failureCount)
 		}
 		return err
 	})
 	return command
+}
+
+// parseTailLines converts Docker's --tail to client.LogOptions.TailLines, in which 0 means all and -1 none.
+func parseTailLines(text string) (int, error) {
+	if strings.EqualFold(text, "all") {
+		return 0, nil
+	}
+	count, err := parseCount(text)
+	return cmp.Or(int(count), -1), err
 }

@@ -7,51 +7,60 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
-// observeDeploy follows a service after a change of its spec. before is the service as it was, or nil for a new one.
-func (s *session) observeDeploy(name string, before *api.ServiceInfo) observer {
-	// A change that replaces no task leaves the state of an earlier rollout in place.
-	isEarlierRollback := before.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
-	return s.observeService(name, func(service *api.ServiceInfo) bool {
-		isRolledBack := service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
-		isEarlierRollback = isEarlierRollback && isRolledBack && service.RolloutMessage == before.RolloutMessage
-		return isRolloutPaused(service) || isRolledBack && !isEarlierRollback
-	})
-}
+// serviceGoal is what a command asked of a service.
+type serviceGoal int
 
-func (s *session) observeRollback(name string) observer {
-	return s.observeService(name, isRolloutPaused)
-}
+const (
+	goalDeploy serviceGoal = iota
+	goalRollback
+	// goalScale concerns the replica count alone, whatever becomes of a rollout.
+	goalScale
+	goalRebalance
+)
 
-// observeScale follows the replica count alone, whatever becomes of a rollout.
-func (s *session) observeScale(name string) observer { return s.observeService(name, nil) }
+func (g serviceGoal) followsRollout() bool { return g == goalDeploy || g == goalRollback }
 
-func (s *session) observeRebalance(name string) observer {
-	observe := s.observeScale(name)
-	return func(ctx context.Context) (observation, error) {
-		current, err := observe(ctx)
-		current.stabilityPeriod = stabilityPeriod
-		return current, err
+func (g serviceGoal) isFailedBy(state api.RolloutState) bool {
+	switch state {
+	case api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED:
+		return g.followsRollout()
+	case api.RolloutState_ROLLOUT_STATE_ROLLED_BACK:
+		// A deploy clears the outcome of an earlier rollout, so this one is its own.
+		return g == goalDeploy
+	default:
+		return false
 	}
 }
 
-func isRolloutPaused(service *api.ServiceInfo) bool {
-	return service.RolloutState == api.RolloutState_ROLLOUT_STATE_PAUSED || service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED
+func (s *session) observeDeploy(name string) observer { return s.observeService(name, goalDeploy) }
+
+func (s *session) observeRollback(name string) observer { return s.observeService(name, goalRollback) }
+
+func (s *session) observeScale(name string) observer { return s.observeService(name, goalScale) }
+
+func (s *session) observeRebalance(name string) observer {
+	return s.observeService(name, goalRebalance)
 }
 
-// observeService follows the tasks of a service and, unless hasRolloutFailed is nil, its rollout.
-func (s *session) observeService(name string, hasRolloutFailed func(*api.ServiceInfo) bool) observer {
+func (s *session) observeService(name string, goal serviceGoal) observer {
+	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
+	earlierFailure, isFirst := "", true
 	return func(ctx context.Context) (observation, error) {
 		service, err := s.getService(ctx, name)
 		if err != nil {
 			return observation{}, fmt.Errorf("the progress of service %s cannot be read: %w", name, err)
 		}
-		if hasRolloutFailed != nil && hasRolloutFailed(service) {
+		if goal.isFailedBy(service.RolloutState) {
 			return observation{}, fmt.Errorf("the rollout of service %s failed: %s", name, describeRollout(service))
 		}
+		if isFirst && !goal.followsRollout() {
+			earlierFailure, isFirst = service.LastFailure, false
+		}
 		completedCount, err := s.countCompletedSlots(ctx, service)
-		return describeProgress(service, completedCount, hasRolloutFailed != nil), err
+		return describeProgress(service, goal, completedCount, earlierFailure), err
 	}
 }
 
@@ -79,8 +88,8 @@ func (s *session) countCompletedSlots(ctx context.Context, service *api.ServiceI
 	return min(count, service.DesiredTasks-service.RunningTasks), nil
 }
 
-func describeProgress(service *api.ServiceInfo, completedCount uint32, followsRollout bool) observation {
-	isRolling := followsRollout && (service.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
+func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount uint32, earlierFailure string) observation {
+	isRolling := goal.followsRollout() && (service.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
 		service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK)
 	desired, running := service.DesiredTasks, service.RunningTasks+completedCount
 	current := observation{
@@ -89,11 +98,12 @@ func describeProgress(service *api.ServiceInfo, completedCount uint32, followsRo
 		total:       desired,
 		hasDeadline: isRolling,
 	}
-	if followsRollout {
+	if goal.followsRollout() {
 		current.completed = service.UpdatedTasks + completedCount
 	}
 	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
-	current.done = current.remaining == 0 && !isRolling
+	isRebalancing := goal == goalRebalance && service.Rebalancing
+	current.done = current.remaining == 0 && !isRolling && !isRebalancing
 	if len(service.Spec.GetTask().GetCommand()) > 0 && completedCount < desired {
 		current.stabilityPeriod = stabilityPeriod
 	}
@@ -102,7 +112,10 @@ func describeProgress(service *api.ServiceInfo, completedCount uint32, followsRo
 		current.description += fmt.Sprintf(", %d complete", completedCount)
 	}
 	if isRolling {
-		current.description += fmt.Sprintf(", %d updated (%s)", service.UpdatedTasks, formatEnum(service.RolloutState))
+		current.description += fmt.Sprintf(", %d updated (%s)", service.UpdatedTasks, apijson.FormatEnum(service.RolloutState))
+	}
+	if isRebalancing {
+		current.description += ", rebalancing"
 	}
 	if service.StoppingTasks > 0 {
 		current.description += fmt.Sprintf(", %d stopping", service.StoppingTasks)
@@ -111,9 +124,9 @@ func describeProgress(service *api.ServiceInfo, completedCount uint32, followsRo
 	case service.StoppingTasks > 0:
 		// A task that stops frees capacity, so nothing is blocked yet.
 	case service.PendingTasks > 0:
-		current.blocker = describePending(service)
+		current.cause, current.isBlocked = describePending(service), true
 	case !isRolling && running < desired && service.LastFailure != "":
-		current.blocker = "the newest task failure is: " + service.LastFailure
+		current.cause, current.isBlocked = service.LastFailure, service.LastFailure != earlierFailure
 	}
 	return current
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 	"github.com/quorate/quorate/internal/devcluster"
 )
 
@@ -126,7 +127,7 @@ func describeOutcome(outcome client.Outcome) object {
 		document["command_id"] = outcome.CommandID
 	}
 	if result := outcome.Result; result != nil {
-		document["code"], document["height"] = formatEnum(result.Code), result.Height
+		document["code"], document["height"] = apijson.FormatEnum(result.Code), result.Height
 	}
 	return document
 }

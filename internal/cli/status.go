@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 func (s *session) getCluster(ctx context.Context) (*api.ClusterInfo, error) {
@@ -98,7 +99,7 @@ func (c *clusterStatus) describe(readErr error) object {
 				manager["error"] = report.Err.Error()
 				return manager
 			}
-			claims := convertMessage(report.Status)
+			claims := apijson.ConvertMessage(report.Status)
 			delete(claims, "evidence")
 			manager["unverified"] = claims
 			return manager
@@ -107,7 +108,7 @@ func (c *clusterStatus) describe(readErr error) object {
 	if readErr != nil {
 		document["error"] = readErr.Error()
 	} else {
-		document["cluster"] = convertMessage(c.cluster)
+		document["cluster"] = apijson.ConvertMessage(c.cluster)
 	}
 	return document
 }
