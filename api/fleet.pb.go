@@ -31,8 +31,10 @@ type FleetRecord struct {
 	QueueSequence   uint64                 `protobuf:"varint,5,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
 	// The token bucket of evictions, in thousandths of a worker.
 	EvictionCredit int64 `protobuf:"varint,6,opt,name=eviction_credit,json=evictionCredit,proto3" json:"eviction_credit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of further blocks that count as busy if no command arrives.
+	BusyBlocks    uint32 `protobuf:"varint,7,opt,name=busy_blocks,json=busyBlocks,proto3" json:"busy_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetRecord) Reset() {
@@ -103,6 +105,13 @@ func (x *FleetRecord) GetQueueSequence() uint64 {
 func (x *FleetRecord) GetEvictionCredit() int64 {
 	if x != nil {
 		return x.EvictionCredit
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetBusyBlocks() uint32 {
+	if x != nil {
+		return x.BusyBlocks
 	}
 	return 0
 }
@@ -1075,14 +1084,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\vfleet.proto\x12\n" +
 	"quorate.v1\x1a\vquery.proto\x1a\n" +
-	"spec.proto\"\xe1\x01\n" +
+	"spec.proto\"\x82\x02\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
 	"\rtask_sequence\x18\x03 \x01(\x04R\ftaskSequence\x12)\n" +
 	"\x10service_sequence\x18\x04 \x01(\x04R\x0fserviceSequence\x12%\n" +
 	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequence\x12'\n" +
-	"\x0feviction_credit\x18\x06 \x01(\x03R\x0eevictionCredit\"\xb7\x02\n" +
+	"\x0feviction_credit\x18\x06 \x01(\x03R\x0eevictionCredit\x12\x1f\n" +
+	"\vbusy_blocks\x18\a \x01(\rR\n" +
+	"busyBlocks\"\xb7\x02\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +

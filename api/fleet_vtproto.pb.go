@@ -30,6 +30,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.ServiceSequence = m.ServiceSequence
 	r.QueueSequence = m.QueueSequence
 	r.EvictionCredit = m.EvictionCredit
+	r.BusyBlocks = m.BusyBlocks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -322,6 +323,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.EvictionCredit != that.EvictionCredit {
+		return false
+	}
+	if this.BusyBlocks != that.BusyBlocks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -784,6 +788,11 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BusyBlocks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyBlocks))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.EvictionCredit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionCredit))
@@ -1693,6 +1702,9 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.EvictionCredit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictionCredit))
 	}
+	if m.BusyBlocks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyBlocks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2181,6 +2193,25 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EvictionCredit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyBlocks", wireType)
+			}
+			m.BusyBlocks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyBlocks |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,6 +11,7 @@ func (f *Fleet) describeService(s *service) *api.ServiceInfo {
 		DesiredTasks: s.getDesiredCount(), PendingTasks: s.getPendingCount(), PendingReason: f.explainPending(s),
 		RolloutState: s.rollout.state, RolloutMessage: s.rollout.message,
 		StoppingTasks: uint32(s.stoppingTasks.Len()), LastFailure: s.lastFailure,
+		Rebalancing: !s.isGlobal() && s.scan.cause != nil,
 	}
 	if !s.isGlobal() {
 		info.Spec.Replicas = new(s.replicas)

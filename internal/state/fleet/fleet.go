@@ -28,33 +28,37 @@ type Fleet struct {
 	serviceSequence uint64
 	queueSequence   uint64
 	evictionCredit  int64
+	busyBlocks      uint32
 	services        table.Array[service]
 	workers         table.Array[worker]
 
 	// Derived from services.
-	servicesByName table.Map[string, uint32]
-	globalServices bitmap.Set
-	backlog        table.Map[uint64, uint32]
-	timers         table.Map[uint64, struct{}]
-	waitGroups     table.Map[string, *waitGroup]
-	taskSpecs      table.Map[string, storedSpec]
-	secretUses     table.Map[string, int]
+	servicesByName  table.Map[string, uint32]
+	removedServices table.Map[string, uint32]
+	globalServices  bitmap.Set
+	backlog         table.Map[uint64, uint32]
+	timers          table.Map[uint64, struct{}]
+	waitGroups      table.Map[string, *waitGroup]
+	taskSpecs       table.Map[string, storedSpec]
+	secretUses      table.Map[string, int]
 
 	// Derived from workers.
-	workersByName table.Map[string, uint32]
-	workersByKey  table.Map[string, uint32]
-	workersByTerm table.Map[string, bitmap.Set]
-	allWorkers    bitmap.Set
-	schedulable   bitmap.Set
-	unreviewed    bitmap.Set
-	evictable     bitmap.Set
-	loads         table.Array[loadChunk]
-	assignments   *merkleNode
+	workersByName     table.Map[string, uint32]
+	workersByKey      table.Map[string, uint32]
+	workersByTerm     table.Map[string, bitmap.Set]
+	workersByCapacity table.Map[uint64, bitmap.Set]
+	allWorkers        bitmap.Set
+	schedulable       bitmap.Set
+	unreviewed        bitmap.Set
+	evictable         bitmap.Set
+	loads             table.Array[loadChunk]
+	assignments       *merkleNode
 
 	totals totals
-	// contended includes every worker that a blocked service could use if it were empty. It only saves work:
-	// any superset gives the same decisions.
-	contended bitmap.Set
+	// satisfiable includes every wait group whose task would fit on some worker if that were empty, and contended
+	// every such worker that has been reviewed. They only save work: any supersets give the same decisions.
+	satisfiable table.Map[string, *config]
+	contended   bitmap.Set
 
 	// owner marks the services, workers and load chunks that this version has copied, and may therefore write.
 	owner uint64
@@ -73,6 +77,7 @@ type totals struct {
 type block struct {
 	height       uint64
 	commandCount int
+	budget       *budget
 	// spent is the work done so far, and limit the value at which the current step must return.
 	spent, limit int
 	// searchCost is charged to the block after a service's turn, so that it never keeps the turn from progressing.
@@ -141,7 +146,8 @@ func (f *Fleet) Fork() *Fleet {
 	fork.servicesByName, fork.backlog, fork.timers = f.servicesByName.Fork(), f.backlog.Fork(), f.timers.Fork()
 	fork.waitGroups, fork.taskSpecs, fork.secretUses = f.waitGroups.Fork(), f.taskSpecs.Fork(), f.secretUses.Fork()
 	fork.workersByName, fork.workersByKey = f.workersByName.Fork(), f.workersByKey.Fork()
-	fork.workersByTerm = f.workersByTerm.Fork()
+	fork.workersByTerm, fork.workersByCapacity = f.workersByTerm.Fork(), f.workersByCapacity.Fork()
+	fork.removedServices, fork.satisfiable = f.removedServices.Fork(), f.satisfiable.Fork()
 	// The lists in fork.block are append-only until EndBlock, so a discarded fork leaves those of f intact.
 	return &fork
 }
@@ -158,7 +164,10 @@ func (f *Fleet) BeginBlock(height uint64, clusterTimeMs int64) {
 
 // EndBlock fires the timers, reconciles within the block's budget, updates the assignments tree, and writes a
 // self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
-func (f *Fleet) EndBlock(hasher io.Writer) Effects {
+func (f *Fleet) EndBlock(hasher io.Writer) Effects { return f.endBlock(hasher, &blockBudget) }
+
+func (f *Fleet) endBlock(hasher io.Writer, available *budget) Effects {
+	f.block.budget = available
 	f.reviewChangedWorkers()
 	f.evictWorkers()
 	f.fireTimers()
@@ -189,7 +198,8 @@ func (f *Fleet) HasWork() bool {
 
 // Summarize returns the counts of services, workers and tasks.
 func (f *Fleet) Summarize() *api.FleetSummary {
-	unfinished := f.totals.unfinishedServices + f.unreviewed.Count()
+	_, timerDue := f.findDueTimer()
+	unfinished := f.totals.unfinishedServices + f.unreviewed.Count() + countIf(timerDue)
 	if !f.areEvictionsPaused() {
 		unfinished += f.evictable.Count()
 	}

@@ -4,7 +4,7 @@ import "github.com/quorate/quorate/api"
 
 // A global service has a slot for each worker that should run it, numbered by the worker's index plus one.
 
-// scanWorkers continues to add and remove the slots of a global service whose constraints are new.
+// scanWorkers continues to add and remove the slots of a global service whose spec is new.
 func (f *Fleet) scanWorkers(s *service) {
 	for s.scan.cause != nil && f.hasBudget() {
 		index, w := f.workers.Seek(s.scan.cursor)
@@ -16,6 +16,8 @@ func (f *Fleet) scanWorkers(s *service) {
 		f.block.spent += slotReadCost
 		if s.needsSlotChange(w) {
 			f.toggleGlobalSlot(s, w, s.scan.cause)
+		} else if sl := s.getSlot(index + 1); sl != nil && sl.phase == phaseUnplaced {
+			f.placeGlobalSlot(s, index+1, *sl.vacate(s.scan.cause))
 		}
 	}
 }

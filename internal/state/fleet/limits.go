@@ -42,8 +42,8 @@ const (
 	restoreSequenceStep = 1 << 36
 )
 
-// The work budget of a block, in units of about 0.2 microseconds. All replicas must agree on these numbers, and on
-// where they are charged.
+// The cost of work, in units of about 0.2 microseconds. All replicas must agree on these numbers, on where they are
+// charged, and on blockBudget.
 const (
 	taskChangeCost = 32
 	slotWriteCost  = 8
@@ -51,22 +51,34 @@ const (
 	// serviceVisitCost covers the copy, hash and queue entry of a service.
 	serviceVisitCost = 32
 
-	// foregroundBudget is for the services that a block's commands changed. Each command adds commandAllowance.
-	foregroundBudget = 1536 * taskChangeCost
-	commandAllowance = 20 * taskChangeCost
-	// The backlog gets what the foreground left of idleBacklogBudget, and at least busyBacklogBudget.
-	idleBacklogBudget = 1280 * taskChangeCost
-	busyBacklogBudget = 384 * taskChangeCost
-	// foregroundQuantum is a service's share of the first round. It doubles with each round.
-	foregroundQuantum = 16 * taskChangeCost
-	backlogQuantum    = 96 * taskChangeCost
-	// reviewBudget is for the tasks of changed workers. Each command adds reviewAllowance.
-	reviewBudget    = 1024 * slotWriteCost
-	reviewAllowance = 16 * slotWriteCost
-	evictionBudget  = 512 * slotWriteCost
-	// maxTimersPerBlock is the number of services that timers queue in one block.
-	maxTimersPerBlock = 512
+	// busyBlockCount is the number of blocks, from one with a command on, in which the backlog gets the smaller budget.
+	busyBlockCount = 8
 )
+
+// budget is the work that a block may do, in cost units.
+type budget struct {
+	// foreground is for the services that the block's commands changed. Each command adds perCommand.
+	foreground, perCommand int
+	// The backlog gets idleBacklog, less what the foreground spent. While commands keep arriving, each block delays
+	// the next ones, so it gets only busyBacklog, plus what the commands left of perCommand.
+	idleBacklog, busyBacklog int
+	// firstQuantum is a service's turn in the first foreground round, and backlogQuantum its turn in the backlog.
+	firstQuantum, backlogQuantum int
+	// review is for the tasks of changed workers. Each command adds reviewPerCommand.
+	review, reviewPerCommand int
+	eviction                 int
+	// timerCount is the number of services that timers may queue.
+	timerCount int
+}
+
+var blockBudget = budget{
+	foreground: 1536 * taskChangeCost, perCommand: 20 * taskChangeCost,
+	idleBacklog: 1024 * taskChangeCost, busyBacklog: 256 * taskChangeCost,
+	firstQuantum: 16 * taskChangeCost, backlogQuantum: 96 * taskChangeCost,
+	review: 1024 * slotWriteCost, reviewPerCommand: 16 * slotWriteCost,
+	eviction:   512 * slotWriteCost,
+	timerCount: 512,
+}
 
 // Timing of the orchestrator.
 const (

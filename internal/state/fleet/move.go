@@ -39,14 +39,12 @@ func (f *Fleet) advanceRebalance(s *service) {
 		case current != nil:
 			s.scan.cursor = index + 1
 			f.rebalanceSlot(s, index+1, current)
-		case s.scan.moved && s.scan.remainingPasses > 1:
+		case s.scan.moved && s.movingCount > 0:
 			// The next pass must not see the load of this pass's predecessors.
-			if s.movingCount == 0 {
-				s.scan.cursor, s.scan.moved = 0, false
-				s.scan.remainingPasses--
-				continue
-			}
 			return
+		case s.scan.moved && s.scan.remainingPasses > 1:
+			s.scan.cursor, s.scan.moved = 0, false
+			s.scan.remainingPasses--
 		default:
 			s.scan = scan{resumeClockMs: s.scan.resumeClockMs}
 			return

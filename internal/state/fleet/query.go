@@ -60,12 +60,16 @@ func (p *pageBuilder) build() error {
 	} else if len(token) > 0 {
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "the page token has %d bytes, expected more than %d", len(token), pageTokenHeaderBytes)
 	}
+	var removed *service
 	if name := p.query.GetService(); name != "" || p.query.GetKind() == api.QueryKind_QUERY_KIND_SERVICE {
 		if !strings.HasPrefix(name, p.servicePrefix) {
 			return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "service %s does not start with the reader's prefix %q", spec.Quote(name), p.servicePrefix)
 		}
+		// The tasks of a removed service stay visible until they have exited.
 		if _, err := p.findServiceByName(name); err != nil {
-			return err
+			if removed = p.findRemovedService(name); removed == nil || p.query.GetKind() != api.QueryKind_QUERY_KIND_TASKS {
+				return err
+			}
 		}
 	}
 	var selected *worker
@@ -80,6 +84,8 @@ func (p *pageBuilder) build() error {
 		p.addWorkers(selected)
 	case kind == api.QueryKind_QUERY_KIND_TASKS && selected != nil:
 		p.addWorkerTasks(selected)
+	case removed != nil:
+		p.addTasks(removed, pagePosition{name: removed.getName(), section: p.start.section, key: p.start.key})
 	case kind == api.QueryKind_QUERY_KIND_TASKS:
 		p.visitServices(p.addTasks)
 	case kind == api.QueryKind_QUERY_KIND_SERVICES:
@@ -109,7 +115,8 @@ func addItem[T api.Message](p *pageBuilder, items *[]T, item T) {
 	p.remainingBytes -= item.SizeVT()
 }
 
-func (p *pageBuilder) selects(name, stack string) bool {
+func (p *pageBuilder) selects(s *service) bool {
+	name, stack := s.getName(), s.config.spec.GetStack()
 	return strings.HasPrefix(name, p.servicePrefix) && cmp.Or(p.query.GetService(), name) == name && cmp.Or(p.query.GetStack(), stack) == stack
 }
 
@@ -123,7 +130,7 @@ func (p *pageBuilder) visitServices(visit func(s *service, start pagePosition) b
 		if name == p.start.name {
 			start = p.start
 		}
-		if s := p.services.Get(index); p.selects(name, s.config.spec.GetStack()) && !visit(s, start) {
+		if s := p.services.Get(index); p.selects(s) && !visit(s, start) {
 			return
 		}
 	}
@@ -237,11 +244,7 @@ func (p *pageBuilder) addEndpoints(s *service, start pagePosition) bool {
 func (p *pageBuilder) addWorkerTasks(w *worker) {
 	first, _ := w.findTaskPosition(p.start.key)
 	for _, t := range w.tasks[first:] {
-		stack := ""
-		if s := p.findService(t.template.serviceID); s != nil {
-			stack = s.config.spec.GetStack()
-		}
-		if !p.selects(t.template.serviceName, stack) {
+		if !p.selects(p.findService(t.template.serviceID)) {
 			continue
 		}
 		if !p.reserve(pagePosition{name: w.spec.GetName(), key: t.id}) {

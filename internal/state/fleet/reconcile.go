@@ -36,15 +36,26 @@ func (f *Fleet) dequeueService(s *service) {
 
 func (f *Fleet) reconcileServices() {
 	f.block.spent, f.block.searchCost = 0, 0
-	f.reconcileForeground(foregroundBudget + f.block.commandCount*commandAllowance)
-	f.reconcileBacklog(max(idleBacklogBudget, f.block.spent+busyBacklogBudget))
+	available := f.block.budget
+	allowance := f.block.commandCount * available.perCommand
+	f.reconcileForeground(available.foreground + allowance)
+
+	limit := available.idleBacklog
+	if f.block.commandCount > 0 {
+		f.busyBlocks = busyBlockCount
+	}
+	if f.busyBlocks > 0 {
+		f.busyBlocks--
+		limit = min(limit, available.busyBacklog+allowance)
+	}
+	f.reconcileBacklog(max(limit, f.block.spent+available.busyBacklog))
 }
 
 // reconcileForeground gives the foreground services turns in rounds, with a quantum that doubles, so that small
 // commands finish first whatever their position in the block.
 func (f *Fleet) reconcileForeground(limit int) {
 	remaining := f.block.foregroundServices
-	for quantum := foregroundQuantum; len(remaining) > 0; quantum *= 2 {
+	for quantum := f.block.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
 		for _, index := range remaining {
 			if s := f.editService(index); f.block.spent >= limit {
@@ -61,7 +72,7 @@ func (f *Fleet) reconcileBacklog(limit int) {
 	for f.wakeWaiters(); f.backlog.Len() > 0 && f.block.spent < limit; f.wakeWaiters() {
 		for count := f.backlog.Len(); count > 0 && f.block.spent < limit; count-- {
 			_, index, _ := f.backlog.Min()
-			if s := f.editService(index); !f.reconcileService(s, f.block.spent+backlogQuantum) {
+			if s := f.editService(index); !f.reconcileService(s, f.block.spent+f.block.budget.backlogQuantum) {
 				f.enqueueService(s)
 			}
 		}
@@ -133,7 +144,7 @@ func (f *Fleet) findDueTimer() (serviceIndex uint32, found bool) {
 }
 
 func (f *Fleet) fireTimers() {
-	for range maxTimersPerBlock {
+	for range f.block.budget.timerCount {
 		index, found := f.findDueTimer()
 		if !found {
 			return

@@ -8,13 +8,14 @@ import "github.com/quorate/quorate/api"
 func (f *Fleet) makeFleetRecord() *api.FleetRecord {
 	return &api.FleetRecord{
 		TimeMs: f.timeMs, ClockMs: f.clockMs, TaskSequence: f.taskSequence, ServiceSequence: f.serviceSequence,
-		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit,
+		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit, BusyBlocks: f.busyBlocks,
 	}
 }
 
 func (f *Fleet) loadFleetRecord(record *api.FleetRecord) {
 	f.timeMs, f.clockMs, f.evictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
 	f.taskSequence, f.serviceSequence, f.queueSequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
+	f.busyBlocks = record.GetBusyBlocks()
 }
 
 func makeWorkerRecord(w *worker) *api.WorkerRecord {
@@ -123,9 +124,7 @@ func (f *Fleet) loadServiceRecord(s *service, record *api.ServiceRecord) {
 	}
 
 	f.totals.replicas += int(s.replicas)
-	if !s.removed {
-		f.setListed(s, true)
-	}
+	f.indexName(s, true)
 	if s.queuePosition = record.GetQueuePosition(); s.queuePosition != 0 {
 		f.backlog.Set(s.queuePosition, s.getIndex())
 	}

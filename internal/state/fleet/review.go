@@ -11,7 +11,7 @@ const creditPerEviction = 1000
 
 // reviewChangedWorkers reviews the workers that this block's commands changed, and then those of earlier blocks.
 func (f *Fleet) reviewChangedWorkers() {
-	f.block.limit = f.block.spent + reviewBudget + f.block.commandCount*reviewAllowance
+	f.block.limit = f.block.spent + f.block.budget.review + f.block.commandCount*f.block.budget.reviewPerCommand
 	for _, index := range f.block.foregroundWorkers {
 		if f.hasBudget() && f.unreviewed.Has(index) {
 			f.reviewWorker(f.editWorker(index), f.workers.Get(index).reviewCause)
@@ -40,7 +40,7 @@ func (f *Fleet) canEvict() bool {
 }
 
 func (f *Fleet) evictWorkers() {
-	for f.block.limit = f.block.spent + evictionBudget; f.canEvict() && f.hasBudget(); {
+	for f.block.limit = f.block.spent + f.block.budget.eviction; f.canEvict() && f.hasBudget(); {
 		f.evictionCredit -= creditPerEviction
 		w := f.editWorker(f.evictable[0].First())
 		w.evicted = true
@@ -65,6 +65,9 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 		default:
 			f.reviewTask(w, t, cause)
 		}
+	}
+	if w.relabeled {
+		f.matchWaitGroups(w)
 	}
 	next := w.workerStatus
 	next.reviewCause, next.relabeled = nil, false

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet/bitmap"
@@ -16,7 +18,7 @@ type service struct {
 	version                  uint64
 	createdAtMs, updatedAtMs int64
 	replicas                 uint32
-	// removed is set from the removal until the last slot is gone.
+	// removed is set from the removal until the last task has exited.
 	removed bool
 	// blocked is set while a task of a replicated service fits on no worker.
 	blocked bool
@@ -121,7 +123,7 @@ func (s *service) isUnfinished() bool {
 		s.wakeClockMs != 0 && (s.updatingCount == 0 || s.getPendingCount() == 0)
 }
 
-// findService returns the service with id, or nil once it has been deleted.
+// findService returns the service with id, or nil. The service of every task exists.
 func (f *Fleet) findService(id uint64) *service {
 	if s := f.services.Get(getServiceIndex(id)); s != nil && s.id == id {
 		return s
@@ -184,19 +186,36 @@ func (f *Fleet) retainConfig(s *service, c *config, delta int) {
 	}
 }
 
-// setListed adds a service to the indexes of the services that have not been removed, or deletes it from them.
-func (f *Fleet) setListed(s *service, listed bool) {
-	if listed {
-		f.servicesByName.Set(s.getName(), s.getIndex())
-	} else {
-		f.servicesByName.Delete(s.getName())
+// indexName adds a service to the indexes of names and of global services, or deletes it from them.
+func (f *Fleet) indexName(s *service, present bool) {
+	names, key := &f.servicesByName, s.getName()
+	if s.removed {
+		names, key = &f.removedServices, makeRemovedKey(key, s.id)
 	}
-	f.globalServices = f.globalServices.With(s.getIndex(), listed && s.isGlobal())
+	if present {
+		names.Set(key, s.getIndex())
+	} else {
+		names.Delete(key)
+	}
+	f.globalServices = f.globalServices.With(s.getIndex(), present && !s.removed && s.isGlobal())
+}
+
+// makeRemovedKey returns a key of Fleet.removedServices. Among equal names, the newest service sorts first.
+func makeRemovedKey(name string, id uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(name+"\x00"), ^id))
+}
+
+// findRemovedService returns the newest removed service with name that still has tasks, or nil.
+func (f *Fleet) findRemovedService(name string) *service {
+	if key, index, _ := f.removedServices.Seek(name + "\x00"); strings.HasPrefix(key, name+"\x00") {
+		return f.services.Get(index)
+	}
+	return nil
 }
 
 // sealService ends a service's part in a block: it updates the totals, and hashes or deletes the record.
 func (f *Fleet) sealService(s *service) {
-	deleted := s.removed && s.slots.Len() == 0 && s.queuePosition == 0
+	deleted := s.removed && s.slots.Len()+s.stoppingTasks.Len() == 0 && s.queuePosition == 0
 	pending, unfinished := s.getPendingCount(), s.isUnfinished() && !deleted
 	f.totals.pendingTasks += int(pending) - int(s.countedPending)
 	f.totals.unfinishedServices += countIf(unfinished) - countIf(s.countedUnfinished)
@@ -204,6 +223,7 @@ func (f *Fleet) sealService(s *service) {
 	s.dirty, s.foreground = false, false
 	if deleted {
 		f.setTimer(s, 0)
+		f.indexName(s, false)
 		f.setConfig(s, nil)
 		f.services.Set(s.getIndex(), nil)
 	}

@@ -138,7 +138,7 @@ func (f *Fleet) createService(next *api.ServiceSpec, replicas uint32, cause *api
 	s := f.insertService(f.serviceSequence<<serviceIndexBits | uint64(f.services.FindFreeIndex()))
 	s.createdAtMs = f.timeMs
 	f.setConfig(s, newConfig(s.id, []*api.Revision{{Revision: 1, Spec: next, CreatedAtMs: f.timeMs}}, nil))
-	f.setListed(s, true)
+	f.indexName(s, true)
 	f.setReplicas(s, replicas, cause)
 	if s.isGlobal() {
 		s.scan = scan{cause: cause}
@@ -178,7 +178,7 @@ func restrictsEqually(a, b *api.ServiceSpec) bool {
 }
 
 func (f *Fleet) addRevision(s *service, next *api.ServiceSpec, fallback *api.Revision, cause *api.Cause) {
-	if s.isGlobal() && !restrictsEqually(next, s.config.spec) {
+	if s.isGlobal() && (!restrictsEqually(next, s.config.spec) || s.phaseCounts[phaseUnplaced] > 0) {
 		s.scan = scan{cause: cause}
 	}
 	kept := s.config.revisions[max(0, len(s.config.revisions)+1-maxRevisions):]
@@ -222,13 +222,14 @@ func (f *Fleet) RemoveService(commandID certificate.Hash, operation *api.RemoveS
 	}
 	cause := f.acceptCommand(commandID)
 	s = f.editService(s.getIndex())
-	f.setListed(s, false)
+	f.indexName(s, false)
 	f.setBlocked(s, false)
 	f.setReplicas(s, 0, cause)
 	if s.isGlobal() {
 		s.resizes = []resize{{cause: cause}}
 	}
 	s.removed, s.rollout, s.scan, s.updatingCount = true, rollout{number: s.rollout.number + 1}, scan{}, 0
+	f.indexName(s, true)
 	f.scheduleService(s, cause)
 	return nil
 }

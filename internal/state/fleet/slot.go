@@ -161,7 +161,7 @@ func (f *Fleet) deferSlots(s *service, p phase) {
 // releaseAwaitingSlot makes the slot vacant that waits for the exit of a stopping task, if there is one.
 func (f *Fleet) releaseAwaitingSlot(t *task) {
 	s := f.findService(t.template.serviceID)
-	if s == nil || s.phaseCounts[phaseAwaitingExit] == 0 {
+	if s.phaseCounts[phaseAwaitingExit] == 0 {
 		return
 	}
 	if sl := s.getSlot(t.slot); sl != nil && sl.phase == phaseAwaitingExit && sl.predecessorID == t.id {

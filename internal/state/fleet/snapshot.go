@@ -89,6 +89,9 @@ func ReadSnapshot(reader *table.Reader) (*Fleet, error) {
 	if reader.Err() != nil {
 		return nil, reader.Err()
 	}
+	for key, group := range loader.waitGroups.All() {
+		loader.matchWorkers(key, group.config)
+	}
 	loader.sealBlock()
 	loader.closeBlock()
 	return loader.Fleet, nil
@@ -171,11 +174,12 @@ func (l *snapshotLoader) loadTask(w *worker, record *api.TaskRecord) error {
 		count >= MaxWorkerTasks || count > 0 && w.tasks[count-1].id >= t.id {
 		return errors.New("its ID is out of order or belongs to another worker")
 	}
-	if !t.isStopping() {
-		s := l.findService(key.serviceID)
-		if s == nil || s.getSlot(t.slot) == nil || s.getSlot(t.slot).taskID != t.id && s.getSlot(t.slot).predecessorID != t.id {
-			return errors.New("it is assigned, but no slot holds it")
-		}
+	s := l.findService(key.serviceID)
+	if s == nil {
+		return errors.New("its service is missing")
+	}
+	if sl := s.getSlot(t.slot); !t.isStopping() && (sl == nil || sl.taskID != t.id && sl.predecessorID != t.id) {
+		return errors.New("it is assigned, but no slot holds it")
 	}
 	if t.cause != nil {
 		encoded := string(api.Encode(t.cause))

@@ -53,11 +53,7 @@ func (f *Fleet) findTask(id uint64) *task {
 	return nil
 }
 
-// editServiceOf returns the writable service of a task. Only a stopping task can outlive its service and get nil.
 func (f *Fleet) editServiceOf(t *task) *service {
-	if f.findService(t.template.serviceID) == nil {
-		return nil
-	}
 	return f.editService(getServiceIndex(t.template.serviceID))
 }
 
@@ -86,9 +82,9 @@ func (f *Fleet) writeTask(previous, next *task) {
 	if before.assigned+after.assigned > 0 {
 		f.countTemplateUse(s, subject.template, after.assigned-before.assigned, after.running-before.running)
 	}
-	if s != nil && after.stopping > before.stopping {
+	if after.stopping > before.stopping {
 		s.stoppingTasks.Set(subject.id, struct{}{})
-	} else if s != nil && after.stopping < before.stopping {
+	} else if after.stopping < before.stopping {
 		s.stoppingTasks.Delete(subject.id)
 	}
 	if added := after.assigned - before.assigned; added != 0 {
@@ -100,7 +96,7 @@ func (f *Fleet) writeTask(previous, next *task) {
 	// A host port stays reserved until the exit is confirmed.
 	if previous == nil || next == nil {
 		for _, port := range subject.template.ports {
-			f.indexTerm(port, w.index, next != nil || w.usesPort(port, nil))
+			indexMember(&f.workersByTerm, port, w.index, next != nil || w.usesPort(port, nil))
 		}
 	}
 	if next == nil || after.assigned < before.assigned {

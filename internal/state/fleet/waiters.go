@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/quorate/quorate/internal/state/fleet/bitmap"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -47,7 +46,7 @@ func (f *Fleet) setBlocked(s *service, blocked bool) {
 	if group, found := f.waitGroups.Get(key); found {
 		next.members = group.members.Fork()
 	} else {
-		f.markContended(s.config)
+		f.matchWorkers(key, s.config)
 	}
 	if blocked {
 		next.members.Set(s.id, s.getIndex())
@@ -57,6 +56,7 @@ func (f *Fleet) setBlocked(s *service, blocked bool) {
 	}
 	if next.members.Len() == 0 {
 		f.waitGroups.Delete(key)
+		f.satisfiable.Delete(key)
 	} else {
 		f.waitGroups.Set(key, next)
 	}
@@ -68,12 +68,38 @@ func (f *Fleet) wakeFirstMember(group *waitGroup) {
 	}
 }
 
-// markContended adds the workers that satisfy the constraints of c to Fleet.contended.
-func (f *Fleet) markContended(c *config) {
+// matchWorkers updates Fleet.satisfiable and Fleet.contended for a new wait group.
+func (f *Fleet) matchWorkers(key string, c *config) {
 	var arena wordArena
-	uncontended := bitmap.AppendDifference(nil, f.allWorkers, f.contended)
-	uncontended = arena.subtract(uncontended, f.filterByConstraints(&arena, uncontended, c))
-	f.contended = bitmap.AppendDifference(nil, f.allWorkers, uncontended)
+	admitted, demand := f.filterByConstraints(&arena, f.allWorkers, c), c.template.demand
+	for capacity, members := range f.workersByCapacity.Ascend(uint64(demand.cpuMillis) << 32) {
+		if uint32(capacity) < demand.memoryMiB {
+			continue
+		}
+		if usable := arena.intersect(admitted, members); len(usable) > 0 {
+			f.satisfiable.Set(key, c)
+			f.contended = f.contended.Union(usable)
+		}
+	}
+}
+
+// matchWaitGroups updates Fleet.satisfiable and Fleet.contended for a worker that is new or has new labels.
+func (f *Fleet) matchWaitGroups(w *worker) {
+	const groupsPerCostUnit = 4
+	f.block.spent += f.waitGroups.Len() / groupsPerCostUnit
+	for key, group := range f.waitGroups.All() {
+		if w.couldRun(group.config) {
+			f.contended = f.contended.With(w.index, true)
+			if !f.satisfiable.Has(key) {
+				f.satisfiable.Set(key, group.config)
+			}
+		}
+	}
+}
+
+// couldRun reports whether a task of c would fit on w if w were empty.
+func (w *worker) couldRun(c *config) bool {
+	return w.getCapacity().covers(c.template.demand) && c.placement.Admits(w.terms)
 }
 
 // markFreed notes that a task that did not fit on w may fit now.
@@ -88,7 +114,8 @@ func (f *Fleet) wakeWaiters() {
 	slices.Sort(f.block.freedWorkers)
 	for _, index := range slices.Compact(f.block.freedWorkers) {
 		w := f.workers.Get(index)
-		if w == nil {
+		// A review frees its worker again.
+		if w == nil || w.reviewCause != nil {
 			continue
 		}
 		f.wakeGlobalSlots(w)
@@ -101,16 +128,16 @@ func (f *Fleet) wakeWaiters() {
 
 // wakeGroups wakes the groups whose task fits on w, and reports whether the task of any would fit if w were empty.
 func (f *Fleet) wakeGroups(w *worker) (contended bool) {
-	capacity := w.getCapacity()
-	for _, group := range f.waitGroups.All() {
-		demand := group.config.template.demand
-		if demand.cpuMillis > capacity.cpuMillis || contended && demand.cpuMillis > w.free.cpuMillis {
+	for key, c := range f.satisfiable.All() {
+		demand := c.template.demand
+		if demand.cpuMillis > w.spec.GetCpuMillis() || contended && demand.cpuMillis > w.free.cpuMillis {
 			break
 		}
-		if contended && !w.free.covers(demand) || !capacity.covers(demand) || !group.config.placement.Admits(w.terms) {
+		if contended && !w.free.covers(demand) || !w.couldRun(c) {
 			continue
 		}
-		if contended = true; w.hasRoomFor(group.config, 0) {
+		if contended = true; w.hasRoomFor(c, 0) {
+			group, _ := f.waitGroups.Get(key)
 			f.wakeFirstMember(group)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet/bitmap"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/table"
 )
 
 // worker is a worker with its tasks.
@@ -41,7 +42,7 @@ type workerStatus struct {
 	down         bool
 	// evicted is set once the rate limit has allowed the replacement of a down worker's tasks.
 	evicted bool
-	// relabeled is set if the labels have changed since the last review.
+	// relabeled is set if the worker was added, or its labels have changed, since the last review.
 	relabeled bool
 }
 
@@ -118,22 +119,23 @@ func (f *Fleet) indexWorkerSpec(w *worker, present bool) {
 	if name, key := w.spec.GetName(), string(w.spec.GetKey()); present {
 		f.workersByName.Set(name, w.index)
 		f.workersByKey.Set(key, w.index)
-		f.contended = f.contended.With(w.index, true)
 	} else {
 		f.workersByName.Delete(name)
 		f.workersByKey.Delete(key)
 	}
 	for _, term := range w.terms {
-		f.indexTerm(term, w.index, present)
+		indexMember(&f.workersByTerm, term, w.index, present)
 	}
+	indexMember(&f.workersByCapacity, uint64(w.spec.GetCpuMillis())<<32|uint64(w.spec.GetMemoryMib()), w.index, present)
 }
 
-func (f *Fleet) indexTerm(term spec.Term, index uint32, present bool) {
-	members, _ := f.workersByTerm.Get(term)
+// indexMember adds a worker to the set under key, or deletes it. Empty sets are not stored.
+func indexMember[K table.Key](sets *table.Map[K, bitmap.Set], key K, index uint32, present bool) {
+	members, _ := sets.Get(key)
 	if members = members.With(index, present); len(members) == 0 {
-		f.workersByTerm.Delete(term)
+		sets.Delete(key)
 	} else {
-		f.workersByTerm.Set(term, members)
+		sets.Set(key, members)
 	}
 }
 

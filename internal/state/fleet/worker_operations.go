@@ -29,7 +29,7 @@ func (f *Fleet) AddWorker(commandID certificate.Hash, workerSpec *api.WorkerSpec
 		return 0, err
 	}
 	index = f.workers.FindFreeIndex()
-	f.insertWorker(index, workerStatus{spec: workerSpec, reviewCause: f.acceptCommand(commandID)})
+	f.insertWorker(index, workerStatus{spec: workerSpec, reviewCause: f.acceptCommand(commandID), relabeled: true})
 	f.block.foregroundWorkers = append(f.block.foregroundWorkers, index)
 	return index, nil
 }
@@ -53,11 +53,11 @@ func (f *Fleet) UpdateWorker(commandID certificate.Hash, operation *api.UpdateWo
 		}
 		next.relabeled = true
 	}
+	// Draining a down worker is the operator's way to evict it in spite of the rate limit and the pause.
+	next.evicted = next.evicted || next.down && next.isDraining()
 	if next == w.workerStatus {
 		return nil
 	}
-	// Draining a down worker is the operator's way to evict it in spite of the rate limit and the pause.
-	next.evicted = next.evicted || next.down && next.isDraining()
 	next.reviewCause = f.acceptCommand(commandID)
 	f.setWorkerStatus(f.editWorker(w.index), next)
 	f.block.foregroundWorkers = append(f.block.foregroundWorkers, w.index)

@@ -63,11 +63,12 @@ func (c *Counters) NewCursor() Cursor { return Cursor{rows: c.rows, stride: c.wi
 func (c *Cursor) Seek(index uint32) Planes {
 	// Gallop: most calls advance by at most one row, and a few skip many.
 	for step := c.stride; len(c.rows) > 0 && c.rows[0] < uint64(index); {
-		if step < len(c.rows) && c.rows[step] <= uint64(index) {
+		switch {
+		case step < len(c.rows) && c.rows[step] <= uint64(index):
 			c.rows, step = c.rows[step:], 2*step
-		} else if step > c.stride {
+		case step > c.stride:
 			step /= 2
-		} else {
+		default:
 			c.rows = c.rows[step:]
 		}
 	}

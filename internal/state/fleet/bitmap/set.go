@@ -88,6 +88,20 @@ func (s Set) All() iter.Seq[uint32] {
 	}
 }
 
+// Union returns the members that are in s or in other.
+func (s Set) Union(other Set) Set {
+	union := make(Set, 0, max(len(s), len(other)))
+	for _, word := range other {
+		rest := s.skipTo(word.Index)
+		union, s = append(union, s[:len(s)-len(rest)]...), rest
+		if len(s) > 0 && s[0].Index == word.Index {
+			word.Bits, s = word.Bits|s[0].Bits, s[1:]
+		}
+		union = append(union, word)
+	}
+	return append(union, s...)
+}
+
 // AppendIntersection appends to output the words of the members that are in both a and b.
 func AppendIntersection(output, a, b Set) Set {
 	if len(b) < len(a) {

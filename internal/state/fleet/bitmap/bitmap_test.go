@@ -1,0 +1,89 @@
+package bitmap
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+const memberLimit = 3000
+
+func makeRandomSet(random *rand.Rand) (set Set, members map[uint32]bool) {
+	members = map[uint32]bool{}
+	for range random.IntN(1 << random.IntN(12)) {
+		member, present := random.Uint32N(memberLimit), random.IntN(4) > 0
+		set, members[member] = set.With(member, present), present
+	}
+	return set, members
+}
+
+func requireMembers(t *testing.T, set Set, isMember func(uint32) bool) {
+	t.Helper()
+	var expected []uint32
+	for member := range uint32(memberLimit) {
+		if isMember(member) {
+			expected = append(expected, member)
+		}
+		if set.Has(member) != isMember(member) {
+			t.Fatalf("Has(%d) is %t", member, set.Has(member))
+		}
+	}
+	hasEmptyWord := slices.ContainsFunc(set, func(word Word) bool { return word.Bits == 0 })
+	if actual := slices.Collect(set.All()); !slices.Equal(actual, expected) || set.Count() != len(expected) || hasEmptyWord {
+		t.Fatalf("got %v, expected members %v", set, expected)
+	}
+}
+
+func TestSetOperationsAgreeWithMaps(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 100 {
+		a, inA := makeRandomSet(random)
+		b, inB := makeRandomSet(random)
+		requireMembers(t, a.Union(b), func(member uint32) bool { return inA[member] || inB[member] })
+		requireMembers(t, AppendIntersection(nil, a, b), func(member uint32) bool { return inA[member] && inB[member] })
+		requireMembers(t, AppendDifference(nil, a, b), func(member uint32) bool { return inA[member] && !inB[member] })
+		requireMembers(t, a, func(member uint32) bool { return inA[member] })
+	}
+}
+
+func TestCountersAgreeWithAnArrayAndLeaveTheirParentIntact(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var counters Counters
+	var expected [memberLimit]uint32
+	for range 100 {
+		parent, parentExpected := counters, expected
+		counters = parent.Fork()
+		for range 10 {
+			member, value := random.Uint32N(memberLimit)/37*37, random.Uint32N(1<<random.IntN(10))
+			counters.Add(member, int(value)-int(expected[member]))
+			expected[member] = value
+		}
+		set, members := makeRandomSet(random)
+		var sum uint32
+		for member := range uint32(memberLimit) {
+			if counters.Get(member) != expected[member] || parent.Get(member) != parentExpected[member] {
+				t.Fatalf("counter %d is %d and %d in the parent", member, counters.Get(member), parent.Get(member))
+			}
+			if members[member] {
+				sum += expected[member]
+			}
+		}
+		if counters.Sum(set) != sum {
+			t.Fatalf("the sum is %d, expected %d", counters.Sum(set), sum)
+		}
+		requireMembers(t, counters.AppendMembers(nil), func(member uint32) bool { return expected[member] > 0 })
+	}
+}
+
+func TestSelectExtreme(t *testing.T) {
+	planes := make(Planes, 3)
+	for position, value := range []uint32{5, 2, 7, 2, 0, 5} {
+		planes.Set(uint32(position), value)
+	}
+	if value, mask := planes.SelectExtreme(0b101111, false); value != 2 || mask != 0b001010 {
+		t.Errorf("the lowest is %d at %b", value, mask)
+	}
+	if value, mask := planes.SelectExtreme(0b111011, true); value != 5 || mask != 0b100001 {
+		t.Errorf("the highest is %d at %b", value, mask)
+	}
+}

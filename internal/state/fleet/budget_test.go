@@ -1,0 +1,149 @@
+package fleet
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+func TestCommandsInOneBlockShareTheChangesOfAService(t *testing.T) {
+	for name, test := range map[string]struct {
+		targets  []uint32
+		expected []int
+	}{
+		"up twice":          {[]uint32{10, 12}, []int{5, 2}},
+		"down twice":        {[]uint32{3, 0}, []int{2, 3}},
+		"partly taken back": {[]uint32{8, 12, 10}, []int{3, 2, 0}},
+		"fully taken back":  {[]uint32{9, 5}, []int{0, 0}},
+		"reversed":          {[]uint32{9, 2}, []int{0, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := newRolloutSimulation(t, 5, nil)
+			var ids []certificate.Hash
+			changes := s.runBlock(func(f *Fleet) {
+				for _, target := range test.targets {
+					ids = append(ids, s.submitScale(f, "web", target))
+				}
+			}).TaskChanges
+			total := 0
+			for position, expected := range test.expected {
+				count := countDirectChanges(changes, ids[position])
+				s.require(count == expected, "command %d caused %d changes, expected %d", position, count, expected)
+				total += count
+			}
+			s.require(total == len(changes), "%d changes, of which %d are attributed", len(changes), total)
+		})
+	}
+}
+
+// requireOwnBlockEffect checks that a scale and a drain take effect in the block that contains them.
+func (s *simulation) requireOwnBlockEffect(drained string, before func(*Fleet)) []TaskChange {
+	s.t.Helper()
+	var scaleID, drainID certificate.Hash
+	replicas := s.getService("small").GetDesiredTasks()
+	changes := s.runBlock(func(f *Fleet) {
+		before(f)
+		scaleID, drainID = s.submitScale(f, "small", replicas+10), s.submitAvailability(f, drained, drain)
+	}).TaskChanges
+	s.require(countDirectChanges(changes, scaleID) == 10, "the scale caused %d of 10 changes", countDirectChanges(changes, scaleID))
+	s.require(countDirectChanges(changes, drainID) > 0, "the drain started no replacement")
+	s.require(len(changes) <= 2500, "one block made %d changes", len(changes))
+	return changes
+}
+
+func newLargeSimulation(t *testing.T) *simulation {
+	s := newSimulation(t)
+	s.checked = false
+	s.addWorkers(0, 400, nil)
+	s.deployService(makeServiceSpec("small", "v1", 400))
+	return s
+}
+
+func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALargeDeploy(t *testing.T) {
+	s := newLargeSimulation(t)
+	var largeID certificate.Hash
+	changes := s.requireOwnBlockEffect("worker-1", func(f *Fleet) { largeID = s.submitDeploy(f, makeServiceSpec("large", "v1", 100_000)) })
+	changes = append(changes, s.requireOwnBlockEffect("worker-2", func(*Fleet) {})...)
+	for s.fleet.HasWork() {
+		changes = append(changes, s.runBlock(nil).TaskChanges...)
+	}
+	s.require(countDirectChanges(changes, largeID) == 100_000, "%d deferred starts kept their cause", countDirectChanges(changes, largeID))
+}
+
+func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALostRegion(t *testing.T) {
+	s := newLargeSimulation(t)
+	s.deployService(makeServiceSpec("large", "v1", 40_000))
+	s.runUntilSettled()
+	s.setWorkersDown(true, listIndexes(100, 4)...)
+	s.timeMs += 1000
+	s.requireOwnBlockEffect("worker-1", func(*Fleet) {})
+	s.require(s.fleet.HasWork(), "the evictions were no backlog")
+}
+
+func TestOrdinaryLargeCommandFinishesInItsOwnBlock(t *testing.T) {
+	s := newLargeSimulation(t)
+	s.deployService(makeServiceSpec("large", "v1", 100_000))
+	var id certificate.Hash
+	changes := s.runBlock(func(f *Fleet) { id = s.submitScale(f, "small", 1200) }).TaskChanges
+	s.require(countDirectChanges(changes, id) == 800, "%d of 800 changes happened", countDirectChanges(changes, id))
+}
+
+// listWrittenServices returns the services that differ from those of parent.
+func listWrittenServices(parent, next *Fleet) (names []string) {
+	for index, s := range next.services.Ascend(0) {
+		if parent.services.Get(index) != s {
+			names = append(names, s.getName())
+		}
+	}
+	return names
+}
+
+func TestUnschedulableServicesAreNotVisitedByUnrelatedBlocks(t *testing.T) {
+	s := newLargeSimulation(t)
+	s.runBlock(func(f *Fleet) {
+		for number := range 1000 {
+			service := makeServiceSpec(fmt.Sprintf("blocked-%d", number), "v1", 10)
+			if service.Task.MemoryMib = 1 << 20; number%2 == 0 {
+				service.Task.MemoryMib, service.Placement = 1, &api.Placement{Constraints: []string{fmt.Sprintf("node.labels.gpu==%d", number)}}
+			}
+			s.submitDeploy(f, service)
+		}
+	})
+	s.runUntilSettled()
+	parent := s.fleet
+	s.scaleService("small", 100)
+	s.runUntilSettled()
+	s.require(len(listWrittenServices(parent, s.fleet)) == 1 && s.fleet.satisfiable.Len() == 0, "the blocks visited blocked services")
+	s.require(s.fleet.Summarize().GetPendingTasks() == 10_000, "summary: %v", s.fleet.Summarize())
+}
+
+func TestFreedCapacityWakesOnlyTheServicesThatItCanHold(t *testing.T) {
+	s := newRegionalSimulation(t, 1)
+	s.runBlock(func(f *Fleet) {
+		for number := range 100 {
+			service := makeServiceSpec(fmt.Sprintf("job-%d", number), "v1", 1)
+			service.Task.CpuMillis = 32000
+			s.submitDeploy(f, service)
+		}
+	})
+	parent := s.fleet
+	s.scaleService("job-0", 0)
+	written := fmt.Sprint(listWrittenServices(parent, s.fleet))
+	s.require(written == "[job-0 job-1 job-2]" && len(s.listAssignedTasks("job-1")) == 1, "the block visited %s", written)
+}
+
+func TestRestoreKeepsAssignmentsAndSkipsTaskIDs(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 4, nil)
+	_, before, _ := s.fleet.GetAssignment(0)
+	newestID := s.listTasks("web")[3].GetId()
+	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
+	s.requireNoError(err)
+	s.fleet, s.height = restored, 0
+	s.requireChanges(s.runBlock((*Fleet).PrepareRestore).TaskChanges, 0, 0, byCommand)
+	_, after, _ := s.fleet.GetAssignment(0)
+	s.require(bytes.Equal(before, after), "the restore changed an assignment")
+	s.require(s.scaleService("web", 5).TaskChanges[0].TaskID > newestID+restoreSequenceStep<<workerIndexBits, "a task ID of the old cluster may be reused")
+}

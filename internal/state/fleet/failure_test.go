@@ -1,0 +1,214 @@
+package fleet
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func (s *simulation) setWorkersDown(down bool, indexes ...uint32) Effects {
+	return s.runBlock(func(f *Fleet) {
+		for _, index := range indexes {
+			if down {
+				f.SetWorkerDown(index)
+			} else {
+				f.SetWorkerUp(index)
+			}
+		}
+	})
+}
+
+func listIndexes(count, step uint32) (indexes []uint32) {
+	for position := range count {
+		indexes = append(indexes, position*step)
+	}
+	return indexes
+}
+
+func TestEmptyBlocksAndTimeJumpsMoveNoTask(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 8, nil)
+	root := s.fleet.AssignmentsRoot()
+	for _, elapsedMs := range []int64{0, 250, 3_600_000, -5000} {
+		effects := s.runStep(elapsedMs)
+		s.require(len(effects.TaskChanges)+len(effects.Events) == 0 && s.fleet.AssignmentsRoot() == root, "an idle block had effects: %+v", effects)
+	}
+}
+
+func TestDrainStartsTheReplacementFirstAndSaysWhatBlocksIt(t *testing.T) {
+	s := newRegionalSimulation(t, 1)
+	s.deployService(makeServiceSpec("web", "v1", 1))
+	s.runUntilSettled()
+	s.setAvailability("worker-0", drain)
+	s.require(len(s.runUntilSettled()) == 0 && s.getService("web").GetRunningTasks() == 1, "the drain stopped the only replica")
+	s.requireContains(s.getWorker("worker-0").GetMessage(), "replacement of web.1: no suitable worker among 1: down, drained or paused on 1")
+
+	s.requireChanges(s.addWorkers(1, 1, nil).TaskChanges, 1, 0, continuation)
+	s.requireContains(s.getWorker("worker-0").GetMessage(), "on worker worker-1 has not started")
+	s.requireChanges(s.runStep(0).TaskChanges, 0, 1, continuation)
+	s.require(s.getWorker("worker-0").GetTaskCount() == 0 && s.listAssignedTasks("web")[0].GetSlot() == 1, "tasks: %v", s.listTasks("web"))
+}
+
+func TestDrainMovesBatchesWithinTheDisruptionBudget(t *testing.T) {
+	s := newRegionalSimulation(t, 2)
+	service := makeServiceSpec("web", "v1", 12)
+	service.MaxDisruptions = 2
+	s.deployService(service)
+	s.deployService(makeServiceSpec("default", "v1", 12))
+	s.runUntilSettled()
+	s.requireChanges(s.setAvailability("worker-0", drain).TaskChanges, 2+3, 0, byCommand)
+	s.requireChanges(s.runStep(0).TaskChanges, 2+3, 2+3, continuation)
+
+	// Activating the worker keeps the tasks whose move has not begun.
+	s.setAvailability("worker-0", active)
+	s.requireChanges(s.runUntilSettled(), 0, 2+3, continuation)
+	s.require(s.getWorker("worker-0").GetTaskCount() == 2, "worker: %v", s.getWorker("worker-0"))
+}
+
+func TestReturningRegionKeepsItsTasksUntilTheirReplacementsRun(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 8, nil)
+	s.timeMs += 1000
+	s.requireChanges(s.setWorkersDown(true, 0).TaskChanges, 2, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
+	endpoints := s.readAllPages(&api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS}).GetEndpoints()
+	s.require(s.getService("web").GetRunningTasks() == 6 && len(endpoints) == 6, "lost tasks count as running")
+
+	s.requireChanges(s.setWorkersDown(false, 0).TaskChanges, 0, 0, continuation)
+	s.require(s.getService("web").GetRunningTasks() == 8, "the surviving tasks do not count: %v", s.getService("web"))
+	s.requireChanges(s.runUntilSettled(), 0, 2, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
+	s.require(s.fleet.Summarize().GetStoppingTasks() == 0 && s.fleet.Summarize().GetRunningTasks() == 8, "summary: %v", s.fleet.Summarize())
+}
+
+func TestReturningWorkerKeepsTasksThatFitNowhereElse(t *testing.T) {
+	s := newRegionalSimulation(t, 1)
+	s.deployService(makeServiceSpec("web", "v1", 2))
+	s.runUntilSettled()
+	s.setWorkersDown(true, 0)
+	s.require(s.getService("web").GetPendingTasks() == 2, "service: %v", s.getService("web"))
+	s.require(len(s.setWorkersDown(false, 0).TaskChanges)+len(s.runUntilSettled()) == 0, "the worker's return restarted tasks")
+}
+
+func TestEvictionsAreRateLimited(t *testing.T) {
+	s := newRegionalSimulation(t, 100)
+	s.deployService(makeServiceSpec("web", "v1", 100))
+	s.runUntilSettled()
+	s.setWorkersDown(true, listIndexes(25, 4)...)
+	s.require(s.fleet.evictable.Count() == 25-minEvictionRate, "%d workers wait for eviction", s.fleet.evictable.Count())
+	s.runStep(500)
+	s.require(s.fleet.evictable.Count() == 25-minEvictionRate*3/2, "%d workers wait for eviction", s.fleet.evictable.Count())
+	s.runUntilSettled()
+	s.require(s.getService("web").GetRunningTasks() == 100 && s.countTasksBy("web", (*api.WorkerSpec).GetRegion)["north"] == 0, "the lost region has tasks")
+}
+
+func TestEvictionsPauseWhileMostWorkersAreDown(t *testing.T) {
+	s := newRegionalSimulation(t, 8)
+	s.deployService(makeServiceSpec("web", "v1", 8))
+	s.runUntilSettled()
+	effects := s.setWorkersDown(true, listIndexes(6, 1)...)
+	s.require(slices.ContainsFunc(effects.Events, func(event Event) bool { return event.Action == "evictions.paused" }), "events: %v", effects.Events)
+	s.require(len(effects.TaskChanges)+len(s.runStep(1000).TaskChanges) == 0 && s.isSettled(), "tasks moved during the pause")
+	s.requireContains(s.getWorker("worker-0").GetMessage(), "evictions are paused because 6 of 8 workers are down")
+
+	s.requireChanges(s.setAvailability("worker-0", drain).TaskChanges, 1, 0, byCommand)
+	s.requireChanges(s.setWorkersDown(false, 1, 2).TaskChanges, 3, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
+}
+
+func TestFlappingWorkersCannotMultiplyTasksDuringARollout(t *testing.T) {
+	s, service := newRolloutSimulation(t, 4, &api.UpdatePolicy{StartFirst: true, Parallelism: new(uint32(2))})
+	s.deployImage(service, "hang")
+	for round := range uint32(100) {
+		s.timeMs += 500
+		s.setWorkersDown(true, round%4)
+		s.runStep(500)
+		s.setWorkersDown(false, round%4)
+		s.runStep(0)
+		perSlot := map[uint32]int{}
+		for _, info := range s.listAssignedTasks("web") {
+			perSlot[info.GetSlot()]++
+			s.require(perSlot[info.GetSlot()] <= 2, "round %d: slot %d has more than two assigned tasks", round, info.GetSlot())
+		}
+		s.require(len(s.listTasks("web")) <= 12, "round %d: tasks accumulate: %v", round, s.listTasks("web"))
+	}
+}
+
+func TestCrashLoopBacksOffAndKeepsStateBounded(t *testing.T) {
+	s := newRegionalSimulation(t, 2)
+	s.deployService(makeServiceSpec("web", "crash", 1))
+	var delaysMs []int64
+	var snapshotSize int
+	for exit := range 4 * maxExits {
+		s.requireChanges(s.runStep(0).TaskChanges, 0, 1, api.CauseKind_CAUSE_KIND_TASK_EXIT)
+		exitedMs := s.timeMs
+		s.checked = false
+		s.runUntil(1000, func() bool { return s.fleet.Summarize().GetStartingTasks() == 1 })
+		s.require(s.listAssignedTasks("web")[0].GetSlot() == 1, "the restart changed the slot")
+		if delaysMs = append(delaysMs, s.timeMs-exitedMs); exit == 2*maxExits {
+			snapshotSize = len(encodeSnapshot(s.fleet))
+		}
+	}
+	s.require(slices.Equal(delaysMs[:6], []int64{5000, 10_000, 20_000, 40_000, 60_000, 60_000}), "restart delays: %v", delaysMs)
+	s.require(len(s.listTasks("web")) == 1+maxExits && len(encodeSnapshot(s.fleet)) < snapshotSize+100, "the history grows")
+}
+
+func TestRestartPolicies(t *testing.T) {
+	for name, test := range map[string]struct {
+		policy           *api.RestartPolicy
+		exitCode         int32
+		expectedRestarts int
+	}{
+		"any":                   {&api.RestartPolicy{}, 0, 5},
+		"none":                  {&api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}, 1, 0},
+		"on failure, succeeded": {&api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_ON_FAILURE}, 0, 0},
+		"on failure, failed":    {&api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_ON_FAILURE}, 1, 5},
+		"maximum attempts":      {&api.RestartPolicy{MaxAttempts: 2}, 1, 2},
+		"attempts in a window":  {&api.RestartPolicy{MaxAttempts: 1, WindowMs: 1500}, 1, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, service := newRegionalSimulation(t, 1), makeServiceSpec("job", "v1", 1)
+			service.Restart, test.policy.DelayMs = test.policy, new(uint32(0))
+			s.deployService(service)
+			restarts := 0
+			for ; restarts < 5; restarts++ {
+				s.applyFacts(&api.TaskFact{TaskId: s.listAssignedTasks("job")[0].GetId(), Exited: true, ExitCode: test.exitCode})
+				s.runStep(1000)
+				if s.runStep(1000); len(s.listAssignedTasks("job")) == 0 {
+					break
+				}
+			}
+			s.require(restarts == test.expectedRestarts && s.fleet.Summarize().GetUnfinishedWork() == 0, "%d restarts, expected %d", restarts, test.expectedRestarts)
+		})
+	}
+}
+
+func TestRemovedWorkerLosesItsTasksAndFreesItsIndex(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 4, nil)
+	counter := s.fleet.GetChangeCounter(1)
+	effects := s.runBlock(func(f *Fleet) {
+		_, err := f.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: "worker-1"})
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "is up and has 1 tasks")
+		_, err = f.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: "worker-1", Force: true})
+		s.requireNoError(err)
+	})
+	s.requireChanges(effects.TaskChanges, 1, 1, byCommand)
+	assignment, _, _ := s.fleet.GetAssignment(1)
+	_, found := s.fleet.GetTaskProgress(effects.TaskChanges[0].TaskID)
+	s.require(assignment == nil && !found && slices.Contains(effects.ChangedWorkers, 1), "the removed worker left state behind")
+	s.addWorkers(1, 1, nil)
+	s.require(s.fleet.GetChangeCounter(1) > counter, "the change counter of the key fell from %d to %d", counter, s.fleet.GetChangeCounter(1))
+}
+
+func TestStoppingTaskIsListedUntilItsExitIsConfirmed(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 1, nil)
+	id := s.runBlock(func(f *Fleet) {
+		s.requireNoError(f.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "web"}))
+	}).TaskChanges[0].TaskID
+	var listed []uint64
+	for stopping, removedAt := range s.fleet.ListStoppingTasks(0) {
+		listed = append(listed, stopping, removedAt)
+	}
+	progress, _ := s.fleet.GetTaskProgress(id)
+	s.require(slices.Equal(listed, []uint64{id, s.fleet.GetChangeCounter(0)}) && progress.Stopping && progress.Started, "listed %v with %+v", listed, progress)
+	s.require(!s.fleet.HasService("web") && s.listTasks("web")[0].GetState() == api.TaskState_TASK_STATE_STOPPING, "the removed service hides its task")
+	s.runStep(0)
+	result := s.fleet.Query(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: "web"}, "")
+	s.require(result.GetCode() == api.ResultCode_RESULT_CODE_NOT_FOUND && s.fleet.services.Len() == 0, "the service outlives its last task")
+}

@@ -1,0 +1,16 @@
+package fleet
+
+import (
+	"flag"
+	"testing"
+)
+
+// TestMain fixes the seed of the property tests. The flags -rapid.seed and -rapid.checks override it and the count.
+func TestMain(m *testing.M) {
+	for name, value := range map[string]string{"rapid.seed": "1", "rapid.nofailfile": "true"} {
+		if err := flag.Set(name, value); err != nil {
+			panic(err)
+		}
+	}
+	m.Run()
+}

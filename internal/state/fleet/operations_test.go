@@ -1,0 +1,182 @@
+package fleet
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+func TestRejectedOperationsChangeNothing(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 2, nil)
+	s.deployService(&api.ServiceSpec{Name: "agent", Global: true, Task: &api.TaskSpec{Image: "v1"}})
+	var id certificate.Hash
+	deploy := func(mode api.WriteMode, service *api.ServiceSpec) func(*Fleet) error {
+		return func(f *Fleet) error {
+			_, err := f.DeployService(id, &api.DeployService{Spec: service, Mode: mode}, s.resolveSecret)
+			return err
+		}
+	}
+	scale := func(name string, replicas uint32) func(*Fleet) error {
+		return func(f *Fleet) error {
+			_, err := f.ScaleService(id, &api.ScaleService{Name: name, Replicas: replicas})
+			return err
+		}
+	}
+	addWorker := func(name string, keyNumber int) func(*Fleet) error {
+		return func(f *Fleet) error {
+			_, err := f.AddWorker(id, &api.WorkerSpec{Name: name, Key: makeWorkerSpec(keyNumber).GetKey()})
+			return err
+		}
+	}
+	update := func(operation *api.UpdateWorker) func(*Fleet) error {
+		return func(f *Fleet) error { return f.UpdateWorker(id, operation) }
+	}
+	const invalid, missing = api.ResultCode_RESULT_CODE_INVALID, api.ResultCode_RESULT_CODE_NOT_FOUND
+	const conflict, quota = api.ResultCode_RESULT_CODE_CONFLICT, api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED
+	withSecret := &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "v2", Secrets: []*api.SecretReference{{Name: "key"}}}}
+
+	_, _, emptyHash := s.executeBlock(s.fleet, func(f *Fleet) *Fleet { return f })
+	for _, test := range []struct {
+		operation func(*Fleet) error
+		code      api.ResultCode
+		message   string
+	}{
+		{deploy(0, nil), invalid, `service name "" is invalid`},
+		{deploy(9, makeServiceSpec("web", "v2", 1)), invalid, "unknown write mode 9"},
+		{deploy(api.WriteMode_WRITE_MODE_CREATE, makeServiceSpec("web", "v2", 1)), conflict, "already exists"},
+		{deploy(api.WriteMode_WRITE_MODE_UPDATE, makeServiceSpec("new", "v2", 1)), missing, "does not exist"},
+		{deploy(0, makeServiceSpec("agent", "v2", 1)), conflict, "between replicated and global"},
+		{deploy(0, withSecret), missing, `secret "key" does not exist`},
+		{deploy(0, makeServiceSpec("new", "v1", math.MaxUint32)), quota, "4294967295 replicas exceed the quota of 250000"},
+		{scale("web", MaxServiceReplicas+1), quota, "250001 replicas exceed"},
+		{scale("agent", 2), invalid, "cannot be scaled"},
+		{scale("no\x1b[2J", 2), missing, `service "no\x1b[2J" does not exist`},
+		{func(f *Fleet) error { return f.RemoveService(id, nil) }, missing, "does not exist"},
+		{func(f *Fleet) error { return f.RebalanceService(id, &api.RebalanceService{Name: "agent"}) }, invalid, "cannot be rebalanced"},
+		{addWorker("worker-0", 9), conflict, "already exists"},
+		{addWorker("new", 0), conflict, `already belongs to worker "worker-0"`},
+		{update(&api.UpdateWorker{Name: "nobody"}), missing, "does not exist"},
+		{update(&api.UpdateWorker{Name: "worker-0", Availability: new(api.Availability(7))}), invalid, "unknown availability 7"},
+		{update(&api.UpdateWorker{Name: "worker-0", Availability: new(drain), RemoveLabels: []string{"disk"}}), missing, `has no label "disk"`},
+	} {
+		_, _, hash := s.executeBlock(s.fleet, func(f *Fleet) *Fleet {
+			s.requireRejection(test.operation(f), test.code, test.message)
+			return f
+		})
+		s.require(hash == emptyHash, "the rejection %q wrote to the state", test.message)
+	}
+}
+
+func TestTotalQuotasAreFreedByRemoval(t *testing.T) {
+	s := newSimulation(t)
+	s.runBlock(func(f *Fleet) {
+		for number := range MaxTotalReplicas / MaxServiceReplicas {
+			s.submitDeploy(f, makeServiceSpec(fmt.Sprint(number), "v1", MaxServiceReplicas))
+		}
+		_, err := f.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeServiceSpec("more", "v1", 1)}, s.resolveSecret)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "would have 1000001 replicas")
+		s.requireNoError(f.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "0"}))
+		s.submitDeploy(f, makeServiceSpec("more", "v1", 1))
+	})
+	s.requireContains(s.getService("more").GetPendingReason(), "the cluster has no workers")
+}
+
+// newMixedSimulation has running, pending, stopping and exited tasks, a rollout and a drain.
+func newMixedSimulation(t *testing.T) *simulation {
+	s, service := newRolloutSimulation(t, 5, &api.UpdatePolicy{StartFirst: true})
+	s.secretVersions["key"] = 1
+	limited := makeServiceSpec("shop_api", "v1", 7)
+	limited.Stack, limited.Placement = "shop", &api.Placement{MaxReplicasPerWorker: 1}
+	limited.Task.Secrets = []*api.SecretReference{{Name: "key"}}
+	s.deployService(limited)
+	s.deployService(makeServiceSpec("job", "crash", 2))
+	s.deployService(&api.ServiceSpec{Name: "agent", Global: true, Task: &api.TaskSpec{Image: "v1"}})
+	s.runStep(100)
+	s.deployImage(service, "v2")
+	s.setAvailability("worker-2", drain)
+	s.scaleService("web", 4)
+	return s
+}
+
+func TestPagesAddUpToTheWholeAnswer(t *testing.T) {
+	s := newMixedSimulation(t)
+	for _, query := range []*api.Query{
+		{Kind: api.QueryKind_QUERY_KIND_SERVICES}, {Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "shop_api"},
+		{Kind: api.QueryKind_QUERY_KIND_TASKS}, {Kind: api.QueryKind_QUERY_KIND_TASKS, Stack: "shop"},
+		{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: "worker-0"}, {Kind: api.QueryKind_QUERY_KIND_WORKERS},
+		{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS},
+	} {
+		whole := s.readAllPages(query)
+		for query.Limit = 1; query.Limit <= 3; query.Limit++ {
+			s.require(s.readAllPages(query).EqualVT(whole), "the pages of %v differ from the whole answer", query)
+		}
+		query.Limit = 1
+		s.require(s.fleet.Query(query, "").GetNextPageToken() != nil, "%v fits on a page of one item", query)
+	}
+}
+
+func TestQueriesHonorTheReadersPrefix(t *testing.T) {
+	s := newMixedSimulation(t)
+	for _, query := range []*api.Query{
+		{Kind: api.QueryKind_QUERY_KIND_SERVICES}, {Kind: api.QueryKind_QUERY_KIND_TASKS}, {Kind: api.QueryKind_QUERY_KIND_WORKERS},
+		{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: "worker-0"}, {Kind: api.QueryKind_QUERY_KIND_ENDPOINTS},
+	} {
+		encoded := api.Encode(s.fleet.Query(query, "shop_"))
+		s.require(bytes.Contains(encoded, []byte("shop_api")) && !bytes.Contains(encoded, []byte("web")), "%v answers %q", query, encoded)
+	}
+	for code, query := range map[api.ResultCode]*api.Query{
+		api.ResultCode_RESULT_CODE_PERMISSION_DENIED: {Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "web"},
+		api.ResultCode_RESULT_CODE_NOT_FOUND:         {Kind: api.QueryKind_QUERY_KIND_TASKS, Service: "shop_missing"},
+		api.ResultCode_RESULT_CODE_INVALID:           {Kind: api.QueryKind_QUERY_KIND_TASKS, PageToken: []byte{1}},
+	} {
+		s.require(s.fleet.Query(query, "shop_").GetCode() == code, "%v answers %v", query, s.fleet.Query(query, "shop_"))
+	}
+	token := append(bytes.Repeat([]byte{0xff}, pageTokenHeaderBytes), "web"...)
+	for token[0] = 0; token[0] < 6; token[0]++ {
+		result := s.fleet.Query(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, PageToken: token}, "")
+		s.require(result.GetNextPageToken() == nil, "a token past the end yields another page")
+	}
+}
+
+func TestDamagedSnapshotIsRefusedWithoutPanic(t *testing.T) {
+	s := newMixedSimulation(t)
+	snapshot := encodeSnapshot(s.fleet)
+	for offset := range snapshot {
+		_, err := decodeSnapshot(snapshot[:offset])
+		s.require(err != nil, "a snapshot truncated at %d is accepted", offset)
+		// The caller's checksum finds damage that leaves the references intact.
+		damaged := slices.Clone(snapshot)
+		damaged[offset] ^= 1 << (offset % 8)
+		if f, err := decodeSnapshot(damaged); err == nil {
+			f.Query(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS}, "")
+		}
+	}
+}
+
+func TestOneVersionServesConcurrentForksAndReaders(t *testing.T) {
+	s := newMixedSimulation(t)
+	facts, snapshot := s.listFacts(), encodeSnapshot(s.fleet)
+	var hashes [4]certificate.Hash
+	var group sync.WaitGroup
+	for index := range hashes {
+		group.Go(func() {
+			s.fleet.Query(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS}, "")
+			_, _, hashes[index] = s.executeBlock(s.fleet, func(f *Fleet) *Fleet {
+				for _, fact := range facts {
+					f.ApplyFact(fact)
+				}
+				_, _ = f.ScaleService(certificate.Hash{1}, &api.ScaleService{Name: "web", Replicas: 50})
+				return f
+			})
+			encodeSnapshot(s.fleet)
+		})
+	}
+	group.Wait()
+	s.require(len(slices.Compact(hashes[:])) == 1 && bytes.Equal(snapshot, encodeSnapshot(s.fleet)), "concurrent forks interfere")
+}

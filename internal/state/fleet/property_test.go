@@ -1,0 +1,284 @@
+package fleet
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// tinyBudget makes small services span blocks, as large ones do under blockBudget.
+var tinyBudget = budget{
+	foreground: 2 * taskChangeCost, perCommand: slotWriteCost, idleBacklog: 8 * taskChangeCost, busyBacklog: 1,
+	firstQuantum: slotWriteCost, backlogQuantum: taskChangeCost, review: 1, eviction: 1, timerCount: 1,
+}
+
+func drawOne[T any](t *rapid.T, label string, values ...T) T {
+	return rapid.SampledFrom(values).Draw(t, label)
+}
+
+func drawWorkerSpec(t *rapid.T, number int) *api.WorkerSpec {
+	worker := makeWorkerSpec(number)
+	worker.Region = drawOne(t, "region", "north", "east", "south", "")
+	worker.CpuMillis, worker.MemoryMib = drawOne[uint32](t, "cpu", 4000, 1000, 300), drawOne[uint32](t, "memory", 4096, 512)
+	for _, key := range []string{"disk", "rack"} {
+		if value := drawOne(t, key, "", "a", "b"); value != "" {
+			worker.Labels = append(worker.Labels, &api.Label{Key: key, Value: value})
+		}
+	}
+	return worker
+}
+
+func drawUpdatePolicy(t *rapid.T, lastAction api.FailureAction) *api.UpdatePolicy {
+	return &api.UpdatePolicy{
+		Parallelism: new(drawOne[uint32](t, "parallelism", 1, 0, 3)), DelayMs: drawOne[uint32](t, "delay", 0, 700),
+		StartFirst: rapid.Bool().Draw(t, "start first"), MonitorMs: new(drawOne[uint32](t, "monitor", 0, 2000)),
+		MaxFailurePpm: drawOne[uint32](t, "failure ratio", 0, 500_000), ProgressDeadlineMs: drawOne[uint32](t, "deadline", 60_000, 3000),
+		FailureAction: api.FailureAction(rapid.IntRange(0, int(lastAction)).Draw(t, "failure action")),
+	}
+}
+
+func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
+	service := &api.ServiceSpec{
+		Name: name, Global: name == "global", MaxDisruptions: drawOne[uint32](t, "disruptions", 0, 1),
+		Task: &api.TaskSpec{
+			Image: drawOne(t, "image", "v1", "v2"), CpuMillis: drawOne[uint32](t, "cpu", 100, 100, 0, 700), MemoryMib: drawOne[uint32](t, "memory", 64, 64, 400),
+			HealthCheck: drawOne(t, "health check", nil, &api.HealthCheck{TcpPort: 80}),
+			Ports:       drawOne(t, "ports", nil, nil, nil, []*api.Port{{Target: 80, Published: 80}}),
+			Secrets:     drawOne(t, "secrets", nil, nil, []*api.SecretReference{{Name: "key"}}),
+		},
+		Placement: &api.Placement{
+			Constraints: drawOne(t, "constraints", nil, nil, []string{"node.labels.disk==a"}, []string{"node.region!=north", "node.labels.rack!=b"}),
+			Spread:      drawOne(t, "spread", nil, []string{"node.labels.rack"}, []string{"node.region", "node.labels.disk"}),
+		},
+		Update: drawUpdatePolicy(t, api.FailureAction_FAILURE_ACTION_ROLLBACK), Rollback: drawUpdatePolicy(t, api.FailureAction_FAILURE_ACTION_CONTINUE),
+		Restart: &api.RestartPolicy{
+			Condition: api.RestartCondition(drawOne[int32](t, "condition", 0, 0, 1, 2)), DelayMs: new(drawOne[uint32](t, "restart delay", 0, 1500)),
+			MaxAttempts: drawOne[uint32](t, "attempts", 0, 1),
+		},
+	}
+	if !service.GetGlobal() {
+		service.Replicas = new(rapid.Uint32Range(0, 12).Draw(t, "replicas"))
+		service.Placement.MaxReplicasPerWorker = drawOne[uint32](t, "replica limit", 0, 0, 1, 2)
+	}
+	return service
+}
+
+// drawOperation returns an operation or a batch of facts. Many are invalid, and the fleet rejects them.
+func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
+	id, name := s.nextCommandID(), drawOne(t, "service", "a", "b", "c", "global")
+	number := rapid.IntRange(0, workerCount).Draw(t, "worker")
+	workerName := fmt.Sprintf("worker-%d", number)
+	switch drawOne(t, "operation", "facts", "deploy", "facts", "deploy", "scale", "availability", "exit", "down", "up", "facts",
+		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret") {
+	case "deploy":
+		operation := &api.DeployService{Spec: drawServiceSpec(t, name)}
+		return func(f *Fleet) { _, _ = f.DeployService(id, operation, s.resolveSecret) }
+	case "scale":
+		operation := &api.ScaleService{Name: name, Replicas: rapid.Uint32Range(0, 20).Draw(t, "replicas")}
+		return func(f *Fleet) { _, _ = f.ScaleService(id, operation) }
+	case "rollback":
+		return func(f *Fleet) { _, _ = f.RollbackService(id, &api.RollbackService{Name: name}, s.resolveSecret) }
+	case "remove":
+		return func(f *Fleet) { _ = f.RemoveService(id, &api.RemoveService{Name: name}) }
+	case "rebalance":
+		return func(f *Fleet) { _ = f.RebalanceService(id, &api.RebalanceService{Name: name}) }
+	case "availability":
+		operation := &api.UpdateWorker{Name: workerName, Availability: new(drawOne(t, "availability", drain, active, pause))}
+		return func(f *Fleet) { _ = f.UpdateWorker(id, operation) }
+	case "label":
+		operation := &api.UpdateWorker{Name: workerName, AddLabels: []*api.Label{{Key: drawOne(t, "key", "disk", "rack"), Value: drawOne(t, "value", "a", "b")}}}
+		return func(f *Fleet) { _ = f.UpdateWorker(id, operation) }
+	case "add worker":
+		worker := drawWorkerSpec(t, number)
+		return func(f *Fleet) { _, _ = f.AddWorker(id, worker) }
+	case "remove worker":
+		return func(f *Fleet) { _, _ = f.RemoveWorker(id, &api.RemoveWorker{Name: workerName, Force: true}) }
+	case "down":
+		return func(f *Fleet) { f.SetWorkerDown(uint32(number)) }
+	case "up":
+		return func(f *Fleet) { f.SetWorkerUp(uint32(number)) }
+	case "secret":
+		s.secretVersions["key"]++
+		version, digest, _ := s.resolveSecret("key")
+		return func(f *Fleet) { f.RollSecret(id, "key", version, digest) }
+	case "exit":
+		exitCode := drawOne[int32](t, "exit code", 1, 0)
+		return func(f *Fleet) {
+			if w := f.workers.Get(uint32(number)); w != nil && len(w.tasks) > 0 {
+				f.ApplyFact(&api.TaskFact{TaskId: w.tasks[len(w.tasks)-1].id, Exited: true, ExitCode: exitCode})
+			}
+		}
+	}
+	facts, mask := s.listFacts(), ^rapid.Uint64().Draw(t, "withheld facts")
+	return func(f *Fleet) {
+		for position, fact := range facts {
+			if mask>>(position%64)&1 != 0 {
+				f.ApplyFact(fact)
+			}
+		}
+	}
+}
+
+// runRandomBlocks builds a fleet and runs random blocks on it. It calls runBlock to execute each.
+func runRandomBlocks(t *rapid.T, workerCount int, runBlock func(s *simulation, operations []func(*Fleet))) *simulation {
+	s := newSimulation(t)
+	s.budget, s.secretVersions["key"] = drawOne(t, "budget", &blockBudget, &tinyBudget), 1
+	s.runBlock(func(f *Fleet) {
+		for number := range workerCount {
+			_, err := f.AddWorker(s.nextCommandID(), drawWorkerSpec(t, number))
+			s.requireNoError(err)
+		}
+		s.submitDeploy(f, drawServiceSpec(t, "a"))
+	})
+	for range 40 {
+		s.timeMs += drawOne[int64](t, "elapsed", 0, 250, 1000)
+		var operations []func(*Fleet)
+		for range rapid.IntRange(1, 4).Draw(t, "operation count") {
+			operations = append(operations, s.drawOperation(t, workerCount))
+		}
+		runBlock(s, operations)
+	}
+	return s
+}
+
+func applyOperations(s *simulation, operations []func(*Fleet)) {
+	s.runBlock(func(f *Fleet) {
+		for _, operation := range operations {
+			operation(f)
+		}
+	})
+}
+
+func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := runRandomBlocks(t, rapid.IntRange(1, 8).Draw(t, "worker count"), applyOperations)
+		s.runBlock(func(f *Fleet) {
+			for index := range s.fleet.ListWorkers() {
+				f.SetWorkerUp(index)
+			}
+		})
+		s.runUntilSettled()
+		s.require(!s.fleet.HasWork(), "the settled fleet has work")
+		for _, current := range s.fleet.services.Ascend(0) {
+			s.checkConverged(current)
+		}
+
+		s.runBlock(func(f *Fleet) {
+			for name := range s.fleet.servicesByName.All() {
+				s.requireNoError(f.RemoveService(s.nextCommandID(), &api.RemoveService{Name: name}))
+			}
+		})
+		s.runUntilSettled()
+		f := s.fleet
+		s.require(f.totals == totals{} && f.services.Len()+f.timers.Len()+f.waitGroups.Len()+f.taskSpecs.Len()+f.secretUses.Len() == 0,
+			"state is left after all services are removed: %+v", f.totals)
+	})
+}
+
+// checkConverged checks that a settled service is in its desired state, or shows why not.
+func (s *simulation) checkConverged(current *service) {
+	info := s.getService(current.getName())
+	s.require((info.GetPendingTasks() > 0) == (info.GetPendingReason() != ""), "pending tasks and reason disagree: %v", info)
+	s.require(current.phaseCounts[phaseSteady]+current.phaseCounts[phaseDisplaced]+current.phaseCounts[phaseFinished]+info.GetPendingTasks() ==
+		info.GetDesiredTasks(), "slots by phase %v do not add up: %v", current.phaseCounts, info)
+	if info.GetPendingTasks() > 0 || current.rollout.isPaused() || current.phaseCounts[phaseFinished] > 0 {
+		return
+	}
+	s.require(!current.rollout.isActive() && info.GetUpdatedTasks() == info.GetDesiredTasks() && info.GetRunningTasks() == info.GetDesiredTasks(),
+		"service has not converged: %v", info)
+	for _, assigned := range s.listAssignedTasks(current.getName()) {
+		w, limit := s.getWorker(assigned.GetWorker()), info.GetSpec().GetPlacement().GetMaxReplicasPerWorker()
+		s.require(w.GetAvailability() != drain && satisfiesConstraints(w.GetSpec(), info.GetSpec()), "task %v must not stay on %v", assigned, w)
+		s.require(limit == 0 || s.fleet.workers.Get(w.GetIndex()).countAssignedTasks(current.id) <= limit, "%v has too many replicas", w)
+	}
+}
+
+func TestRestoredAndForkedFleetsContinueIdentically(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var twin *Fleet
+		runRandomBlocks(t, rapid.IntRange(1, 8).Draw(t, "worker count"), func(s *simulation, operations []func(*Fleet)) {
+			parent, snapshot := s.fleet, encodeSnapshot(s.fleet)
+			if twin == nil || rapid.Bool().Draw(t, "restore") {
+				var err error
+				twin, err = decodeSnapshot(snapshot)
+				s.requireNoError(err)
+				s.requireEqualFleets(twin)
+			}
+			// The twin runs each operation as an atomic command does: on a fork, after one that is discarded.
+			var hash certificate.Hash
+			twin, _, hash = s.executeBlock(twin, func(f *Fleet) *Fleet {
+				for _, operation := range operations {
+					discarded := f.Fork()
+					for _, other := range slices.Backward(operations) {
+						other(discarded)
+					}
+					f = f.Fork()
+					operation(f)
+				}
+				return f
+			})
+			s.checked = false
+			applyOperations(s, operations)
+			s.require(hash == s.hash, "the hashes differ at height %d", s.height)
+			s.requireEqualFleets(twin)
+			s.require(bytes.Equal(snapshot, encodeSnapshot(parent)), "block %d modified its parent", s.height)
+		})
+	})
+}
+
+func (s *simulation) requireEqualFleets(twin *Fleet) {
+	s.require(bytes.Equal(encodeSnapshot(twin), encodeSnapshot(s.fleet)), "the snapshots differ at height %d", s.height)
+	s.require(twin.AssignmentsRoot() == s.fleet.AssignmentsRoot() && twin.HasWork() == s.fleet.HasWork(), "the roots or queues differ")
+	s.require(twin.totals == s.fleet.totals, "totals %+v differ from %+v", twin.totals, s.fleet.totals)
+	for _, kind := range []api.QueryKind{api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_TASKS, api.QueryKind_QUERY_KIND_WORKERS} {
+		query := &api.Query{Kind: kind}
+		s.require(twin.Query(query, "").EqualVT(s.fleet.Query(query, "")), "the answers to %v differ", query)
+	}
+}
+
+func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := runRandomBlocks(t, drawOne(t, "worker count", 5, 70, 140), func(s *simulation, operations []func(*Fleet)) {
+			s.checked = false
+			applyOperations(s, operations)
+		})
+		f := s.fleet.Fork()
+		for index, existing := range s.fleet.services.Ascend(0) {
+			if existing.isGlobal() || existing.removed {
+				continue
+			}
+			current := f.editService(index)
+			requireAgreement := func(indexed *selector) *worker {
+				expected := selectNaively(f, current, indexed.removing)
+				selected, found := indexed.peek()
+				s.require(found == (expected != nil) && (!found || selected == expected.index),
+					"removing: %t; the selector chose worker %d (found: %t), the naive scheduler %+v", indexed.removing, selected, found, expected)
+				if found {
+					indexed.advance()
+				}
+				return expected
+			}
+			targets := f.newTargetSelector(current)
+			for range rapid.IntRange(1, 250).Draw(t, "starts") {
+				if w := requireAgreement(targets); w != nil {
+					f.startTask(current, current.slots.FindFreeIndex()+1, slot{}, w.index)
+				}
+			}
+			for key, _, found := current.unsteadySlots.Min(); found; key, _, found = current.unsteadySlots.Min() {
+				f.removeSlot(current, getSlotNumber(key), nil)
+			}
+			victims := f.newVictimSelector(current)
+			for range rapid.IntRange(1, 100).Draw(t, "stops") {
+				if w := requireAgreement(victims); w != nil {
+					f.removeSlot(current, f.chooseVictimSlot(current, w), nil)
+				}
+			}
+		}
+	})
+}
