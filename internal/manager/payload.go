@@ -22,7 +22,8 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	start := time.Now()
 	parent := getState(opaque)
 	if level := parent.ActiveFeatureLevel(); level > state.FeatureLevel {
-		return replica.Execution{}, fmt.Errorf("the cluster is at feature level %d, but this release supports %d: upgrade it", level, state.FeatureLevel)
+		return replica.Execution{}, fmt.Errorf("%w: the cluster is at feature level %d, but this release supports %d: upgrade it",
+			replica.ErrUnsupported, level, state.FeatureLevel)
 	}
 	block, saturatedSigners, err := a.validatePayload(parent, managers, payload)
 	if err != nil {
