@@ -165,6 +165,7 @@ func TestOneLiarMovesNeitherClockNorCredits(t *testing.T) {
 		{Ready: true, ClockMs: math.MaxInt64, Credits: math.MaxUint32},
 		{Ready: true, ClockMs: math.MinInt64},
 		{Ready: true, ClockMs: 1, Credits: 1},
+		{Ready: true, ClockMs: 1 << 50, Credits: fakeCredits + 1},
 	}
 	for _, lie := range lies {
 		for _, stopped := range [][]int{nil, {3}} {

@@ -130,6 +130,22 @@ func TestPagesAreOfOneHeight(t *testing.T) {
 	})
 }
 
+// Two honest managers have not yet seen the newest commit. The liar shows its certificate with their result.
+func TestThreeEqualDigestsDoNotPinTheNextPage(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.stopManagers(3)
+		f.update(func() {
+			f.appendState("a", "b", "c")
+			height := f.appendState("d")
+			f.states[height], f.lag = f.states[height][1:], [4]int{0, 1, 1}
+		})
+		f.setFilter(filterReads(func(request *api.ClientRequest, response *api.ClientResponse) {
+			setResult(request, response, f.answerQuery(request.Read.Query, uint64(len(f.states)-2)))
+		}), 0)
+		expectServices(t, f.dial(), "b", "c", "d")
+	})
+}
+
 func TestReadRestartsWhenItsHeightIsDiscarded(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		var discarded uint64

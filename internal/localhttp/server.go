@@ -57,7 +57,6 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	if err := server.Shutdown(shutdownCtx); err != nil {
 		logger.Warn("closing connections with running requests", "error", err)
 	}
-	<-failed
 	return nil
 }
 
