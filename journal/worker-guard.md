@@ -50,8 +50,8 @@ if more than one manager has been rolled back.
   either the monotonic or the wall clock says so.
 - **A lease proves the epoch, not progress.** If the liar alone completes the certificates that add and then remove a task,
   while two honest managers lack both and keep answering heartbeats, it can deliver the first order more than a lease
-  late. The worker cannot see this. The bound of one lease holds only if a manager stops confirming leases while a block
-  that it voted for stays uncommitted. This was found by reading, not by a test.
+  late. The worker cannot see this. A manager now confirms leases only within 2 s of the start of a successful read
+  wait, which bounds the delay at one lease plus 2 s. This was found by reading, not by a test.
 - **A restored cluster may reuse task IDs** that workers still run. The agent compares service, slot and spec hash too, and
   stops a task that differs.
 
@@ -64,3 +64,5 @@ if more than one manager has been rolled back.
 - Of 15 mutations of the checks, 3 survived the first test suite: carrying a lease into the next epoch, dating a lease from
   the reply instead of the heartbeat, and dropping the check before each driver call. The read requirement and
   missing specs had masked them. Each now has its own test.
+- The secret fetch was overwritten as a whole while another stream read its key without the mutex. The race detector
+  found it only after repeated runs on two cores.

@@ -130,7 +130,7 @@ func (a *Agent) receiveSecretReply(s *session, reply *api.SecretReply) {
 		clear(value)
 		return
 	}
-	*fetch = secretFetch{id: fetch.id, key: fetch.key, isDone: true, value: value, err: err}
+	fetch.isDone, fetch.value, fetch.err = true, value, err
 	a.requestReconcile()
 }
 
