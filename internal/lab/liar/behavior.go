@@ -43,7 +43,7 @@ var strategyConstructors = map[string]func(obstructor) strategy{
 	Slow:            newSlowLeader,
 	SlowUnsuspected: newUnsuspectedLeader,
 	Censor:          func(base obstructor) strategy { return &censor{base} },
-	Equivocate:      func(base obstructor) strategy { return &equivocator{base} },
+	Equivocate:      func(base obstructor) strategy { return &equivocator{obstructor: base} },
 	ViewChangeFlood: func(base obstructor) strategy { return &skipFlooder{skipSender: skipSender{base}} },
 	FramePeers:      func(base obstructor) strategy { return &framer{skipSender: skipSender{base}} },
 	WithholdBlock:   func(base obstructor) strategy { return &blockWithholder{base} },

@@ -53,9 +53,10 @@ func loadEpoch(keyDirectory string, previous *epoch) (*epoch, error) {
 	return loaded, nil
 }
 
-// findPeer returns the index of the other end of s, if both ends are members and message is of this epoch.
+// findPeer returns the index of the other end of s, if both ends are members and message is not of another
+// epoch. Gossip names none.
 func (e *epoch) findPeer(s *stream, message *api.PeerMessage) (int, bool) {
-	if e.signer == nil || message.Epoch != e.signer.Managers.Epoch() {
+	if e.signer == nil || message.Epoch != 0 && message.Epoch != e.signer.Managers.Epoch() {
 		return 0, false
 	}
 	return e.signer.Managers.FindIndex(s.PeerKey())

@@ -93,7 +93,6 @@ func (f *fixture) scaleAndRead(ctx context.Context) uint32 {
 	if expected := outcome.Result.ServiceVersions[0]; service.Version != expected || service.Spec.GetReplicas() != replicas {
 		f.t.Fatalf("read version %d with %d replicas, expected version %d with %d", service.Version, service.Spec.GetReplicas(), expected, replicas)
 	}
-	f.Client.GetManagerStatuses(ctx)
 	return replicas
 }
 
@@ -158,6 +157,23 @@ func (f *fixture) countEvidence() (count int) {
 	return count
 }
 
+// checkFalseEvidence requires that the liar shows an operator evidence, and that none of it verifies.
+func (f *fixture) checkFalseEvidence() {
+	f.t.Helper()
+	var evidence [][]byte
+	f.WaitUntil(func(ctx context.Context) error {
+		if evidence = f.Client.GetManagerStatuses(ctx)[f.liarIndex].Status.GetEvidence(); len(evidence) == 0 {
+			return errors.New("the liar shows no evidence")
+		}
+		return nil
+	})
+	for _, encoded := range evidence {
+		if misbehavior, err := f.Client.Trust().VerifyEvidence(encoded); err == nil {
+			f.t.Errorf("the liar's evidence proves %+v, expected an error", misbehavior)
+		}
+	}
+}
+
 func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 	t.Parallel()
 	expectedActions := map[string][]liar.Action{
@@ -189,6 +205,9 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 				t.Fatalf("the honest manager has counts %v, expected none", counts)
 			}
 			f.setBehavior(liar.Behavior{Name: name, Victim: f.AdminConfig.Key.Public()})
+			if name == liar.ForgeStatus {
+				f.checkFalseEvidence()
+			}
 			f.runUntil(func() error {
 				if count := f.countEvidence(); name == liar.Equivocate && count == 0 {
 					return errors.New("no honest manager holds evidence")

@@ -3,6 +3,7 @@ package liar
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -39,11 +40,16 @@ func (c *censor) editPeerMessage(message *api.PeerMessage) bool {
 	})
 }
 
-// equivocator tells each peer something else, in every view.
-type equivocator struct{ obstructor }
+// equivocator tells each peer something else, in every view. It begins as leader, because once it is caught its
+// views are skipped.
+type equivocator struct {
+	obstructor
+	hasProposed atomic.Bool
+}
 
 // sendProposal cycles through three splits: three different blocks; two peers against one; and a skip vote for one.
 func (e *equivocator) sendProposal(to int, block *api.Block, header certificate.Header) {
+	e.hasProposed.Store(true)
 	rotation := getRotation(header.View)
 	position := (uint64(e.epoch.getPeerOffset(to)) + rotation/3) % 3
 	switch split := rotation % 3; {
@@ -66,7 +72,7 @@ func (e *equivocator) sendProposal(to int, block *api.Block, header certificate.
 // each peer then gets the true vote too, so that it holds two.
 func (e *equivocator) sendVote(to int, vote *api.Vote) {
 	checkpoint, err := certificate.DecodeCheckpoint(vote.Checkpoint)
-	if err != nil || e.epoch.isOwnView(vote.View) {
+	if err != nil || e.epoch.isOwnView(vote.View) || !e.hasProposed.Load() {
 		e.obstructor.sendVote(to, vote)
 		return
 	}
