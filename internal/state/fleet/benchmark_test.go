@@ -221,6 +221,25 @@ func BenchmarkLoseRegion(b *testing.B) {
 	})
 }
 
+// BenchmarkSelectWorker compares one placement decision, from a new selector, with a scan of all workers.
+func BenchmarkSelectWorker(b *testing.B) {
+	runAtBothSizes(b, func(b *testing.B, w *workload) {
+		w.deployAll()
+		f := w.fleet.Fork()
+		pickService := func() *service { return f.services.Get(w.random.Uint32N(uint32(len(w.services)))) }
+		b.Run("bitmaps", func(b *testing.B) {
+			for b.Loop() {
+				f.newTargetSelector(pickService()).peek()
+			}
+		})
+		b.Run("naive", func(b *testing.B) {
+			for b.Loop() {
+				selectNaively(f, pickService(), false)
+			}
+		})
+	})
+}
+
 func BenchmarkSnapshot(b *testing.B) {
 	runAtBothSizes(b, func(b *testing.B, w *workload) {
 		w.deployAll()

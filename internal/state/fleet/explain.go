@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/internal/state/fleet/spec"
@@ -43,7 +44,12 @@ func (f *Fleet) explainPending(s *service) string {
 	}
 	available := arena.intersect(remaining, f.schedulable)
 	var counts [shortageKindCount]int
-	for index := range available.All() {
+	candidates, demand := slices.Clone(available), s.config.template.demand
+	f.filterByResources(candidates, resources{cpuMillis: demand.cpuMillis})
+	counts[shortageCPU] = available.Count() - candidates.Count()
+	f.filterByResources(candidates, demand)
+	counts[shortageMemory] = available.Count() - counts[shortageCPU] - candidates.Count()
+	for index := range candidates.All() {
 		counts[f.workers.Get(index).findShortage(s.config, 0)]++
 	}
 	if counts[shortageNone] > 0 {

@@ -133,7 +133,7 @@ func (f *Fleet) recordExit(s *service, t *task, fact *api.TaskFact) string {
 	info.Message = strings.ToValidUTF8(message[:min(len(message), api.MaxFactMessageBytes)], "?")
 	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, fact.GetExitCode(), f.timeMs
 	description := fmt.Sprintf("task %d on worker %s exited with code %d", t.id, info.GetWorker(), info.GetExitCode())
-	if info.GetMessage() != "" {
+	if !strings.HasSuffix(description, info.GetMessage()) {
 		description += ": " + info.GetMessage()
 	}
 	if info.GetExitCode() != 0 {

@@ -225,7 +225,8 @@ func (f *Fleet) emitEvent(action, target, message string) {
 
 // acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
 func (f *Fleet) acceptCommand(commandID certificate.Hash) *api.Cause {
-	f.block.commandCount++
+	// One command may hold many operations, and each arrives here.
+	f.block.commandCount = min(f.block.commandCount+1, api.MaxPayloadCommands)
 	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:]}
 }
 

@@ -57,8 +57,9 @@ const (
 
 // budget is the work that a block may do, in cost units.
 type budget struct {
-	// foreground is for the services that the block's commands changed. Each command adds perCommand.
-	foreground, perCommand int
+	// foreground is for the services that the block's commands changed. Each command adds perCommand, and each after
+	// the first fullShareCount adds perFurtherCommand, which keeps a full block well within the leader timeout.
+	foreground, perCommand, fullShareCount, perFurtherCommand int
 	// The backlog gets idleBacklog, less what the foreground spent. While commands keep arriving, each block delays
 	// the next ones, so it gets only busyBacklog, plus what the commands left of perCommand.
 	idleBacklog, busyBacklog int
@@ -73,6 +74,7 @@ type budget struct {
 
 var blockBudget = budget{
 	foreground: 1536 * taskChangeCost, perCommand: 20 * taskChangeCost,
+	fullShareCount: 200, perFurtherCommand: 4 * taskChangeCost,
 	idleBacklog: 1024 * taskChangeCost, busyBacklog: 256 * taskChangeCost,
 	firstQuantum: 16 * taskChangeCost, backlogQuantum: 96 * taskChangeCost,
 	review: 1024 * slotWriteCost, reviewPerCommand: 16 * slotWriteCost,

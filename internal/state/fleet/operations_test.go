@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -179,4 +180,25 @@ func TestOneVersionServesConcurrentForksAndReaders(t *testing.T) {
 	}
 	group.Wait()
 	s.require(len(slices.Compact(hashes[:])) == 1 && bytes.Equal(snapshot, encodeSnapshot(s.fleet)), "concurrent forks interfere")
+}
+
+// Replicas that run different releases must compute the same hashes. A change that alters these values, such as a
+// new record field, cost or tie-break, needs a new feature level.
+func TestGoldenHashes(t *testing.T) {
+	s := newMixedSimulation(t)
+	s.checked = false
+	s.deployService(makeServiceSpec("large", "v1", 1000))
+	s.runStep(250)
+	for name, test := range map[string]struct {
+		actual   certificate.Hash
+		expected string
+	}{
+		"writes":           {s.hash, "94520691f4d0a3a2d6faa6a11f12d4b2b17056249b485ff8fd2d8c7490057f17"},
+		"assignments root": {s.fleet.AssignmentsRoot(), "45f49573c9613306799ce4c6f388370d46fa71ab43976241d577c97b29efe3a2"},
+		"snapshot":         {sha256.Sum256(encodeSnapshot(s.fleet)), "02e5b17b4808f3d639cbc7ae068a65b0bdf51be3832d58a661489c84adac8825"},
+	} {
+		if test.actual.String() != test.expected {
+			t.Errorf("the hash of the %s is %s, expected %s", name, test.actual, test.expected)
+		}
+	}
 }

@@ -14,7 +14,7 @@ import (
 
 // tinyBudget makes small services span blocks, as large ones do under blockBudget.
 var tinyBudget = budget{
-	foreground: 2 * taskChangeCost, perCommand: slotWriteCost, idleBacklog: 8 * taskChangeCost, busyBacklog: 1,
+	foreground: 2 * taskChangeCost, perCommand: slotWriteCost, fullShareCount: 2, idleBacklog: 8 * taskChangeCost, busyBacklog: 1,
 	firstQuantum: slotWriteCost, backlogQuantum: taskChangeCost, review: 1, eviction: 1, timerCount: 1,
 }
 

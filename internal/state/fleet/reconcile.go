@@ -37,7 +37,8 @@ func (f *Fleet) dequeueService(s *service) {
 func (f *Fleet) reconcileServices() {
 	f.block.spent, f.block.searchCost = 0, 0
 	available := f.block.budget
-	allowance := f.block.commandCount * available.perCommand
+	fullShares := min(f.block.commandCount, available.fullShareCount)
+	allowance := fullShares*available.perCommand + (f.block.commandCount-fullShares)*available.perFurtherCommand
 	f.reconcileForeground(available.foreground + allowance)
 
 	limit := available.idleBacklog

@@ -18,13 +18,22 @@ type Key interface{ string | uint32 | uint64 }
 // Map is an ordered map without write tracking, for indexes that are derived from a Table. The zero value is empty.
 type Map[K Key, V any] struct {
 	tree btree.Map[K, V]
+	// shared is set from a Fork until the first write.
+	shared bool
 }
 
 // Fork returns an independent copy in O(1).
-func (m *Map[K, V]) Fork() Map[K, V] {
-	// btree.Map.Copy writes a new isolation ID to its receiver, which would race with other forks of m.
-	receiver := m.tree
-	return Map[K, V]{tree: *receiver.Copy()}
+func (m *Map[K, V]) Fork() Map[K, V] { return Map[K, V]{tree: m.tree, shared: true} }
+
+// prepareWrite gives a fork its own isolation ID, so that it copies the nodes that it writes. btree.Map.Copy also
+// writes to its receiver, so it must run on the fork: on the parent it would race with other forks.
+func (m *Map[K, V]) prepareWrite() {
+	if m.tree.Len() == 0 {
+		m.tree = *btree.NewMap[K, V](btreeDegree)
+	} else if m.shared {
+		m.tree = *m.tree.Copy()
+	}
+	m.shared = false
 }
 
 // Len returns the number of entries.
@@ -41,14 +50,13 @@ func (m *Map[K, V]) Has(key K) bool {
 
 // Set stores value under key.
 func (m *Map[K, V]) Set(key K, value V) {
-	if m.tree.Len() == 0 {
-		m.tree = *btree.NewMap[K, V](btreeDegree)
-	}
+	m.prepareWrite()
 	m.tree.Set(key, value)
 }
 
 // Delete removes key, and reports whether it was present.
 func (m *Map[K, V]) Delete(key K) bool {
+	m.prepareWrite()
 	_, found := m.tree.Delete(key)
 	return found
 }

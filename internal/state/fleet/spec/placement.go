@@ -2,6 +2,7 @@ package spec
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ const (
 	hostnameAttribute = "node.hostname"
 	regionAttribute   = "node.region"
 	roleAttribute     = "node.role"
+	systemAttribute   = "node.platform.os"
 	labelPrefix       = "node.labels."
 	// valueSeparator cannot occur in an attribute, so the terms of one attribute are adjacent in sorted order.
 	valueSeparator = "\x00"
@@ -125,8 +127,14 @@ func (p *Placement) addConstraint(expression string) error {
 	if value == "" || strings.ContainsAny(value[:1], `="'`) {
 		return fmt.Errorf("expected a value without quotes after %s", expression[position:position+2])
 	}
-	if attribute == roleAttribute {
+	switch attribute {
+	case roleAttribute:
 		return checkRole(strings.ToLower(value), negated)
+	case systemAttribute:
+		if strings.EqualFold(value, "linux") == negated {
+			return errors.New("every worker runs Linux")
+		}
+		return nil
 	}
 	p.Constraints = append(p.Constraints, Constraint{Term: makeTerm(attribute, value), Negated: negated, Expression: expression})
 	return nil
@@ -152,7 +160,7 @@ func parseAttribute(text string) (string, error) {
 	switch attribute := strings.ToLower(text); attribute {
 	case hostnameAttribute, "node.name", "node.id":
 		return hostnameAttribute, nil
-	case regionAttribute, roleAttribute:
+	case regionAttribute, roleAttribute, systemAttribute:
 		return attribute, nil
 	}
 	return "", fmt.Errorf("unknown attribute %s; use %s, %s, or a worker label as %sKEY",

@@ -40,6 +40,7 @@ func TestInvalidServiceSpecsNameTheCause(t *testing.T) {
 		{"managers run no tasks", constrain("Node.Role!=WORKER")},
 		{"expected ATTRIBUTE==VALUE", constrain("node.region=west")},
 		{"expected ATTRIBUTE==VALUE", constrain("node.region!")},
+		{"every worker runs Linux", constrain("node.platform.os==windows")},
 		{"expected a value", constrain("node.region== ")},
 		{`unknown attribute "engine.labels.os"`, constrain("engine.labels.os==linux")},
 	} {
@@ -56,7 +57,7 @@ func TestConstraintsMatchAsInSwarm(t *testing.T) {
 	for expression, expected := range map[string]bool{
 		"node.labels.Disk==ssd": true, " NODE.LABELS.Disk\t== Ssd ": true, "node.labels.disk==ssd": false,
 		"node.labels.gpu!=yes": true, "node.region!=north": false, "node.hostname==north-1": true,
-		"node.role==worker": true, "node.role != manager": true,
+		"node.role==worker": true, "node.role != manager": true, "node.platform.os == linux": true,
 	} {
 		placement, err := ParsePlacement(&api.Placement{Constraints: []string{expression}})
 		if err != nil || placement.Admits(terms) != expected {
