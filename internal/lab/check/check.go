@@ -71,6 +71,8 @@ type checker struct {
 	byID     map[history.ID]*command
 	tasks    map[uint64]*task
 	agents   []agent
+	// firstDrains maps a worker's name to the first command that drained it.
+	firstDrains map[string]*command
 }
 
 // Check returns the report of a run. It fails if the files are not histories of that run.

@@ -46,6 +46,12 @@ func (a *agent) findOrder(height uint64) clock.Time {
 }
 
 func (c *checker) checkTasks() {
+	c.firstDrains = map[string]*command{}
+	for _, sent := range slices.Backward(c.executed) {
+		if sent.event.Type == trace.TypeDrain && sent.isApplied() {
+			c.firstDrains[sent.event.Worker] = sent
+		}
+	}
 	for _, agreed := range c.blocks {
 		for _, change := range agreed.Changes {
 			c.applyChange(agreed, change)
@@ -75,7 +81,7 @@ func (c *checker) applyChange(agreed *block, change history.Change) {
 		c.tasks[change.ID] = &task{Task: change.Task, added: agreed, startedAt: clock.Never, stoppedAt: clock.Never, exitedAt: clock.Never}
 	case known != nil && known.removed == nil:
 		known.removed = agreed
-		if c.isInFinalState(agreed.Height) && !c.hasCause(change, agreed.committedAt) {
+		if c.isInFinalState(agreed.Height) && !c.hasCause(agreed, change) {
 			c.report.TasksMovedWithoutCause++
 			c.addViolation(RuleUncausedMove, "height %d stops task %d of %s on %s with %v, which no command or fault explains",
 				agreed.Height, change.ID, change.Service, c.getWorkerName(change.Worker), change.Cause)
@@ -84,12 +90,15 @@ func (c *checker) applyChange(agreed *block, change history.Change) {
 }
 
 // hasCause reports whether the cause that the managers give for a stop is real.
-func (c *checker) hasCause(change history.Change, at clock.Time) bool {
-	endpoint := c.getWorkerEndpoint(change.Worker)
+func (c *checker) hasCause(agreed *block, change history.Change) bool {
+	endpoint, at := c.getWorkerEndpoint(change.Worker), agreed.committedAt
 	switch change.Cause {
 	case api.CauseKind_CAUSE_KIND_COMMAND, api.CauseKind_CAUSE_KIND_CONTINUATION:
 		if sent := c.byID[change.Command]; sent != nil {
-			return sent.isApplied() && (sent.event.Service == change.Service || sent.event.Type == trace.TypeDrain && sent.event.Worker == endpoint.Worker)
+			// A drain of the worker that was to take over can complete an earlier drain's move.
+			drain := c.firstDrains[endpoint.Worker]
+			isDrained := sent.event.Type == trace.TypeDrain && drain != nil && drain.block.Height <= agreed.Height
+			return sent.isApplied() && sent.block.Height <= agreed.Height && (sent.event.Service == change.Service || isDrained)
 		}
 	case api.CauseKind_CAUSE_KIND_TASK_EXIT:
 		return c.timeline.wasHit(endpoint, at, trace.ActionCrashTasks, trace.ActionKill)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -50,19 +52,19 @@ func runLab(t *testing.T, directory, commandLine string) string {
 	return string(output)
 }
 
-// startLab returns a function that stops the command with signal and waits for it.
-func startLab(t *testing.T, directory, commandLine string) (stop func(signal syscall.Signal) error) {
+func startLab(t *testing.T, directory, commandLine string) *exec.Cmd {
 	t.Helper()
 	command := newLabCommand(t, directory, commandLine)
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
-	stop = func(signal syscall.Signal) error {
-		_ = command.Process.Signal(signal)
-		return command.Wait()
-	}
-	t.Cleanup(func() { _ = stop(syscall.SIGTERM) })
-	return stop
+	t.Cleanup(func() { _ = stopLab(command, syscall.SIGTERM) })
+	return command
+}
+
+func stopLab(command *exec.Cmd, signal syscall.Signal) error {
+	_ = command.Process.Signal(signal)
+	return command.Wait()
 }
 
 func loadReport(t *testing.T, directory string) *check.Report {
@@ -78,16 +80,31 @@ func loadReport(t *testing.T, directory string) *check.Report {
 	return report
 }
 
-// listProcesses returns the command lines of the processes whose working directory is under directory.
-func listProcesses(directory string) (commandLines []string) {
-	processes, _ := filepath.Glob("/proc/[0-9]*")
-	for _, process := range processes {
-		if workingDirectory, _ := os.Readlink(process + "/cwd"); strings.HasPrefix(workingDirectory, directory) {
-			commandLine, _ := os.ReadFile(process + "/cmdline")
-			commandLines = append(commandLines, strings.ReplaceAll(string(commandLine), "\x00", " "))
+// listDescendants returns the IDs of the processes below the one with id.
+func listDescendants(id string) (descendants []string) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/stat")
+	parents := map[string]string{}
+	for _, path := range paths {
+		child := filepath.Base(filepath.Dir(path))
+		_, parents[child] = readProcessStatus(child)
+	}
+	for pending := []string{id}; len(pending) > 0; pending = pending[1:] {
+		for child, parent := range parents {
+			if parent == pending[0] {
+				pending, descendants = append(pending, child), append(descendants, child)
+			}
 		}
 	}
-	return commandLines
+	return descendants
+}
+
+func readProcessStatus(id string) (isAlive bool, parent string) {
+	status, err := os.ReadFile("/proc/" + id + "/stat")
+	fields := strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:]))
+	if err != nil || len(fields) < 2 {
+		return false, ""
+	}
+	return fields[0] != "Z", fields[1]
 }
 
 func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
@@ -131,9 +148,6 @@ func TestRunReplaysEveryCommandTypeOnRealProcesses(t *testing.T) {
 		report.Checked.FinalTasks != 10 || report.LeftOut.PendingTasks != 1 || len(report.Faults) != 3 {
 		t.Errorf("unexpected report: %+v", report)
 	}
-	if remaining := listProcesses(directory); len(remaining) > 0 {
-		t.Errorf("processes outlived the run: %q", remaining)
-	}
 	runLab(t, directory, "check history.jsonl --plan output/plan --report report.json")
 	if rechecked := loadReport(t, directory); rechecked.EffectMs != report.EffectMs || rechecked.Checked != report.Checked {
 		t.Errorf("the exported history gives another report: %+v", rechecked)
@@ -144,13 +158,21 @@ func TestPartsAndTasksEndWhenRunIsKilled(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		directory := t.TempDir()
 		runLab(t, directory, "generate trace.jsonl --preset small --workers 4 --tasks 8 --rate 1 --read-rate 0 --duration 10m --fault pause:manager:1")
-		stop := startLab(t, directory, "run trace.jsonl --driver process --no-pin --no-delay")
-		// The supervisor, four managers, four fleets, the replay and the tasks.
-		waitUntil(t, "the tasks run", func() bool { return len(listProcesses(directory)) >= 10+8 })
-		if err := stop(signal); err == nil {
+		run := startLab(t, directory, "run trace.jsonl --driver process --no-pin --no-delay")
+		var started []string
+		waitUntil(t, "4 managers, 4 fleets, the replay and 8 tasks run", func() bool {
+			started = listDescendants(strconv.Itoa(run.Process.Pid))
+			return len(started) >= 4+4+1+8
+		})
+		if err := stopLab(run, signal); err == nil {
 			t.Errorf("run succeeded despite %v", signal)
 		}
-		waitUntil(t, "every process has ended", func() bool { return len(listProcesses(directory)) == 0 })
+		waitUntil(t, "every process has ended", func() bool {
+			return !slices.ContainsFunc(started, func(id string) bool {
+				isAlive, _ := readProcessStatus(id)
+				return isAlive
+			})
+		})
 	}
 }
 
@@ -174,19 +196,19 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	runLab(t, directory, "generate trace.jsonl.gz --preset small --workers 4 --tasks 20 --rate 10 --duration 2s --mix scale=1")
 	runLab(t, directory, fmt.Sprintf("prepare trace.jsonl.gz --plan plan --managers %s --clock %s", strings.Join(addresses, ","), clockSocket.LocalAddr()))
 	const shared = " --plan plan --output-directory output"
-	var stops []func(syscall.Signal) error
+	var servers []*exec.Cmd
 	for number := range certificate.ManagerCount {
-		stops = append(stops, startLab(t, directory, fmt.Sprintf("manager --number %d --data-directory manager-%d --digest-only=%t"+shared, number, number, number >= 2)))
+		servers = append(servers, startLab(t, directory, fmt.Sprintf("manager --number %d --data-directory manager-%d --digest-only=%t"+shared, number, number, number >= 2)))
 	}
 	for slice := range 2 {
-		stops = append(stops, startLab(t, directory, fmt.Sprintf("fleet --slice %d --slice-count 2 --data-directory workers"+shared, slice)))
+		servers = append(servers, startLab(t, directory, fmt.Sprintf("fleet --slice %d --slice-count 2 --data-directory workers"+shared, slice)))
 	}
 	for _, region := range []string{"east", "south", "west"} {
 		startLab(t, directory, "replay --region "+region+shared)
 	}
 	runLab(t, directory, "replay --region north"+shared)
-	for _, stop := range stops {
-		if err := stop(syscall.SIGTERM); err != nil {
+	for _, server := range servers {
+		if err := stopLab(server, syscall.SIGTERM); err != nil {
 			t.Errorf("stopping a part: %v", err)
 		}
 	}

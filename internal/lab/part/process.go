@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -23,8 +24,12 @@ import (
 	"github.com/quorate/quorate/internal/lab/plan"
 )
 
-// sampleInterval is the longest time between two history.Sample records.
-const sampleInterval = time.Second
+const (
+	// sampleInterval is the longest time between two history.Sample records.
+	sampleInterval = time.Second
+	// sharedHeapGCPercent is GOGC for the parts that are not managers.
+	sharedHeapGCPercent = 400
+)
 
 // Options holds the settings that every part has.
 type Options struct {
@@ -109,6 +114,10 @@ func Run(ctx context.Context, options Options, identity Identity, body func(cont
 		})
 	}
 	if identity.Kind != history.KindManager {
+		// A collection delays all the agents or clients of a process at once, which separate machines would not see.
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(sharedHeapGCPercent)
+		}
 		background.Go(func() {
 			for ok := true; ok; ok = clock.Sleep(ctx, sampleInterval) == nil {
 				p.History.Append(history.Record{Sample: sampleResources()})
