@@ -19,10 +19,8 @@ import (
 
 const fleetSize = 2000
 
-func benchmarkEachNetwork(b *testing.B, run func(*testing.B, *network)) {
-	for _, implementation := range implementations {
-		b.Run(implementation.name, func(b *testing.B) { run(b, implementation.newNetwork(nil).(*network)) })
-	}
+func benchmarkNetwork(b *testing.B, run func(*testing.B, *network)) {
+	run(b, NewNetwork(nil).(*network))
 }
 
 func getCPUTime(b *testing.B) time.Duration {
@@ -54,7 +52,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 		size, depth int
 	}{{"small", 300, 1}, {"pipelined", 300, 256}, {"large", 4 << 20, 1}} {
 		b.Run(workload.name, func(b *testing.B) {
-			benchmarkEachNetwork(b, func(b *testing.B, n *network) {
+			benchmarkNetwork(b, func(b *testing.B, n *network) {
 				stream, message := dialServer(b, n, startServer(b, n, echoMessages)), newMessage(1, workload.size)
 				expectEcho(b, stream, 1)
 				measureOperation(b, 2*workload.depth, func() {
@@ -94,7 +92,7 @@ func openFleet(b *testing.B, n *network, onMessage func(*api.MerkleProof)) []Str
 }
 
 func BenchmarkFanOut(b *testing.B) {
-	benchmarkEachNetwork(b, func(b *testing.B, n *network) {
+	benchmarkNetwork(b, func(b *testing.B, n *network) {
 		var delivered sync.WaitGroup
 		expected := newMessage(1, 1500)
 		streams := openFleet(b, n, func(message *api.MerkleProof) {
@@ -124,7 +122,7 @@ func getLiveBytes() float64 {
 
 // BenchmarkIdleFleet reports costs per stream. One operation is a keepalive interval, with a keepalive each way.
 func BenchmarkIdleFleet(b *testing.B) {
-	benchmarkEachNetwork(b, func(b *testing.B, n *network) {
+	benchmarkNetwork(b, func(b *testing.B, n *network) {
 		liveBytes, goroutineCount, cpuTime := getLiveBytes(), runtime.NumGoroutine(), getCPUTime(b)
 		openFleet(b, n, func(*api.MerkleProof) {})
 		cpuTime = getCPUTime(b) - cpuTime
@@ -154,7 +152,7 @@ func (c delayedConnection) Write(buffer []byte) (int, error) {
 // BenchmarkLongLink opens a stream with a round trip of 60 ms, and echoes one small and one 6 MiB message.
 // The least possible is three round trips, since the TCP handshake is not delayed.
 func BenchmarkLongLink(b *testing.B) {
-	benchmarkEachNetwork(b, func(b *testing.B, n *network) {
+	benchmarkNetwork(b, func(b *testing.B, n *network) {
 		writes, stopped := make(chan func(), 1<<16), make(chan struct{})
 		b.Cleanup(func() { close(stopped) })
 		go func() {

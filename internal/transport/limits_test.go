@@ -89,7 +89,7 @@ func injectFaults(t *testing.T, n *network, writeDelay time.Duration) (isPartiti
 
 func TestIdleStreamSurvivesAndPartitionedStreamFails(t *testing.T) {
 	t.Parallel()
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		isPartitioned := injectFaults(t, n, 0)
 		dialed, accepted := openPair(t, n)
 		local, remote := startDraining(dialed), startDraining(accepted)
@@ -108,7 +108,7 @@ func TestIdleStreamSurvivesAndPartitionedStreamFails(t *testing.T) {
 
 func TestMessageSlowerThanTheIdleTimeoutArrives(t *testing.T) {
 	t.Parallel()
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		injectFaults(t, n, 30*time.Millisecond)
 		stream := dialServer(t, n, startServer(t, n, echoMessages))
 		expectEcho(t, stream, 1)
@@ -117,7 +117,7 @@ func TestMessageSlowerThanTheIdleTimeoutArrives(t *testing.T) {
 }
 
 func TestSendToAPeerThatDoesNotReceiveFailsTheStream(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.maxQueuedBytes = 4 << 20
 		dialed, _ := openPair(t, n)
 		result, message := startDraining(dialed), newMessage(1, 1<<20)
@@ -131,7 +131,7 @@ func TestSendToAPeerThatDoesNotReceiveFailsTheStream(t *testing.T) {
 }
 
 func TestQueueLimitCountsOnlyUnsentBytes(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.maxQueuedBytes = 64 << 10
 		stream := dialServer(t, n, startServer(t, n, echoMessages))
 		for range 200 {
@@ -141,7 +141,7 @@ func TestQueueLimitCountsOnlyUnsentBytes(t *testing.T) {
 }
 
 func TestOversizedSendFailsTheStream(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		dialed, _ := openPair(t, n)
 		dialed.Send(newMessage(1, api.MaxMessageBytes))
 		if err := drainStream(dialed); !errors.Is(err, ErrMessageTooLarge) {
@@ -151,7 +151,7 @@ func TestOversizedSendFailsTheStream(t *testing.T) {
 }
 
 func TestOversizedFirstMessageIsRefused(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		results := make(chan error, 1)
 		server := startServer(t, n, func(_ context.Context, _ Channel, stream Stream) { results <- drainStream(stream) })
 		dialServer(t, n, server).Send(newMessage(1, maxFirstMessageBytes))
@@ -168,7 +168,7 @@ func TestMalformedFramesFailTheStream(t *testing.T) {
 		"invalid protobuf":     {0, 0, 0, 1, 0xff},
 	} {
 		t.Run(name, func(t *testing.T) {
-			dialed, accepted := openPair(t, NewFramedNetwork(nil).(*network))
+			dialed, accepted := openPair(t, NewNetwork(nil).(*network))
 			if err := dialed.(*stream).wire.writeFrames(&buffer{frames}); err != nil {
 				t.Fatal(err)
 			}
@@ -182,7 +182,7 @@ func TestMalformedFramesFailTheStream(t *testing.T) {
 
 func TestConnectionWithoutAFirstMessageTimesOut(t *testing.T) {
 	t.Parallel()
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.handshakeTimeout, n.limits.keepaliveInterval = 2*time.Second, 20*time.Millisecond
 		server := startServer(t, n, echoMessages)
 		greeted := dialServer(t, n, server)
@@ -196,7 +196,7 @@ func TestConnectionWithoutAFirstMessageTimesOut(t *testing.T) {
 
 func TestIdleConnectionsDoNotLockOutNewOnes(t *testing.T) {
 	t.Parallel()
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.maxPendingConnections = 2
 		server := startServer(t, n, echoMessages)
 		greeted := dialServer(t, n, server)
@@ -211,7 +211,7 @@ func TestIdleConnectionsDoNotLockOutNewOnes(t *testing.T) {
 
 func TestConnectionBurstWaitsForSlots(t *testing.T) {
 	const dialerCount = 40
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.maxPendingConnections, n.limits.evictionAge = 2, time.Hour
 		server, results := startServer(t, n, echoMessages), make(chan error)
 		for range dialerCount {
@@ -234,7 +234,7 @@ func TestConnectionBurstWaitsForSlots(t *testing.T) {
 }
 
 func TestDialToAnUnresponsiveListenerTimesOut(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.handshakeTimeout = 50 * time.Millisecond
 		_, err := n.Dial(t.Context(), listenOnLoopback(t).Addr().String(), ChannelPeer, certificate.GenerateKey())
 		if !errors.Is(err, context.DeadlineExceeded) {
@@ -263,10 +263,10 @@ func TestInvalidTLSClientsNeverReachTheHandler(t *testing.T) {
 		"no protocol":      func(config *tls.Config) { config.NextProtos = nil },
 		"unknown protocol": func(config *tls.Config) { config.NextProtos = []string{"quorate/0/Peer"} },
 	}
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		server := startServer(t, n, func(context.Context, Channel, Stream) { t.Error("the handler was called") })
 		for name, mutate := range cases {
-			config, err := newClientTLSConfig(n.protocol.getALPN(ChannelPeer), certificate.GenerateKey())
+			config, err := newClientTLSConfig(getALPN(ChannelPeer), certificate.GenerateKey())
 			if err != nil {
 				t.Fatal(err)
 			}

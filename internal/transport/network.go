@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,38 +15,32 @@ import (
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient}
 
-// protocol turns TLS connections into wires.
-type protocol interface {
-	// getALPN returns the TLS application protocol of channel.
-	getALPN(channel Channel) string
-	openWire(ctx context.Context, connection *tls.Conn, channel Channel) (wire, error)
-	// startAcceptor returns the server side of the protocol, and a function that releases it.
-	startAcceptor() (accept acceptFunc, stop func())
-}
+// alpnPrefix, which ends in the protocol version, precedes the channel in the TLS application protocol.
+const alpnPrefix = "quorate/1/"
 
-// acceptFunc returns the wire of an accepted connection. It fails if the connection is closed.
-type acceptFunc func(connection *tls.Conn) (wire, Channel, error)
+func getALPN(channel Channel) string { return alpnPrefix + string(channel) }
 
 // network implements Network, with one TCP connection for each stream.
 type network struct {
-	protocol protocol
-	dial     DialFunc
-	limits   limits
+	dial   DialFunc
+	limits limits
 }
 
-func newNetwork(protocol protocol, dial DialFunc) *network {
+// NewNetwork returns a Network that writes length-prefixed frames on TLS. A nil dial opens plain TCP connections;
+// others must return connections that support read deadlines.
+func NewNetwork(dial DialFunc) Network {
 	if dial == nil {
 		dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	return &network{protocol: protocol, dial: dial, limits: defaultLimits}
+	return &network{dial: dial, limits: defaultLimits}
 }
 
 func (n *network) Dial(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	config, err := newClientTLSConfig(n.protocol.getALPN(channel), key)
+	config, err := newClientTLSConfig(getALPN(channel), key)
 	if err != nil {
 		return nil, err
 	}
@@ -55,15 +50,11 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 	}
 	connection := tls.Client(newSocket(raw, n.limits.idleTimeout), config)
 	peerKey, err := runHandshake(ctx, connection)
-	var opened wire
-	if err == nil {
-		opened, err = n.protocol.openWire(ctx, connection, channel)
-	}
 	if err != nil {
 		_ = raw.Close()
 		return nil, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
 	}
-	return newStream(opened, peerKey, &n.limits, nil, nil), nil
+	return newStream(newWire(connection), peerKey, &n.limits, nil, nil), nil
 }
 
 func runHandshake(ctx context.Context, connection *tls.Conn) (certificate.PublicKey, error) {
@@ -75,20 +66,17 @@ func runHandshake(ctx context.Context, connection *tls.Conn) (certificate.Public
 
 // server holds what the connections of one call of Serve share.
 type server struct {
-	limits     *limits
-	config     *tls.Config
-	acceptWire acceptFunc
-	handler    Handler
+	limits  *limits
+	config  *tls.Config
+	handler Handler
 }
 
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
 	var protocols []string
 	for _, channel := range allChannels {
-		protocols = append(protocols, n.protocol.getALPN(channel))
+		protocols = append(protocols, getALPN(channel))
 	}
-	acceptWire, stopAcceptor := n.protocol.startAcceptor()
-	defer stopAcceptor()
-	server := &server{&n.limits, newServerTLSConfig(protocols, getKey), acceptWire, handler}
+	server := &server{&n.limits, newServerTLSConfig(protocols, getKey), handler}
 	admission := newAdmission(&n.limits)
 
 	var group sync.WaitGroup
@@ -149,9 +137,6 @@ func (s *server) acceptStream(ctx context.Context, raw *socket, onFirstMessage, 
 	if err != nil {
 		return nil, ""
 	}
-	accepted, channel, err := s.acceptWire(connection)
-	if err != nil {
-		return nil, ""
-	}
-	return newStream(accepted, peerKey, s.limits, onFirstMessage, onFailure), channel
+	channel := Channel(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix))
+	return newStream(newWire(connection), peerKey, s.limits, onFirstMessage, onFailure), channel
 }

@@ -28,20 +28,6 @@ const frameHeaderSize = 4
 // keepaliveMessage sets only the highest protobuf field number, which no message of the schema uses.
 var keepaliveMessage = []byte{0xf8, 0xff, 0xff, 0xff, 0x0f, 0}
 
-// wire is the protocol between a stream and its TLS connection.
-type wire interface {
-	// writeFrames sends whole frames, and takes ownership of the buffer.
-	writeFrames(frames *buffer) error
-	// readMessage returns the next encoded message. The caller releases the buffer.
-	readMessage(maxBytes int) (*buffer, error)
-	// interruptReads makes the current readMessage and all later ones fail.
-	interruptReads()
-	// finishWrites follows the last writeFrames. It returns when the peer has closed its end, or after abort.
-	finishWrites()
-	// abort closes the connection without blocking. It may be called repeatedly.
-	abort()
-}
-
 // buffer is pooled, so that an idle stream holds none.
 type buffer struct{ data []byte }
 
@@ -58,7 +44,7 @@ func (b *buffer) release() {
 
 // stream implements Stream. It has a goroutine only while it has something to write.
 type stream struct {
-	wire    wire
+	wire    *wire
 	peerKey certificate.PublicKey
 	limits  *limits
 	// onFirstMessage is set on an accepted stream until Receive has read a message.
@@ -79,7 +65,7 @@ type stream struct {
 	closeTimer     *time.Timer
 }
 
-func newStream(wire wire, peerKey certificate.PublicKey, limits *limits, onFirstMessage, onFailure func()) *stream {
+func newStream(wire *wire, peerKey certificate.PublicKey, limits *limits, onFirstMessage, onFailure func()) *stream {
 	s := &stream{
 		wire: wire, peerKey: peerKey, limits: limits, onFirstMessage: onFirstMessage, onFailure: onFailure,
 		done: make(chan struct{}),

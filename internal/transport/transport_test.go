@@ -22,21 +22,11 @@ const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var implementations = []struct {
-	name       string
-	newNetwork func(DialFunc) Network
-}{{"grpc", NewNetwork}, {"framed", NewFramedNetwork}}
-
-// runOnEachNetwork gives test a network whose limits it may change. Only the limits that a test sets can expire.
-func runOnEachNetwork(t *testing.T, test func(t *testing.T, n *network)) {
-	for _, implementation := range implementations {
-		t.Run(implementation.name, func(t *testing.T) {
-			t.Parallel()
-			n := implementation.newNetwork(nil).(*network)
-			n.limits.idleTimeout, n.limits.handshakeTimeout = time.Hour, time.Hour
-			test(t, n)
-		})
-	}
+// runOnNetwork gives test a network whose limits it may change. Only the limits that a test sets can expire.
+func runOnNetwork(t *testing.T, test func(t *testing.T, n *network)) {
+	n := NewNetwork(nil).(*network)
+	n.limits.idleTimeout, n.limits.handshakeTimeout = time.Hour, time.Hour
+	test(t, n)
 }
 
 type testServer struct {
@@ -139,7 +129,7 @@ func drainStream(stream Stream) error {
 }
 
 func TestStreamCarriesChannelAndBothKeys(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		server := startServer(t, n, func(_ context.Context, channel Channel, stream Stream) {
 			stream.Send(&api.Manager{Name: string(channel), Address: stream.PeerKey().String()})
 		})
@@ -163,7 +153,7 @@ func TestStreamCarriesChannelAndBothKeys(t *testing.T) {
 }
 
 func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		stream := dialServer(t, n, startServer(t, n, echoMessages))
 		// Index 0 with size 0 has an empty encoding, and the last message has exactly the largest size.
 		sizes := []int{0, 1, 16<<10 - 9, 16 << 10, 3 << 20, 7, 0, api.MaxMessageBytes - 7}
@@ -178,7 +168,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	const senderCount, messageCount = 8, 500
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		stream := dialServer(t, n, startServer(t, n, echoMessages))
 		for sender := range senderCount {
 			go func() {
@@ -219,7 +209,7 @@ func TestCloseDeliversQueuedMessagesDespiteUnreadInput(t *testing.T) {
 			t.Errorf("Receive returned %v, expected io.EOF", err)
 		}
 	}
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.closeTimeout = testTimeout
 		dialed, accepted := openPair(t, n)
 		sendAndClose(dialed)
@@ -245,7 +235,7 @@ func openPair(t *testing.T, n *network) (dialed, accepted Stream) {
 }
 
 func TestCloseUnblocksReceiveOnBothEnds(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		dialed, accepted := openPair(t, n)
 		local, remote := startDraining(dialed), startDraining(accepted)
 		dialed.Close()
@@ -261,7 +251,7 @@ func TestCloseUnblocksReceiveOnBothEnds(t *testing.T) {
 }
 
 func TestServeClosesStreamsAndWaitsForHandlers(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		var returned atomic.Bool
 		server := startServer(t, n, func(ctx context.Context, channel Channel, stream Stream) {
 			echoMessages(ctx, channel, stream)
@@ -281,7 +271,7 @@ func TestServeClosesStreamsAndWaitsForHandlers(t *testing.T) {
 }
 
 func TestServeReportsAClosedListener(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		listener := listenOnLoopback(t)
 		_ = listener.Close()
 		if err := n.Serve(t.Context(), listener, certificate.GenerateKey, echoMessages); !errors.Is(err, net.ErrClosed) {
@@ -291,7 +281,7 @@ func TestServeReportsAClosedListener(t *testing.T) {
 }
 
 func TestDialContextDoesNotBoundTheStream(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		ctx, cancel := context.WithCancel(t.Context())
 		stream, err := n.Dial(ctx, startServer(t, n, echoMessages).address, ChannelPeer, certificate.GenerateKey())
 		cancel()
@@ -304,7 +294,7 @@ func TestDialContextDoesNotBoundTheStream(t *testing.T) {
 }
 
 func TestSimultaneousCloseEndsWithoutTheCloseTimeout(t *testing.T) {
-	runOnEachNetwork(t, func(t *testing.T, n *network) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.closeTimeout = time.Hour
 		for range 10 {
 			dialed, accepted := openPair(t, n)
