@@ -1447,7 +1447,7 @@ func (x *CommitRecord) GetBlockHashes() [][]byte {
 	return nil
 }
 
-// LogRecord is one record of a manager's log. One field is set.
+// LogRecord is one record of a manager's log. One field is set, except that a proposal has block and signing.
 type LogRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`

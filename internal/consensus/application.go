@@ -9,7 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// ErrUnsupported, wrapped by Application.Execute, means that this release cannot execute the block, which may be
+// ErrUnsupported is wrapped by Application.Execute if this release cannot execute the block, which may be
 // valid. The manager stops and keeps its data.
 var ErrUnsupported = errors.New("this release cannot execute the block")
 

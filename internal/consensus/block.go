@@ -166,13 +166,13 @@ func (c *Core) selectBlock() *block {
 
 func (c *Core) logBlock(target *block) {
 	target.isLogged = true
-	c.output.Blocks = append(c.output.Blocks, target.message)
+	c.output.Block = target.message
 }
 
 func (c *Core) executeBlock(target *block) {
 	if !target.isLogged {
 		c.logBlock(target)
-		if c.output.SyncBlocks = len(target.message.Payload) >= overlapSyncBytes && c.mayVoteIn(target.view); c.output.SyncBlocks {
+		if c.output.SyncBlock = len(target.message.Payload) >= overlapSyncBytes && c.mayVoteIn(target.view); c.output.SyncBlock {
 			return
 		}
 	}

@@ -141,7 +141,7 @@ func (c *Core) Step(now time.Time) Output {
 		c.idleUntil = c.output.WakeAt
 	}
 	output := c.output
-	c.output = Output{Messages: output.Messages[:0], Blocks: output.Blocks[:0]}
+	c.output = Output{Messages: output.Messages[:0]}
 	return output
 }
 

@@ -32,12 +32,13 @@ type Envelope struct {
 
 // Output is what one Step asks of its caller, who must finish it before any other call on the Core.
 //
-// The caller appends Blocks to the log. If Signed is set, it then makes the log durable with Signed in it, and stores
-// the high-water mark. Only after that may it send Messages.
+// The caller appends Block and Signed to the log as one record: a proposal in the log without its block would leave
+// the view unresolvable, and a block without its signing record would leave the process unrecorded. If Signed is set,
+// the caller syncs the log and then stores the high-water mark. Only after that may it send Messages.
 type Output struct {
-	Blocks []*api.Block
-	// SyncBlocks asks to sync Blocks in the background, while the next Step executes them.
-	SyncBlocks bool
+	Block *api.Block
+	// SyncBlock asks to sync Block in the background, while the next Step executes it.
+	SyncBlock bool
 	Signed     *api.SigningRecord
 	Messages   []Envelope
 	// Commits are final blocks, oldest first. A Step that commits signs nothing, so they never wait for the disk.

@@ -33,7 +33,7 @@ type (
 	Committed = consensus.Committed
 )
 
-// ErrUnsupported, wrapped by Application.Execute, stops the replica without marking the block invalid.
+// ErrUnsupported is wrapped by Application.Execute to stop the replica without marking the block invalid.
 var ErrUnsupported = consensus.ErrUnsupported
 
 // Application is what a replica replicates. All methods must be safe for concurrent use.
@@ -129,10 +129,15 @@ func (r *Replica) NotifyWork() {
 
 // Gossip sends gossip to the connected peers.
 func (r *Replica) Gossip(gossip []byte) {
+	for peer := range certificate.ManagerCount {
+		r.GossipToPeer(peer, gossip)
+	}
+}
+
+// GossipToPeer sends gossip to one peer, best effort.
+func (r *Replica) GossipToPeer(peer int, gossip []byte) {
 	if current := r.mesh.Load(); current != nil {
-		for peer := range certificate.ManagerCount {
-			current.sendMessage(peer, &api.PeerMessage{Gossip: gossip})
-		}
+		current.sendMessage(peer, &api.PeerMessage{Gossip: gossip})
 	}
 }
 

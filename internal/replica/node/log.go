@@ -83,14 +83,15 @@ func (l *blockLog) close() error {
 func (l *blockLog) appendRecord(record *api.LogRecord) (storage.Position, error) {
 	l.buffer = api.AppendEncoded(l.buffer[:0], record)
 	l.segmentBytes += len(l.buffer)
-	return l.records.Append(l.buffer)
+	position, err := l.records.Append(l.buffer)
+	if err == nil && record.Block != nil {
+		_, _, err = l.indexBlock(position, record.Block)
+	}
+	return position, err
 }
 
 func (l *blockLog) appendBlock(block *api.Block) error {
-	position, err := l.appendRecord(&api.LogRecord{Block: block})
-	if err == nil {
-		_, _, err = l.indexBlock(position, block)
-	}
+	_, err := l.appendRecord(&api.LogRecord{Block: block})
 	return err
 }
 
@@ -159,9 +160,10 @@ func (l *blockLog) appendEvidence(evidence *api.Evidence) error {
 	return err
 }
 
-func (l *blockLog) syncSigningRecord(record *api.SigningRecord, rejoinEpoch uint64) error {
-	record.FormatVersion, record.Sequence, record.RejoinEpoch = logFormatVersion, l.sequence, rejoinEpoch
-	position, err := l.appendRecord(&api.LogRecord{Signing: record})
+// syncSigningRecord syncs record, together with the block that it proposes unless that is nil.
+func (l *blockLog) syncSigningRecord(record *api.SigningRecord, proposed *api.Block) error {
+	record.FormatVersion, record.Sequence = logFormatVersion, l.sequence
+	position, err := l.appendRecord(&api.LogRecord{Signing: record, Block: proposed})
 	if err != nil {
 		return err
 	}
@@ -172,9 +174,9 @@ func (l *blockLog) syncSigningRecord(record *api.SigningRecord, rejoinEpoch uint
 }
 
 // storeSignatures syncs the log and then the mark. In the other order, a power loss would make a sound log look stale.
-func (l *blockLog) storeSignatures(record *api.SigningRecord, rejoinEpoch uint64) error {
+func (l *blockLog) storeSignatures(record *api.SigningRecord, proposed *api.Block) error {
 	l.sequence++
-	if err := l.syncSigningRecord(record, rejoinEpoch); err != nil {
+	if err := l.syncSigningRecord(record, proposed); err != nil {
 		return err
 	}
 	return l.mark.Store(highWaterMark{record.History.Epoch, l.sequence}.encode())

@@ -206,20 +206,18 @@ func (n *Node) stepCore() bool {
 	if n.stopOnError(output.Failure) {
 		return false
 	}
-	for _, block := range output.Blocks {
-		if n.stopOnError(n.log.appendBlock(block)) {
-			return false
-		}
+	if output.Signed != nil {
+		n.stopOnError(n.log.storeSignatures(output.Signed, output.Block))
+		n.publishStatus()
+	} else if output.Block != nil {
+		n.stopOnError(n.log.appendBlock(output.Block))
 	}
-	if output.SyncBlocks {
+	if n.failure != nil {
+		return false
+	}
+	if output.SyncBlock {
 		// A failure is permanent, so the sync before the vote reports it.
 		n.runInBackground(func() func() { _ = n.log.records.Sync(); return func() {} })
-	}
-	if output.Signed != nil {
-		if n.stopOnError(n.log.storeSignatures(output.Signed, n.recovery.rejoinEpoch)) {
-			return false
-		}
-		n.publishStatus()
 	}
 	for _, envelope := range output.Messages {
 		n.sendMessage(envelope.To, envelope.Message)

@@ -46,7 +46,7 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) (err error) {
 		return err
 	}
 	clusterID := trust.ClusterID()
-	return log.storeSignatures(&api.SigningRecord{ClusterId: clusterID[:], History: &api.SigningHistory{Epoch: 1}}, 0)
+	return log.storeSignatures(&api.SigningRecord{ClusterId: clusterID[:], History: &api.SigningHistory{Epoch: 1}}, nil)
 }
 
 // Open restores a Node from its directories, and passes the committed state to the application. A log that is empty,
@@ -62,7 +62,7 @@ func Open(config Config, now time.Time) (*Node, error) {
 		cause = node.restoreFromDisk()
 	}
 	if errors.Is(cause, storage.ErrEmpty) || errors.Is(cause, storage.ErrDamaged) || errors.Is(cause, consensus.ErrDiverged) {
-		signedEpoch := node.recovery.rejoinEpoch
+		signedEpoch := node.recovery.loggedEpoch
 		if err := node.Close(); err != nil {
 			return nil, err
 		}

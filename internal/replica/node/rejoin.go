@@ -22,6 +22,8 @@ type recoveryState struct {
 	// It has signed nothing in a later epoch, so a handover ends a rejoin too.
 	rejoinEpoch uint64
 	nonce       certificate.Hash
+	// loggedEpoch is the newest epoch in the signing records, which is the one to rejoin if the log is unusable.
+	loggedEpoch uint64
 }
 
 // startupCheck collects the replies of the current manager set.
@@ -101,6 +103,6 @@ func (n *Node) writeSummary() error {
 		summary = n.core.SummarizeSignatures()
 	}
 	clusterID := n.trust.ClusterID()
-	summary.ClusterId, summary.BaseHeight = clusterID[:], n.snapshots.getNewestHeight()
-	return n.log.syncSigningRecord(summary, n.recovery.rejoinEpoch)
+	summary.ClusterId, summary.BaseHeight, summary.RejoinEpoch = clusterID[:], n.snapshots.getNewestHeight(), n.recovery.rejoinEpoch
+	return n.log.syncSigningRecord(summary, nil)
 }

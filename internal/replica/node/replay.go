@@ -75,13 +75,16 @@ func (n *Node) readRecord(content *logContent, position storage.Position, encode
 		return fmt.Errorf("log record: %w", err)
 	}
 	n.log.segmentBytes += len(encoded)
-	switch {
-	case record.Block != nil:
+	if record.Block != nil {
 		hash, location, err := n.log.indexBlock(position, record.Block)
 		if location.height > content.snapshotHeight {
 			content.blocks[hash] = record.Block
 		}
-		return err
+		if err != nil || record.Signing == nil {
+			return err
+		}
+	}
+	switch {
 	case record.Commit != nil:
 		return n.readCommit(content, position, record.Commit)
 	case record.Signing != nil:
@@ -120,8 +123,7 @@ func (n *Node) readSigningRecord(content *logContent, position storage.Position,
 	if record.FormatVersion != logFormatVersion {
 		return fmt.Errorf("the log has format version %d, expected %d", record.FormatVersion, logFormatVersion)
 	}
-	// If the rest of the log turns out to be unusable, this is the epoch to rejoin.
-	n.recovery.rejoinEpoch = max(record.RejoinEpoch, record.History.GetEpoch())
+	n.recovery.loggedEpoch = max(n.recovery.loggedEpoch, record.RejoinEpoch, record.History.GetEpoch())
 	clusterID := n.trust.ClusterID()
 	switch {
 	case bytes.Equal(record.ClusterId, clusterID[:]):

@@ -1,0 +1,232 @@
+package simulation
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// checker knows what every honest manager has sent and committed. It assumes the worst of the liar: a checkpoint is
+// final as soon as the liar's vote could complete its certificate, since a client might then hold a receipt.
+type checker struct {
+	world      *world
+	statements map[statementKey]statements
+	voters     map[certificate.Checkpoint]consensus.PeerSet
+	// final holds one checkpoint for each height. For a handover it is that of any block that repeats it.
+	final   map[uint64]certificate.Checkpoint
+	highest certificate.Checkpoint
+	// endedEpoch is the newest epoch whose handover is final.
+	endedEpoch uint64
+}
+
+type statementKey struct {
+	epoch, view uint64
+	signer      int
+}
+
+// statements are what one manager has sent in one view. vote is nil until then, and has no checkpoint for a skip.
+type statements struct {
+	proposal []byte
+	vote     *api.Vote
+}
+
+// read is one client's read, sent to all managers when height was final.
+type read struct {
+	height       uint64
+	staleReplies [maxEpochs + 1]int
+}
+
+type pendingRead struct {
+	*read
+	barrier node.Position
+}
+
+func newChecker(w *world) checker {
+	return checker{
+		world: w, statements: map[statementKey]statements{},
+		voters: map[certificate.Checkpoint]consensus.PeerSet{}, final: map[uint64]certificate.Checkpoint{},
+	}
+}
+
+func (c *checker) countLiars(epoch uint64) int {
+	if c.world.liar != nil && slices.Contains(c.world.sets[epoch-1][:], c.world.liar.owner) {
+		return 1
+	}
+	return 0
+}
+
+// checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk.
+func (c *checker) checkSent(sender *process, message *api.PeerMessage) {
+	if evidence := message.Evidence; evidence != nil && c.world.machines[c.world.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
+		c.world.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
+	}
+	key := statementKey{epoch: message.Epoch, signer: sender.status.Index}
+	var sent statements
+	if vote := message.Vote; vote != nil {
+		key.view = vote.View
+		if sent = c.statements[key]; sent.vote != nil && !bytes.Equal(sent.vote.Checkpoint, vote.Checkpoint) {
+			c.world.reportViolation("%s voted twice in view %d", sender.machine, key.view)
+		} else if sent.vote == nil && len(vote.Checkpoint) != 0 {
+			c.countBlockVote(key.signer, requireValue(certificate.DecodeCheckpoint(vote.Checkpoint)))
+		}
+		sent.vote = vote
+	} else if message.Block != nil {
+		header := message.Block.Header.Header
+		if key.view = requireValue(certificate.DecodeHeader(header)).View; certificate.GetLeader(key.view) != key.signer ||
+			c.world.sets[key.epoch-1][key.signer] != sender.machine.owner {
+			return
+		}
+		if sent = c.statements[key]; sent.proposal != nil && !bytes.Equal(sent.proposal, header) {
+			c.world.reportViolation("%s proposed twice in view %d", sender.machine, key.view)
+		}
+		sent.proposal = header
+	} else {
+		return
+	}
+	if c.statements[key] = sent; sent.proposal != nil && sent.vote != nil && len(sent.vote.Checkpoint) == 0 {
+		c.world.reportViolation("%s both proposed and skipped in view %d", sender.machine, key.view)
+	}
+}
+
+// findMachine returns the ID of a machine of manager index in epoch.
+func (w *world) findMachine(epoch uint64, index int) int {
+	return slices.IndexFunc(w.machines, func(m *machine) bool { return m.owner == w.sets[epoch-1][index] })
+}
+
+func (c *checker) countBlockVote(signer int, checkpoint certificate.Checkpoint) {
+	c.voters[checkpoint] |= consensus.SelectPeer(signer)
+	if bits.OnesCount8(uint8(c.voters[checkpoint]))+c.countLiars(checkpoint.Epoch) >= certificate.Quorum {
+		c.recordFinal(checkpoint)
+	}
+}
+
+func (c *checker) recordFinal(checkpoint certificate.Checkpoint) {
+	known, found := c.final[checkpoint.Height]
+	repeatsHandover := checkpoint.EndsEpoch() && known.NextManagersHash == checkpoint.NextManagersHash && known.StateHash == checkpoint.StateHash
+	if found && known != checkpoint && !repeatsHandover {
+		c.world.reportViolation("blocks %.6s of view %d and %.6s of view %d are both final at height %d",
+			known.BlockHash, known.View, checkpoint.BlockHash, checkpoint.View, checkpoint.Height)
+	}
+	if c.final[checkpoint.Height] = checkpoint; checkpoint.Height > c.highest.Height {
+		c.highest = checkpoint
+	}
+	if checkpoint.EndsEpoch() {
+		c.endedEpoch = max(c.endedEpoch, checkpoint.Epoch)
+	}
+}
+
+// checkCommitted checks that each block is delivered once, in order, with a proof that a client would accept.
+func (c *checker) checkCommitted(p *process, block *consensus.Committed) {
+	if !p.machine.isHonest() {
+		return
+	}
+	checkpoint, previous := block.Checkpoint, p.committed
+	if c.world.trace != nil {
+		c.world.printTrace("%s: commits view %d at height %d", p.machine, checkpoint.View, checkpoint.Height)
+	}
+	expectedHeight, isSameEpoch := previous.Height+1, previous.Epoch == checkpoint.Epoch
+	if isSameEpoch && previous.EndsEpoch() {
+		expectedHeight--
+		c.world.countEvent("handover through a descendant", p.machine)
+	}
+	if checkpoint.Height != expectedHeight || isSameEpoch && previous.Height > 0 && checkpoint.ParentHash != previous.Hash() {
+		c.world.reportViolation("%s committed height %d, which is not the child of its block at height %d", p.machine, checkpoint.Height, previous.Height)
+	}
+	managers := requireValue(p.machine.keys.trust.GetManagers(checkpoint.Epoch))
+	_, proven, err := consensus.VerifyCommit(c.world.scheme, managers, block.Proof.Certificate)
+	if err == nil {
+		proven, err = certificate.FollowAncestors(proven, block.Proof.Ancestors)
+	}
+	if err != nil || proven != checkpoint || len(block.Proof.Certificate.Signatures) != certificate.Quorum {
+		c.world.reportViolation("%s committed height %d without an exact proof: %v", p.machine, checkpoint.Height, err)
+	}
+	c.recordFinal(checkpoint)
+}
+
+func (c *checker) checkInstalled(p *process, checkpoint certificate.Checkpoint) {
+	if !p.machine.isHonest() || checkpoint.Height == 0 {
+		return
+	}
+	if p.node != nil && checkpoint.Height <= p.committed.Height {
+		c.world.reportViolation("%s went back from height %d to %d", p.machine, p.committed.Height, checkpoint.Height)
+	}
+	c.recordFinal(checkpoint)
+}
+
+// startRead sends a read to all honest managers. It also checks that an ended epoch can no longer grant a lease.
+func (c *checker) startRead() {
+	started := &read{height: c.highest.Height}
+	var leaseCounts [maxEpochs + 1]int
+	for _, m := range c.world.machines {
+		if p := m.running; p != nil && m.isHonest() && p.status.Phase == node.PhaseVoting {
+			p.reads = append(p.reads, pendingRead{started, p.status.ReadBarrier})
+			c.answerReads(p)
+			if epoch := p.status.Trust.Current().Epoch(); !p.status.EpochEnding && epoch <= c.endedEpoch {
+				if leaseCounts[epoch]++; leaseCounts[epoch]+c.countLiars(epoch) >= certificate.Quorum {
+					c.world.reportViolation("three managers confirm leases for epoch %d after its handover", epoch)
+				}
+			}
+		}
+	}
+}
+
+// answerReads answers the reads whose wait is over. A client takes the highest of any three replies of one epoch.
+func (c *checker) answerReads(p *process) {
+	p.reads = slices.DeleteFunc(p.reads, func(pending pendingRead) bool {
+		if p.status.Phase != node.PhaseVoting {
+			return true
+		}
+		if !p.status.Committed.Reaches(pending.barrier) {
+			return false
+		}
+		if epoch := p.committed.Epoch; p.committed.Height < pending.height && !p.committed.EndsEpoch() {
+			if pending.staleReplies[epoch]++; pending.staleReplies[epoch]+c.countLiars(epoch) >= certificate.Quorum {
+				c.world.reportViolation("three managers answered a read below height %d, which was final before it", pending.height)
+			}
+		}
+		return true
+	})
+}
+
+// findLaggard returns an honest member of the last planned set that is not ready, has a read waiting, or lacks a
+// command or the block at height. It returns nil if there is none.
+func (w *world) findLaggard(height uint64) *machine {
+	for _, m := range w.machines {
+		if !m.isHonest() || !slices.Contains(w.sets[len(w.sets)-1][:], m.owner) {
+			continue
+		}
+		p := m.running
+		if p == nil || p.status.Reason != "" || len(p.reads) > 0 || p.committed.Height < height || p.committed.Epoch != uint64(len(w.sets)) {
+			return m
+		}
+		for _, command := range slices.Backward(w.commands) {
+			if !w.workload.IsApplied(p.committedState, command) {
+				return m
+			}
+		}
+	}
+	return nil
+}
+
+// checkLiveness submits a command and a read, and waits until every honest manager has completed everything.
+func (w *world) checkLiveness() {
+	w.submitCommand()
+	w.checker.startRead()
+	height := w.checker.highest.Height
+	if w.runUntil(livenessBound, func() bool { return w.findLaggard(height) == nil }) || w.violation != nil {
+		return
+	}
+	for _, m := range w.machines {
+		if m.running != nil {
+			status := m.running.node.Describe()
+			status.Evidence = nil
+			w.printTrace("%s: %v %s", m, status, m.running.status.Reason)
+		}
+	}
+	w.reportViolation("%s has not completed its commands and reads within %v", w.findLaggard(height), livenessBound)
+}

@@ -1,0 +1,180 @@
+package simulation
+
+import (
+	"math"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// maxRememberedMessages limits the material for replays and forgeries.
+const maxRememberedMessages = 64
+
+// liar is the Byzantine manager: a real node, or two twins, whose messages it rewrites with the real key.
+type liar struct {
+	world *world
+	owner int
+	behavior
+	// script is optional, and replaces the behavior for each message that the liar's node sends.
+	script     func(sender *process, peer int, message *api.PeerMessage)
+	remembered []*api.PeerMessage
+}
+
+// behavior holds the probability of each attack for one message.
+type behavior struct {
+	drop, delay, equivocate, second, forge, mutate, replay float64
+	// starved get nothing at all.
+	starved consensus.PeerSet
+}
+
+func (w *world) addLiar(owner int) *liar {
+	w.liar = &liar{world: w, owner: owner}
+	return w.liar
+}
+
+func (l *liar) drawBehavior() {
+	w := l.world
+	if w.elapsed == 0 && w.drawChance(0.25) {
+		twin := w.addMachine(l.owner, getFixture().genesis)
+		twin.initialize()
+		w.countEvent("twins", twin)
+	}
+	drawRate := func() float64 { return drawElement(w, 0, 0, 0, 0.05, 0.3, 0.9) }
+	l.behavior = behavior{drawRate(), drawRate(), drawElement(w, 0, 0.5, 1), drawElement(w, 0, 0.3, 0.9), drawRate(), drawRate(), drawRate(), 0}
+	if w.drawChance(0.4) {
+		l.starved = consensus.PeerSet(w.random.UintN(1 << certificate.ManagerCount))
+	}
+	w.printTrace("the liar is manager-%d: %+v", l.owner, l.behavior)
+}
+
+// getSigner returns nil once the liar has been replaced.
+func (l *liar) getSigner(p *process) *consensus.Signer {
+	if p.status.Index < 0 {
+		return nil
+	}
+	managers := p.status.Trust.Current()
+	return &consensus.Signer{Scheme: l.world.scheme, Managers: managers, Index: p.status.Index, Key: getFixture().keys[l.owner][managers.Epoch()]}
+}
+
+func (l *liar) rememberMessage(message *api.PeerMessage) {
+	if len(l.remembered) < maxRememberedMessages {
+		l.remembered = append(l.remembered, message)
+	} else {
+		l.remembered[l.world.random.IntN(len(l.remembered))] = message
+	}
+}
+
+func (l *liar) sendMessage(sender *process, peer int, message *api.PeerMessage) {
+	w := l.world
+	if l.starved.Contains(peer) || w.drawChance(l.drop) {
+		return
+	}
+	var delay time.Duration
+	if w.drawChance(l.delay) {
+		delay = w.drawDuration(drawElement(w, 30*time.Millisecond, 150*time.Millisecond, 500*time.Millisecond))
+	}
+	w.sendMessage(sender.machine, peer, message, delay)
+}
+
+// sendToSome sends a message of the liar's own making to each peer with probability one half.
+func (l *liar) sendToSome(sender *process, message *api.PeerMessage) {
+	message.Epoch = sender.status.Trust.Current().Epoch()
+	for peer := range certificate.ManagerCount {
+		if l.world.drawChance(0.5) {
+			l.sendMessage(sender, peer, message)
+		}
+	}
+}
+
+func (l *liar) interceptSent(sender *process, peer int, message *api.PeerMessage) {
+	w, signer := l.world, l.getSigner(sender)
+	if l.script != nil {
+		l.script(sender, peer, message)
+		return
+	}
+	if signer == nil {
+		return
+	}
+	if message.Ping == nil {
+		l.rememberMessage(message)
+	}
+	if message.Block != nil && w.drawChance(l.equivocate) {
+		message = l.forgeProposal(signer, message)
+	}
+	if w.drawChance(l.mutate) {
+		w.counts["mutated message"]++
+		message = l.mutateMessage(signer, message)
+	}
+	l.sendMessage(sender, peer, message)
+	if len(l.remembered) > 0 && w.drawChance(l.replay) {
+		l.sendMessage(sender, peer, drawElement(w, l.remembered...))
+	}
+}
+
+// forgeProposal returns a rival of the liar's own proposal, sometimes on an older parent.
+func (l *liar) forgeProposal(signer *consensus.Signer, message *api.PeerMessage) *api.PeerMessage {
+	w, block := l.world, message.Block
+	header, err := certificate.DecodeHeader(block.Header.Header)
+	if err != nil || certificate.GetLeader(header.View) != signer.Index || w.drawChance(0.3) {
+		return message
+	}
+	w.counts["equivocation"]++
+	if older := drawElement(w, l.remembered...).Block; older != nil && w.drawChance(0.3) {
+		if sibling, err := certificate.DecodeHeader(older.Header.GetHeader()); err == nil {
+			header.Height, header.ParentView, header.ParentHash, block = sibling.Height, sibling.ParentView, sibling.ParentHash, older
+		}
+	}
+	return &api.PeerMessage{Epoch: message.Epoch, Block: signer.SignProposal(header, w.workload.ForgePayload(block.Payload), block.Justification)}
+}
+
+// observeReceived seconds honest votes, whatever the liar has signed before, and builds certificates that fall short.
+func (l *liar) observeReceived(receiver *process, _ int, message *api.PeerMessage) {
+	w, signer := l.world, l.getSigner(receiver)
+	if l.script != nil || signer == nil || message.Ping != nil {
+		return
+	}
+	l.rememberMessage(message)
+	honest := message.Vote
+	if honest == nil {
+		return
+	}
+	own := signer.SignSkipVote(honest.View + uint64(w.random.IntN(2)))
+	if len(honest.Checkpoint) != 0 && w.drawChance(0.8) {
+		own = signer.SignBlockVote(requireValue(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)
+	}
+	if w.drawChance(l.second) {
+		l.sendToSome(receiver, &api.PeerMessage{Vote: own})
+	}
+	if w.drawChance(l.forge) {
+		w.counts["forged certificate"]++
+		l.sendToSome(receiver, l.forgeCertificate(honest, own))
+	}
+}
+
+// forgeCertificate combines an honest vote with the liar's, and with a third that repeats one of them or is any other.
+func (l *liar) forgeCertificate(honest, own *api.Vote) *api.PeerMessage {
+	w := l.world
+	votes := []*api.Vote{honest, own, drawElement(w, honest, own)}
+	if other := drawElement(w, l.remembered...).Vote; other != nil {
+		votes[2] = other
+	}
+	switch w.random.IntN(3) {
+	case 0:
+		lock := &api.Lock{Header: honest.Header, Votes: votes[w.random.IntN(2):][:2]}
+		return &api.PeerMessage{Justification: &api.Justification{View: honest.View + 1, Lock: lock}}
+	case 1:
+		skip := &api.SkipCertificate{Votes: votes[:2+w.random.IntN(2)]}
+		return &api.PeerMessage{Justification: &api.Justification{View: honest.View + 1, Skips: []*api.SkipCertificate{skip}}}
+	}
+	commit := &api.CommitCertificate{Checkpoint: honest.Checkpoint}
+	for _, vote := range votes {
+		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
+	}
+	return &api.PeerMessage{Commit: commit}
+}
+
+func (l *liar) mutateInteger(value uint64) uint64 {
+	return drawElement(l.world, 0, 1, value-1, value+1, value+certificate.ManagerCount, value+1000, math.MaxUint64, math.MaxUint64-1)
+}

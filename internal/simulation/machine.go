@@ -1,0 +1,224 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// machine is one manager's host. Twins are two machines with one owner.
+type machine struct {
+	world     *world
+	id, owner int
+	disk      *disk
+	keys      *keyDirectory
+	// running is nil while the machine is down.
+	running *process
+	// stepCost is the longest time between two steps of the node.
+	stepCost    time.Duration
+	pausedUntil time.Duration
+	// isDegraded is set from a loss of data until the manager votes again. It then counts as failed.
+	isDegraded bool
+	// restartDelay follows a disk failure.
+	restartDelay time.Duration
+	statistics   consensus.Statistics
+}
+
+// process is one run of a manager. It is its node's Environment, and wraps its Application for the checker.
+type process struct {
+	consensus.Application
+	machine *machine
+	node    *node.Node
+	status  node.Status
+	// stepAt is the time of the scheduled step, or negative.
+	stepAt time.Duration
+
+	committed      certificate.Checkpoint
+	committedState consensus.State
+	isCorrupted    bool
+	reads          []pendingRead
+}
+
+func (w *world) addMachine(owner int, trust *certificate.Trust) *machine {
+	added := &machine{world: w, id: len(w.machines), owner: owner, disk: newDisk(), stepCost: 100 * time.Microsecond}
+	added.keys = &keyDirectory{owner: owner, disk: added.disk, trust: trust}
+	w.machines = append(w.machines, added)
+	return added
+}
+
+func (m *machine) String() string { return fmt.Sprintf("m%d", m.id) }
+
+func (m *machine) isHonest() bool { return m.world.liar == nil || m.world.liar.owner != m.owner }
+
+func (m *machine) initialize() { requireNoError(node.Init(m.disk.memory, m.keys, dataDirectoryPath)) }
+
+func (m *machine) startProcess(discardData bool) {
+	if m.running != nil {
+		return
+	}
+	w, logger := m.world, slog.New(slog.DiscardHandler)
+	if w.trace != nil {
+		logger = slog.New(slog.NewTextHandler(w.trace, nil)).With("machine", m.id)
+	}
+	w.printTrace("%s: starts", m)
+	started := &process{Application: w.workload.StartApplication(m.owner >= certificate.ManagerCount), machine: m, stepAt: -1}
+	var err error
+	m.running = started
+	started.node, err = node.Open(node.Config{
+		FS: m.disk.mountFS(), DataDirectory: dataDirectoryPath, Keys: m.keys, Application: started, Environment: started,
+		Scheme: w.scheme, Random: w.entropy, Logger: logger, Statistics: &m.statistics, Tuning: w.tuning, DiscardData: discardData,
+	}, w.getTime())
+	if err != nil {
+		m.handleFailure(err)
+		return
+	}
+	for _, command := range w.commands {
+		w.workload.Submit(started.Application, w.getTime(), command)
+	}
+	started.scheduleStep(0)
+}
+
+// killProcess stops the machine like SIGKILL: unsynced writes stay, and can still be lost later.
+func (m *machine) killProcess() {
+	if m.running == nil {
+		return
+	}
+	if m.running.node != nil {
+		requireNoError(m.running.node.Close())
+	}
+	m.running, m.disk.failAt = nil, 0
+	m.world.updateLinks()
+}
+
+func (m *machine) scheduleRestart(delay time.Duration) {
+	m.world.scheduleEvent(delay, func() { m.startProcess(false) })
+}
+
+func (m *machine) handleFailure(err error) {
+	w, hasDiskFailed, isCorrupted := m.world, m.disk.hasFailed(), m.running.isCorrupted
+	m.killProcess()
+	switch {
+	case hasDiskFailed:
+		w.countEvent("crash at a write", m)
+		if choice := w.random.IntN(4); choice > 0 {
+			m.disk.losePower(choice == 1)
+		}
+		m.scheduleRestart(m.restartDelay)
+	case errors.Is(err, consensus.ErrDiverged) && (isCorrupted || !m.isHonest()):
+		w.countEvent("divergence detected", m)
+		m.isDegraded = true
+		m.startProcess(true)
+	default:
+		w.reportViolation("%s stopped: %v", m, err)
+	}
+}
+
+// scheduleCall runs call and then a step, unless the current process has ended by then.
+func (m *machine) scheduleCall(delay time.Duration, call func(*process)) {
+	if running := m.running; running != nil {
+		m.world.scheduleEvent(delay, func() { running.runCall(call) })
+	}
+}
+
+func (p *process) runCall(call func(*process)) {
+	switch m := p.machine; {
+	case m.running != p:
+	case m.pausedUntil > m.world.elapsed:
+		m.scheduleCall(m.pausedUntil-m.world.elapsed, call)
+	default:
+		call(p)
+		p.scheduleStep(m.world.drawDuration(m.stepCost))
+	}
+}
+
+func (p *process) scheduleStep(delay time.Duration) {
+	w := p.machine.world
+	at := max(w.elapsed+delay, p.machine.pausedUntil)
+	if p.stepAt >= 0 && p.stepAt <= at {
+		return
+	}
+	p.stepAt = at
+	w.scheduleEvent(at-w.elapsed, func() {
+		if p.machine.running == p && p.stepAt == at {
+			p.stepAt = -1
+			p.runStep()
+		}
+	})
+}
+
+func (p *process) runStep() {
+	m, now := p.machine, p.machine.world.getTime()
+	if m.pausedUntil > m.world.elapsed {
+		p.scheduleStep(0)
+		return
+	}
+	if wakeAt := p.node.Step(now); p.node.Err() != nil {
+		m.handleFailure(p.node.Err())
+	} else if wakeAt.After(now) {
+		p.scheduleStep(wakeAt.Sub(now))
+	} else {
+		p.scheduleStep(m.world.drawDuration(m.stepCost))
+	}
+}
+
+// Send implements node.Environment.
+func (p *process) Send(peer int, message *api.PeerMessage) {
+	if w := p.machine.world; p.machine.isHonest() {
+		w.checker.checkSent(p, message)
+		w.sendMessage(p.machine, peer, message, 0)
+	} else {
+		w.liar.interceptSent(p, peer, message)
+	}
+}
+
+// RunInBackground implements node.Environment.
+func (p *process) RunInBackground(job func() func()) {
+	w := p.machine.world
+	p.machine.scheduleCall(w.drawDuration(20*p.machine.stepCost), func(*process) {
+		finish := job()
+		p.machine.scheduleCall(w.drawDuration(20*p.machine.stepCost), func(*process) { finish() })
+	})
+}
+
+// PublishStatus implements node.Environment.
+func (p *process) PublishStatus(status node.Status) {
+	m, previous := p.machine, p.status
+	if p.status = status; status.Trust != previous.Trust {
+		m.world.scheduleEvent(0, m.world.updateLinks)
+	}
+	if status.Phase == node.PhaseRejoining && !m.isDegraded && m.isHonest() {
+		m.world.reportViolation("%s rejoins although it has lost nothing", m)
+	}
+	if status.Phase == node.PhaseVoting && previous.Phase == node.PhaseRejoining {
+		m.world.countEvent("rejoin completed", m)
+	}
+	if status.Phase == node.PhaseVoting && !p.isCorrupted {
+		m.isDegraded = false
+	}
+	m.world.checker.answerReads(p)
+}
+
+// Commit implements consensus.Application.
+func (p *process) Commit(blocks []consensus.Committed) {
+	for index := range blocks {
+		p.machine.world.checker.checkCommitted(p, &blocks[index])
+		p.committed, p.committedState = blocks[index].Checkpoint, blocks[index].Execution.State
+	}
+	p.Application.Commit(blocks)
+}
+
+// Install implements consensus.Application.
+func (p *process) Install(state consensus.State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
+	if p.node != nil {
+		p.machine.world.countEvent("snapshot transferred", p.machine)
+	}
+	p.machine.world.checker.checkInstalled(p, checkpoint)
+	p.committed, p.committedState, p.isCorrupted = checkpoint, state, false
+	p.Application.Install(state, commit, checkpoint)
+}

@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"reflect"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// mutateMessage changes one field of a copy of original: any field of the schema, or one under the liar's signature,
+// which it then renews.
+func (l *liar) mutateMessage(signer *consensus.Signer, original *api.PeerMessage) *api.PeerMessage {
+	w, message := l.world, original.CloneVT()
+	header, headerErr := certificate.DecodeHeader(message.Block.GetHeader().GetHeader())
+	checkpoint, checkpointErr := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
+	switch {
+	case headerErr == nil && w.drawChance(0.5):
+		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(&header), nil)...))
+		encoded := header.Encode()
+		message.Block.Header = &api.SignedHeader{
+			Header: encoded, Signature: signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded),
+		}
+	case checkpointErr == nil && w.drawChance(0.5):
+		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(&checkpoint), nil)...))
+		message.Vote = signer.SignBlockVote(checkpoint, message.Vote.Header)
+	case message.Vote != nil && w.drawChance(0.5):
+		message.Vote = signer.SignSkipVote(l.mutateInteger(message.Vote.View))
+	default:
+		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(message), nil)...))
+	}
+	// The round trip leaves only what a stream can carry.
+	decoded := &api.PeerMessage{}
+	requireNoError(decoded.UnmarshalVT(api.Encode(message)))
+	return decoded
+}
+
+// listFields appends the exported fields of value, at all depths, except unset messages.
+func listFields(value reflect.Value, fields []reflect.Value) []reflect.Value {
+	switch value.Kind() {
+	case reflect.Pointer:
+		for index := range value.Elem().NumField() {
+			if field := value.Elem().Field(index); field.CanSet() && (field.Kind() != reflect.Pointer || !field.IsNil()) {
+				fields = listFields(field, append(fields, field))
+			}
+		}
+	case reflect.Slice:
+		for index := 0; index < value.Len() && value.Type().Elem().Kind() == reflect.Pointer; index++ {
+			fields = listFields(value.Index(index), fields)
+		}
+	}
+	return fields
+}
+
+func (l *liar) mutateValue(value reflect.Value) {
+	random := l.world.random
+	switch kind := value.Kind(); {
+	case kind == reflect.Bool:
+		value.SetBool(!value.Bool())
+	case value.CanUint():
+		value.SetUint(l.mutateInteger(value.Uint()))
+	case value.CanInt():
+		value.SetInt(int64(l.mutateInteger(uint64(value.Int()))))
+	case kind != reflect.Slice && kind != reflect.Array:
+		value.SetZero()
+	case value.Len() == 0:
+		// An empty list gets an element with no fields.
+		element := reflect.Zero(value.Type().Elem())
+		if element.Kind() == reflect.Pointer {
+			element = reflect.New(element.Type().Elem())
+		}
+		value.Set(reflect.Append(value, element))
+	case value.Index(0).CanUint() && (kind == reflect.Array || random.IntN(2) == 0):
+		target := value.Index(random.IntN(value.Len()))
+		target.SetUint(target.Uint() ^ 1<<random.IntN(8))
+	case random.IntN(2) == 0:
+		value.SetLen(random.IntN(value.Len()))
+	default:
+		value.Set(reflect.Append(value, value.Index(random.IntN(value.Len()))))
+	}
+}

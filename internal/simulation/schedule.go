@@ -1,0 +1,229 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// schedule draws the faults of one run. Each run enables a random subset of the kinds, which reaches states that a
+// uniform mix would not.
+type schedule struct {
+	*world
+	// endsAt is when the faults heal.
+	endsAt time.Duration
+	// exceedsFaultBound is set once a liar and a loss of data have coincided. Safety must hold all the same.
+	exceedsFaultBound bool
+	backups           map[int]directoryImage
+	newcomer          *machine
+}
+
+func (w *world) runRandomSchedule() {
+	s := &schedule{world: w, endsAt: 500*time.Millisecond + w.drawDuration(3*time.Second), backups: map[int]directoryImage{}}
+	s.drawEnvironment()
+	if w.drawChance(0.65) {
+		w.addLiar(w.random.IntN(certificate.ManagerCount)).drawBehavior()
+	}
+	w.startAll()
+	s.repeatAction(drawElement(w, 20*time.Millisecond, 60*time.Millisecond, 300*time.Millisecond), w.submitCommand)
+	s.repeatAction(30*time.Millisecond, w.checker.startRead)
+	if w.liar != nil {
+		s.repeatAction(drawElement(w, 300*time.Millisecond, 3*time.Second), w.liar.drawBehavior)
+	}
+	for _, fault := range []func(){s.partitionNetwork, s.crashMachine, s.failWrite, s.pauseMachine, s.loseData, s.crashAll} {
+		if w.drawChance(0.45) {
+			s.repeatAction(drawElement(w, 150*time.Millisecond, 500*time.Millisecond, 1500*time.Millisecond), fault)
+		}
+	}
+	if w.drawChance(0.3) {
+		s.repeatAction(200*time.Millisecond, s.advanceReplacement)
+	}
+	w.runFor(s.endsAt)
+	w.healFaults()
+	if s.exceedsFaultBound {
+		w.countEvent("runs beyond the fault bound", w.machines[0])
+		w.runFor(time.Second)
+		return
+	}
+	w.checkLiveness()
+}
+
+// repeatAction runs action at random times, with the given mean interval, until the faults heal.
+func (s *schedule) repeatAction(meanInterval time.Duration, action func()) {
+	if delay := s.drawDuration(2 * meanInterval); s.elapsed+delay < s.endsAt {
+		s.scheduleEvent(delay, func() {
+			action()
+			s.repeatAction(meanInterval, action)
+		})
+	}
+}
+
+func (s *schedule) drawEnvironment() {
+	w, network := s.world, &s.network
+	maxLatency := drawElement(w, 3*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
+	w.visitLinks(func(_, _ int, direction *link) { direction.latency = maxLatency/4 + w.drawDuration(maxLatency) })
+	network.jitter = drawElement(w, 0, maxLatency/4, 2*maxLatency)
+	network.clientDelay = drawElement(w, maxLatency, 5*maxLatency)
+	network.stallRate, network.maxStall = drawElement(w, 0, 0, 0.01, 0.1), drawElement(w, 100*time.Millisecond, 400*time.Millisecond)
+	network.lossRate, network.isReordering = drawElement(w, 0, 0, 0, 0.02, 0.2), w.drawChance(0.4)
+	w.tuning = node.Tuning{
+		MaxTimeout: drawElement(w, 400*time.Millisecond, node.DefaultTuning.MaxTimeout), PingInterval: drawElement(w, 100*time.Millisecond, 250*time.Millisecond),
+		SnapshotWeight: drawElement[uint64](w, 1<<10, 4<<10, 1<<20), ChunkBytes: 512, SegmentBytes: drawElement(w, 1, 16<<10),
+	}
+	for _, m := range w.machines {
+		m.stepCost = drawElement(w, 50*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond)
+	}
+}
+
+func (w *world) startAll() {
+	for _, m := range w.machines {
+		m.startProcess(false)
+	}
+}
+
+func (w *world) healFaults() {
+	w.printTrace("all faults heal")
+	w.network.stallRate, w.network.lossRate, w.network.filter = 0, 0, nil
+	w.visitLinks(func(_, _ int, direction *link) { direction.isCut, direction.heldUntil = false, 0 })
+	for _, m := range w.machines {
+		if !m.disk.hasFailed() {
+			m.disk.failAt = 0
+		}
+	}
+	w.startAll()
+	w.updateLinks()
+}
+
+func (s *schedule) drawMachine() *machine { return drawElement(s.world, s.machines...) }
+
+func (s *schedule) drawDowntime() time.Duration {
+	return s.drawDuration(drawElement(s.world, 5*time.Millisecond, 200*time.Millisecond, time.Second))
+}
+
+// partitionNetwork replaces the last partition. The new one closes streams, or holds their messages in one or both
+// directions.
+func (s *schedule) partitionNetwork() {
+	side, kind, until := s.random.Uint32(), s.random.IntN(4), s.elapsed+s.drawDowntime()
+	s.counts["partition"]++
+	s.printTrace("partition %07b of kind %d", side%(1<<maxMachines), kind)
+	s.visitLinks(func(from, to int, direction *link) {
+		crosses := side>>from&1 != side>>to&1
+		if direction.isCut = crosses && kind == 0; crosses && (kind == 1 || kind == 2 && side>>from&1 == 1) {
+			direction.heldUntil = until
+		}
+	})
+	s.updateLinks()
+}
+
+func (s *schedule) stopMachine(victim *machine) {
+	if victim.killProcess(); s.drawChance(0.7) {
+		victim.disk.losePower(s.drawChance(0.2))
+	}
+	victim.scheduleRestart(s.drawDowntime())
+}
+
+func (s *schedule) crashMachine() {
+	victim := s.drawMachine()
+	s.countEvent("crash", victim)
+	s.stopMachine(victim)
+}
+
+func (s *schedule) crashAll() {
+	if s.drawChance(0.3) {
+		s.countEvent("crash of all", s.machines[0])
+		for _, victim := range s.machines {
+			s.stopMachine(victim)
+		}
+	}
+}
+
+// failWrite makes one of a machine's next writes its last. If the machine is down, that hits its recovery.
+func (s *schedule) failWrite() {
+	if victim := s.drawMachine(); victim.disk.failAt == 0 {
+		victim.disk.failAt, victim.restartDelay = victim.disk.writeCount+1+s.random.IntN(60), s.drawDowntime()
+	}
+}
+
+func (s *schedule) pauseMachine() {
+	victim := s.drawMachine()
+	s.countEvent("pause", victim)
+	victim.pausedUntil = s.elapsed + s.drawDowntime()
+}
+
+// loseData wipes, rolls back or damages a data directory, or corrupts an execution. Only one manager at a time may be
+// without its data, and beside a liar only in a few runs.
+func (s *schedule) loseData() {
+	victim := s.drawMachine()
+	if s.backups[victim.id] == nil || s.drawChance(0.2) {
+		s.backups[victim.id] = victim.disk.copyDirectory(dataDirectoryPath)
+	}
+	if slices.ContainsFunc(s.machines, func(m *machine) bool { return m != victim && m.isDegraded && m.isHonest() }) {
+		return
+	}
+	if s.liar != nil && victim.isHonest() {
+		if !s.exceedsFaultBound && s.drawChance(0.85) {
+			return
+		}
+		s.exceedsFaultBound = true
+	}
+	kind := drawElement(s.world, "wipe", "rollback", "rollback", "damage", "corrupt execution")
+	if kind == "corrupt execution" {
+		// A wrong execution makes a second Byzantine manager, for which not even safety holds.
+		if application, canCorrupt := victim.getApplication().(corruptible); canCorrupt && s.liar == nil {
+			s.countEvent(kind, victim)
+			application.CorruptExecution()
+			victim.running.isCorrupted, victim.isDegraded = true, true
+		}
+		return
+	}
+	s.countEvent(kind, victim)
+	s.stopMachine(victim)
+	switch victim.isDegraded = true; kind {
+	case "wipe":
+		victim.disk.replaceDirectory(dataDirectoryPath, nil)
+	case "rollback":
+		victim.disk.replaceDirectory(dataDirectoryPath, s.backups[victim.id])
+	default:
+		victim.disk.damageFile(s.random)
+	}
+}
+
+func (m *machine) getApplication() any {
+	if m.running == nil {
+		return nil
+	}
+	return m.running.Application
+}
+
+// advanceReplacement starts a newcomer, and once that has caught up submits the handover, as an administrator does.
+func (s *schedule) advanceReplacement() {
+	epoch := uint64(len(s.sets))
+	if s.newcomer == nil {
+		for _, m := range s.machines {
+			if trust := m.keys.trust; epoch < maxEpochs && trust.Current().Epoch() == epoch {
+				s.newcomer = s.addNewcomer(trust)
+				return
+			}
+		}
+	} else if p := s.newcomer.running; p != nil && p.committed.Epoch == epoch && p.committed.Height > 0 && p.committed.Height+3 >= s.checker.highest.Height {
+		s.submitHandover(s.newcomer, s.random.IntN(certificate.ManagerCount))
+		s.newcomer = nil
+	}
+}
+
+func (w *world) addNewcomer(trust *certificate.Trust) *machine {
+	newcomer := w.addMachine(certificate.ManagerCount+len(w.sets)-1, trust)
+	newcomer.startProcess(false)
+	return newcomer
+}
+
+func (w *world) submitHandover(newcomer *machine, index int) {
+	w.countEvent("handover", newcomer)
+	owners := w.sets[len(w.sets)-1]
+	owners[index] = newcomer.owner
+	w.sets = append(w.sets, owners)
+	next := getFixture().buildSet(uint64(len(w.sets)), owners)
+	w.submitCommands(w.workload.CreateHandover(w.getTime(), newcomer.keys.trust.Current(), index, next)...)
+}

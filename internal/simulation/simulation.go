@@ -1,0 +1,188 @@
+// Package simulation runs the production consensus core, node and storage under a seeded scheduler, on a simulated
+// network and on disks that can lose power at any write. One seed determines a whole run.
+//
+// A run injects faults for a few simulated seconds and then heals them all, except for the liar. It checks safety and
+// the freshness of reads throughout, and liveness at the end.
+package simulation
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+const (
+	// livenessBound is the time after healing within which every honest manager applies every command.
+	livenessBound = 10 * time.Second
+	// maxEvents ends a run that spins without advancing the clock.
+	maxEvents = 5_000_000
+)
+
+// Options configures Run.
+type Options struct {
+	// NewWorkload is optional, and defaults to a ledger. All its randomness must come from random.
+	NewWorkload func(genesis *certificate.Trust, random *rand.Rand) Workload
+	// Trace is optional, and receives a line for each event.
+	Trace io.Writer
+}
+
+// Report summarizes a run. Equal seeds give equal reports.
+type Report struct {
+	Events, Height, Epochs int
+	// Counts holds how often each kind of fault or recovery occurred.
+	Counts map[string]int
+	// FinalBlock is the hash of the highest final block.
+	FinalBlock certificate.Hash
+}
+
+// Run runs the schedule of seed. The error describes the first violation.
+func Run(seed uint64, options Options) (report Report, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("seed %d: panic: %v\n%s", seed, cause, debug.Stack())
+		}
+	}()
+	w := newWorld(seed, options)
+	w.runRandomSchedule()
+	report = Report{Events: w.eventCount, Height: int(w.checker.highest.Height), Epochs: len(w.sets), Counts: w.counts, FinalBlock: w.checker.highest.BlockHash}
+	if w.violation != nil {
+		err = fmt.Errorf("seed %d: %w", seed, w.violation)
+	}
+	return report, err
+}
+
+// world is one simulated cluster.
+type world struct {
+	random   *rand.Rand
+	entropy  io.Reader
+	trace    io.Writer
+	workload Workload
+	tuning   node.Tuning
+	scheme   *cheapScheme
+
+	elapsed    time.Duration
+	events     eventQueue
+	eventCount int
+	sequence   uint64
+
+	machines []*machine
+	// sets lists the owners of the four indexes in each planned epoch.
+	sets     [][certificate.ManagerCount]int
+	network  network
+	commands []Command
+	checker  checker
+	// liar is nil if all managers are honest.
+	liar *liar
+
+	counts    map[string]int
+	violation error
+}
+
+var origin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func newWorld(seed uint64, options Options) *world {
+	var chachaSeed [32]byte
+	binary.LittleEndian.PutUint64(chachaSeed[:], seed)
+	w := &world{
+		random: rand.New(rand.NewPCG(seed, 0x51)), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace,
+		tuning: node.DefaultTuning, scheme: &cheapScheme{}, counts: map[string]int{},
+		sets: [][certificate.ManagerCount]int{{0, 1, 2, 3}},
+	}
+	if options.NewWorkload == nil {
+		options.NewWorkload = newLedgerWorkload
+	}
+	w.workload = options.NewWorkload(getFixture().genesis, w.random)
+	w.checker = newChecker(w)
+	for owner := range certificate.ManagerCount {
+		w.addMachine(owner, getFixture().genesis).initialize()
+	}
+	return w
+}
+
+func (w *world) getTime() time.Time { return origin.Add(w.elapsed) }
+
+func (w *world) printTrace(format string, arguments ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.3f ms  %s\n", w.elapsed.Seconds()*1e3, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (w *world) countEvent(kind string, subject *machine) {
+	w.counts[kind]++
+	w.printTrace("%s: %s", subject, kind)
+}
+
+func (w *world) reportViolation(format string, arguments ...any) {
+	if w.violation == nil {
+		w.violation = fmt.Errorf("at %v: %s", w.elapsed, fmt.Sprintf(format, arguments...))
+		w.printTrace("VIOLATION %v", w.violation)
+	}
+}
+
+func (w *world) drawChance(probability float64) bool { return w.random.Float64() < probability }
+
+func (w *world) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func drawElement[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func (w *world) scheduleEvent(delay time.Duration, run func()) {
+	w.sequence++
+	w.events = append(w.events, event{w.elapsed + delay, w.sequence, run})
+	heap.Fix(&w.events, len(w.events)-1)
+}
+
+// runUntil runs events until condition holds, and reports whether it did within limit and without a violation.
+func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
+	deadline := w.elapsed + limit
+	for w.violation == nil {
+		if condition() {
+			return true
+		}
+		if len(w.events) == 0 || w.events[0].at > deadline {
+			w.elapsed = deadline
+			break
+		}
+		next, last := w.events[0], len(w.events)-1
+		if w.events[0], w.events = w.events[last], w.events[:last]; last > 0 {
+			heap.Fix(&w.events, 0)
+		}
+		w.elapsed = next.at
+		next.run()
+		if w.eventCount++; w.eventCount > maxEvents {
+			w.reportViolation("the run has more than %d events", maxEvents)
+		}
+	}
+	return false
+}
+
+func (w *world) runFor(duration time.Duration) { w.runUntil(duration, func() bool { return false }) }
+
+type event struct {
+	at       time.Duration
+	sequence uint64
+	run      func()
+}
+
+// eventQueue implements heap.Interface. Its users call only heap.Fix, which does not box events.
+type eventQueue []event
+
+func (q eventQueue) Len() int { return len(q) }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
+}
+func (q eventQueue) Swap(i, j int)   { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(value any) { *q = append(*q, value.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
