@@ -30,11 +30,14 @@ type ClientRequest struct {
 	Read     *ReadRequest     `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
 	Status   bool             `protobuf:"varint,4,opt,name=status,proto3" json:"status,omitempty"`
 	// Asks for the manager's keys for the next epoch, during a replacement. Administrators only.
-	KeyOffer      bool           `protobuf:"varint,5,opt,name=key_offer,json=keyOffer,proto3" json:"key_offer,omitempty"`
-	Relay         *RelayMessage  `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
-	Backup        *BackupRequest `protobuf:"bytes,7,opt,name=backup,proto3" json:"backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyOffer bool           `protobuf:"varint,5,opt,name=key_offer,json=keyOffer,proto3" json:"key_offer,omitempty"`
+	Relay    *RelayMessage  `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	Backup   *BackupRequest `protobuf:"bytes,7,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Bit i is set if the client has no stream to manager i. The receiver forwards the commands to those managers,
+	// which would otherwise lead a view without them and look like censors.
+	UnreachedManagers uint32 `protobuf:"varint,8,opt,name=unreached_managers,json=unreachedManagers,proto3" json:"unreached_managers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClientRequest) Reset() {
@@ -114,6 +117,13 @@ func (x *ClientRequest) GetBackup() *BackupRequest {
 		return x.Backup
 	}
 	return nil
+}
+
+func (x *ClientRequest) GetUnreachedManagers() uint32 {
+	if x != nil {
+		return x.UnreachedManagers
+	}
+	return 0
 }
 
 // ClientResponse is a message to a client.
@@ -831,7 +841,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\fworker.proto\"\x9b\x02\n" +
+	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\fworker.proto\"\xca\x02\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -839,7 +849,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\bR\x06status\x12\x1b\n" +
 	"\tkey_offer\x18\x05 \x01(\bR\bkeyOffer\x12.\n" +
 	"\x05relay\x18\x06 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x121\n" +
-	"\x06backup\x18\a \x01(\v2\x19.quorate.v1.BackupRequestR\x06backup\"\xc0\x03\n" +
+	"\x06backup\x18\a \x01(\v2\x19.quorate.v1.BackupRequestR\x06backup\x12-\n" +
+	"\x12unreached_managers\x18\b \x01(\rR\x11unreachedManagers\"\xc0\x03\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +

@@ -30,6 +30,7 @@ func (m *ClientRequest) CloneVT() *ClientRequest {
 	r.KeyOffer = m.KeyOffer
 	r.Relay = m.Relay.CloneVT()
 	r.Backup = m.Backup.CloneVT()
+	r.UnreachedManagers = m.UnreachedManagers
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*SignedCommand, len(rhs))
 		for k, v := range rhs {
@@ -324,6 +325,9 @@ func (this *ClientRequest) EqualVT(that *ClientRequest) bool {
 		return false
 	}
 	if !this.Backup.EqualVT(that.Backup) {
+		return false
+	}
+	if this.UnreachedManagers != that.UnreachedManagers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -684,6 +688,11 @@ func (m *ClientRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreachedManagers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachedManagers))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Backup != nil {
 		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
@@ -1419,6 +1428,9 @@ func (m *ClientRequest) SizeVT() (n int) {
 		l = m.Backup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnreachedManagers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachedManagers))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1910,6 +1922,25 @@ func (m *ClientRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedManagers", wireType)
+			}
+			m.UnreachedManagers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachedManagers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

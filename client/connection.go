@@ -50,7 +50,7 @@ func (c *Client) serveStream(ctx context.Context, managers *certificate.Managers
 	c.mutex.Lock()
 	current := c.epoch
 	current.connections[index] = opened
-	sendCommands(stream, c.outbox.listUnresolved())
+	c.sendCommands(stream, c.outbox.listUnresolved())
 	c.notifyChanged()
 	c.mutex.Unlock()
 
@@ -102,7 +102,7 @@ func (c *Client) handleResponse(index int, source *connection, response *api.Cli
 		// A manager may have dropped the commands that it received while it was not ready.
 		if readiness.Ready && source.readiness != nil && !source.readiness.Ready && now.Sub(source.resentAt) >= minResendDelay {
 			source.resentAt = now
-			sendCommands(source.stream, c.outbox.listUnresolved())
+			c.sendCommands(source.stream, c.outbox.listUnresolved())
 		}
 		if source.readiness, source.readinessAt = readiness, now; !readiness.Ready {
 			source.notReadyError = errors.New("says that it is not ready: " + link.QuoteRemoteText(readiness.Reason))

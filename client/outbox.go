@@ -48,10 +48,16 @@ func (o *outbox) listUnresolved() []*api.SignedCommand {
 }
 
 // sendCommands sends commands in order. maxInFlightBytes keeps each message below api.MaxMessageBytes.
-func sendCommands(stream transport.Stream, commands []*api.SignedCommand) {
+func (c *Client) sendCommands(stream transport.Stream, commands []*api.SignedCommand) {
+	var unreachedManagers uint32
+	for index, target := range c.epoch.connections {
+		if target == nil {
+			unreachedManagers |= 1 << index
+		}
+	}
 	for len(commands) > 0 {
 		count := min(len(commands), maxBatchCommands)
-		stream.Send(&api.ClientRequest{Commands: commands[:count]})
+		stream.Send(&api.ClientRequest{Commands: commands[:count], UnreachedManagers: unreachedManagers})
 		commands = commands[count:]
 	}
 }
@@ -59,7 +65,7 @@ func sendCommands(stream transport.Stream, commands []*api.SignedCommand) {
 func (c *Client) broadcastCommands(commands []*api.SignedCommand) {
 	for _, target := range c.epoch.connections {
 		if target != nil {
-			sendCommands(target.stream, commands)
+			c.sendCommands(target.stream, commands)
 		}
 	}
 }

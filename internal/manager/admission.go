@@ -50,8 +50,8 @@ func (m *Manager) verifyCommands(commands []*state.Command) error {
 }
 
 // admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
-// After an error it has added nothing.
-func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber) error {
+// If any is new, it forwards them to each manager whose bit is set in forwardMask. After an error it has added nothing.
+func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
 	arrival := time.Now()
 	commands := m.pool.FindVerified(signed)
 	var unverified []*state.Command
@@ -71,8 +71,21 @@ func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(cert
 		return err
 	}
 	commands = slices.DeleteFunc(commands, func(command *state.Command) bool { return command == nil || !isAllowed(command.Signer) })
-	if m.pool.Add(commands, subscriber, arrival) {
-		m.replica.NotifyWork()
+	if !m.pool.Add(commands, subscriber, arrival) {
+		return nil
+	}
+	m.replica.NotifyWork()
+	if forwardMask != 0 {
+		gossip := &api.Gossip{}
+		for _, command := range commands {
+			gossip.Commands = append(gossip.Commands, command.Signed)
+		}
+		encoded := api.Encode(gossip)
+		for peer := range certificate.ManagerCount {
+			if forwardMask>>peer&1 == 1 && len(encoded) <= api.MaxPayloadBytes {
+				m.replica.GossipToPeer(peer, encoded)
+			}
+		}
 	}
 	return nil
 }
@@ -124,7 +137,7 @@ func (m *Manager) receiveGossip(from int, encoded []byte) error {
 		m.replica.NotifyWork()
 	}
 	if len(gossip.Commands) > 0 && limits.commands.AllowN(time.Now(), len(gossip.Commands)) {
-		return m.admitCommands(gossip.Commands, m.canSignCommands, nil)
+		return m.admitCommands(gossip.Commands, m.canSignCommands, nil, 0)
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func (m *Manager) serveClient(ctx context.Context, stream transport.Stream) erro
 			return err
 		}
 		if len(request.Commands) > 0 {
-			if err := m.admitCommands(request.Commands, isOwnKey, stream); err != nil {
+			if err := m.admitCommands(request.Commands, isOwnKey, stream, request.UnreachedManagers); err != nil {
 				stream.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
 				return err
 			}

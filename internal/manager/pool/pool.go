@@ -19,8 +19,11 @@ type Subscriber interface {
 }
 
 type entry struct {
-	command     *state.Command
-	arrival     time.Time
+	command *state.Command
+	// arrival restarts when a blocked command becomes executable, since no leader could include it before.
+	arrival time.Time
+	// isBlocked is set while the command is next in its session and the state does not yet accept it.
+	isBlocked   bool
 	subscribers []Subscriber
 }
 

@@ -178,3 +178,21 @@ func TestCreditsAreTheMaxMinFairShare(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandAgesOnlyFromWhenTheStateAcceptsIt(t *testing.T) {
+	chain, pool := managertest.NewChain(t), New()
+	// Cluster time is 0 in the genesis state, so every session is too early.
+	genesis, err := state.New(chain.Trust)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pool.Install(genesis)
+	start := time.Now()
+	pool.Add(signCommands(chain, 0, 1), nil, start.Add(-time.Hour))
+	if _, found := pool.GetOldestArrival(genesis, nil); found {
+		t.Fatal("a command that is too early counts as pending work")
+	}
+	if arrival, found := pool.GetOldestArrival(chain.State, nil); !found || arrival.Before(start) {
+		t.Errorf("the command is %v old (found %t), expected it to be new", time.Since(arrival), found)
+	}
+}

@@ -12,10 +12,18 @@ import (
 // findHead returns the pending command that the session can execute next on parent, or nil.
 func findHead(parent *state.State, key state.SessionKey, pending *session) *entry {
 	nextSequence, _ := parent.GetSessionProgress(key)
-	if head := pending.entries[nextSequence]; head != nil && parent.Classify(head.command) == state.Executable {
-		return head
+	head := pending.entries[nextSequence]
+	if head == nil {
+		return nil
 	}
-	return nil
+	if parent.Classify(head.command) != state.Executable {
+		head.isBlocked = true
+		return nil
+	}
+	if head.isBlocked {
+		head.isBlocked, head.arrival = false, time.Now()
+	}
+	return head
 }
 
 // listRunnable returns up to limit commands of signer that apply in this order on parent, oldest session first.
