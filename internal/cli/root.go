@@ -37,8 +37,9 @@ type app struct {
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
-	// A second signal has its default effect.
-	context.AfterFunc(ctx, stop)
+	// A second SIGINT ends the process at once. A second SIGTERM must not: Linux may send a parent-death signal once
+	// for each thread of the parent, and the worker of a killed development cluster has yet to stop its tasks.
+	context.AfterFunc(ctx, func() { signal.Reset(syscall.SIGINT) })
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
@@ -92,6 +93,7 @@ func (a *app) newRootCommand() *cobra.Command {
 	)
 	addSection(root, "Observe and audit:",
 		a.newStatusCommand(),
+		a.newDashboardCommand(),
 		a.newEventsCommand(),
 		a.newCommandCommand(),
 		a.newReceiptCommand(),
