@@ -88,6 +88,24 @@ func TestTotalQuotasAreFreedByRemoval(t *testing.T) {
 	s.requireContains(s.getService("more").GetPendingReason(), "the cluster has no workers")
 }
 
+func TestGlobalServiceAndSpecSizeQuotas(t *testing.T) {
+	s := newSimulation(t)
+	s.runBlock(func(f *Fleet) {
+		service := &api.ServiceSpec{Global: true, Task: &api.TaskSpec{Image: "v1"}}
+		for number := range MaxGlobalServices {
+			service.Name = fmt.Sprint(number)
+			s.submitDeploy(f, service)
+		}
+		service.Name = "more"
+		_, err := f.DeployService(s.nextCommandID(), &api.DeployService{Spec: service}, s.resolveSecret)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "quota of 256 global services")
+
+		f.totals.specBytes = maxTotalSpecBytes
+		_, err = f.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeServiceSpec("more", "v1", 1)}, s.resolveSecret)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "quota of 256 MiB")
+	})
+}
+
 // newMixedSimulation has running, pending, stopping and exited tasks, a rollout and a drain.
 func newMixedSimulation(t *testing.T) *simulation {
 	s, service := newRolloutSimulation(t, 5, &api.UpdatePolicy{StartFirst: true})
