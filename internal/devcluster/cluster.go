@@ -67,7 +67,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	lockContext, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	if _, err := c.lock.TryLockContext(lockContext, pollInterval); errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("a development cluster is already running in %s", config.Directory)
+		return nil, fmt.Errorf("another development cluster is running in %s", config.Directory)
 	} else if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if err := c.Client.WaitUntilReady(ctx); err != nil {
-		return fmt.Errorf("the managers in %s did not become ready: %w", c.config.Directory, errors.Join(context.Cause(ctx), err))
+		return fmt.Errorf("the managers in %s did not form a quorum: %w", c.config.Directory, errors.Join(context.Cause(ctx), err))
 	}
 	if err := c.startWorkers(ctx, abort); err != nil {
 		return err
