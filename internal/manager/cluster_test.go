@@ -52,13 +52,14 @@ func TestLossOfTheQuorumRefusesCommandsAndMovesNoTask(t *testing.T) {
 	cluster.Apply(newDeployOperation("web", 6))
 	cluster.WaitForService("web", 6)
 	before := listRunningTasks(cluster)
+	operator := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(client.DefaultReadyTimeout))
 	for _, manager := range cluster.Managers[:2] {
 		manager.Stop()
 	}
-	if _, err := cluster.Client.GetCluster(t.Context()); !errors.Is(err, client.ErrRefused) {
+	if _, err := operator.GetCluster(t.Context()); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("read with two managers: got error %v, expected a refusal", err)
 	}
-	if outcome := cluster.Client.Execute(t.Context(), newDeployOperation("web", 1)); outcome.Status != client.StatusRefused {
+	if outcome := operator.Execute(t.Context(), newDeployOperation("web", 1)); outcome.Status != client.StatusRefused {
 		t.Errorf("command with two managers: got %s, expected a refusal", outcome.Status)
 	}
 
