@@ -45,6 +45,7 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 		{"final state misses a command", RuleFinalState, func(f *fixture) { f.final.Services[0] = newService(3, 2) }},
 		{"final state misses a service", RuleFinalState, func(f *fixture) { f.final.Services = nil }},
 		{"final state has too few tasks", RuleFinalState, func(f *fixture) { f.final.Tasks = nil }},
+		{"rolling update is unfinished", RuleFinalState, func(f *fixture) { f.final.OutdatedTasks = map[string]int{"web": 1} }},
 		{"worker drained by nobody", RuleFinalState, func(f *fixture) { f.final.DrainedWorkers = []int{1} }},
 		{"forged start", RuleUncertified, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Started: 9}) }},
 		{"start of another worker's task", RuleUncertified, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Worker: 1, Started: 3}) }},

@@ -2,6 +2,7 @@ package check
 
 import (
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -78,7 +79,8 @@ func getLatencyMs(start, end clock.Time) float64 {
 // getAnswerTime returns clock.Never for a request that was refused or not answered, and counts its error.
 func (c *checker) getAnswerTime(sent *request, recorded *history.Request) clock.Time {
 	if recorded.Error != "" {
-		c.report.Errors[numbers.ReplaceAllString(recorded.Error, "N")]++
+		summary, _, _ := strings.Cut(recorded.Error, ";")
+		c.report.Errors[numbers.ReplaceAllString(summary, "N")]++
 	}
 	if recorded.Status == history.StatusRefused || recorded.Status == history.StatusUnknown {
 		return clock.Never

@@ -98,6 +98,14 @@ func (c *checker) checkFinalState(m *model) {
 	for _, assigned := range c.final.Tasks {
 		taskCounts[assigned.Service]++
 	}
+	hasFailedTask := map[string]bool{}
+	for _, agreed := range c.blocks {
+		for _, change := range agreed.Changes {
+			if change.Cause == api.CauseKind_CAUSE_KIND_TASK_EXIT || change.Cause == api.CauseKind_CAUSE_KIND_WORKER_DOWN {
+				hasFailedTask[change.Service] = true
+			}
+		}
+	}
 	missing := maps.Clone(m.services)
 	for _, service := range c.final.Services {
 		if expected := m.services[service.Name]; !matchesState(expected, service) {
@@ -108,6 +116,11 @@ func (c *checker) checkFinalState(m *model) {
 		c.report.LeftOut.PendingTasks += int(pending)
 		if c.final.IsConverged && len(c.final.DownWorkers) == 0 && (count > service.Replicas || count+pending < service.Replicas) {
 			c.addViolation(RuleFinalState, "service %s has %d replicas, but %d assigned and %d pending tasks", service.Name, service.Replicas, count, pending)
+		}
+		outdated := c.final.OutdatedTasks[service.Name]
+		c.report.LeftOut.OutdatedTasks += outdated
+		if c.final.IsConverged && outdated > 0 && pending == 0 && !hasFailedTask[service.Name] {
+			c.addViolation(RuleFinalState, "the rolling update of %s has left %d tasks with an old image, although none has failed", service.Name, outdated)
 		}
 		delete(taskCounts, service.Name)
 	}

@@ -97,6 +97,8 @@ type LeftOut struct {
 	CutOffTaskChanges int `json:"cut_off_task_changes"`
 	// PendingTasks fit on no worker at the end.
 	PendingTasks int `json:"pending_tasks"`
+	// OutdatedTasks belong to rolling updates that a failed task has paused, or that wait for capacity.
+	OutdatedTasks int `json:"outdated_tasks"`
 }
 
 // Coverage counts what the checker has examined.

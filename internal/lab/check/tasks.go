@@ -14,6 +14,9 @@ import (
 // silencingActions can make the managers declare a worker down.
 var silencingActions = []string{trace.ActionKill, trace.ActionPause, trace.ActionPartition}
 
+// crashingActions can make a task exit.
+var crashingActions = []string{trace.ActionCrashTasks, trace.ActionKill}
+
 // task joins the agreed changes of a task with what its worker did.
 type task struct {
 	history.Task
@@ -89,21 +92,24 @@ func (c *checker) applyChange(agreed *block, change history.Change) {
 	}
 }
 
-// hasCause reports whether the cause that the managers give for a stop is real.
+// hasCause reports whether the cause that the managers give for a stop is real, and concerns the task.
 func (c *checker) hasCause(agreed *block, change history.Change) bool {
-	endpoint, at := c.getWorkerEndpoint(change.Worker), agreed.committedAt
+	wasHit := func(worker int, actions ...string) bool {
+		return c.timeline.wasHit(c.getWorkerEndpoint(worker), agreed.committedAt, actions...)
+	}
+	// A displaced task stops when its replacement runs. If that replacement is moved or fails first,
+	// the stop bears the cause of the later event, which names another worker.
+	drain := c.firstDrains[c.getWorkerName(change.Worker)]
+	isDisplaced := drain != nil && drain.block.Height <= agreed.Height || wasHit(change.Worker, silencingActions...)
 	switch change.Cause {
 	case api.CauseKind_CAUSE_KIND_COMMAND, api.CauseKind_CAUSE_KIND_CONTINUATION:
-		if sent := c.byID[change.Command]; sent != nil {
-			// A drain of the worker that was to take over can complete an earlier drain's move.
-			drain := c.firstDrains[endpoint.Worker]
-			isDrained := sent.event.Type == trace.TypeDrain && drain != nil && drain.block.Height <= agreed.Height
-			return sent.isApplied() && sent.block.Height <= agreed.Height && (sent.event.Service == change.Service || isDrained)
-		}
+		sent := c.byID[change.Command]
+		return sent != nil && sent.isApplied() && sent.block.Height <= agreed.Height &&
+			(sent.event.Service == change.Service || sent.event.Type == trace.TypeDrain && isDisplaced)
 	case api.CauseKind_CAUSE_KIND_TASK_EXIT:
-		return c.timeline.wasHit(endpoint, at, trace.ActionCrashTasks, trace.ActionKill)
+		return wasHit(change.Worker, crashingActions...) || isDisplaced && wasHit(change.CauseWorker, crashingActions...)
 	case api.CauseKind_CAUSE_KIND_WORKER_DOWN, api.CauseKind_CAUSE_KIND_WORKER_UP:
-		return c.timeline.wasHit(c.getWorkerEndpoint(change.CauseWorker), at, silencingActions...)
+		return wasHit(change.CauseWorker, silencingActions...)
 	}
 	return false
 }

@@ -211,10 +211,12 @@ type Final struct {
 	// Tasks holds the tasks in the workers' assignments.
 	Tasks []Task `json:"tasks"`
 	// PendingTasks counts, by service, the replicas that fit on no worker.
-	PendingTasks   map[string]uint32 `json:"pending_tasks,omitempty"`
-	Secrets        []string          `json:"secrets,omitempty"`
-	DrainedWorkers []int             `json:"drained_workers,omitempty"`
-	DownWorkers    []int             `json:"down_workers,omitempty"`
+	PendingTasks map[string]uint32 `json:"pending_tasks,omitempty"`
+	// OutdatedTasks counts, by service, the assigned tasks that run another image than the service's.
+	OutdatedTasks  map[string]int `json:"outdated_tasks,omitempty"`
+	Secrets        []string       `json:"secrets,omitempty"`
+	DrainedWorkers []int          `json:"drained_workers,omitempty"`
+	DownWorkers    []int          `json:"down_workers,omitempty"`
 }
 
 // Task is an assigned task. Here and below, a worker is an index into trace.Fleet.ListWorkers.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/trace"
@@ -19,8 +20,10 @@ type Conditions struct {
 	RunStart clock.Time
 	// Faults holds the faults in force, oldest first.
 	Faults []history.Fault
-	// SpareIndexes maps the address of each spare manager that is in use to its index in the set.
-	SpareIndexes map[string]int
+	// SpareIndexes maps the number of each spare manager that is in use to its index in the set.
+	SpareIndexes map[int]int
+	// Members holds the number of the manager at each index. A fault that names an index hits only that manager.
+	Members [certificate.ManagerCount]int
 	// StatusRequest rises when the supervisor needs a Notification from every manager.
 	StatusRequest int
 	// AreFaultsOver lets the replay wait for convergence.
@@ -32,6 +35,14 @@ func (c *Conditions) HasFault(action string, endpoint trace.Endpoint) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 		return fault.Action == action && fault.Target.Contains(endpoint)
 	})
+}
+
+// resolveManager turns the manager number in endpoint into its index, or into -1 if it is not a member.
+func (c *Conditions) resolveManager(endpoint trace.Endpoint) trace.Endpoint {
+	if endpoint.IsManager {
+		endpoint.Manager = slices.Index(c.Members[:], endpoint.Manager)
+	}
+	return endpoint
 }
 
 // RemoveFault ends the fault with id.

@@ -19,8 +19,9 @@ func (m *managerPart) attachLiar(config *manager.Config) (err error) {
 	config.Network, config.Now = m.liar.Network(), m.liar.Now
 	m.Watch(func(c *Conditions) {
 		var behavior liar.Behavior
+		isMember := !m.IsSupervised || c.Members[m.options.Index] == m.options.Number
 		for _, fault := range c.Faults {
-			if fault.Action == trace.ActionByzantine && fault.Target == trace.NewManagerTarget(m.options.Index) {
+			if isMember && fault.Action == trace.ActionByzantine && fault.Target == trace.NewManagerTarget(m.options.Index) {
 				behavior = liar.Behavior{Name: fault.Behavior, Delay: fault.Delay()}
 				if fault.Victim != "" {
 					behavior.Victim = m.Plan.DeriveOperatorKey(fault.Victim).Public()

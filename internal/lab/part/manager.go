@@ -91,7 +91,7 @@ func (m *managerPart) run(ctx context.Context) error {
 	config := manager.Config{
 		KeyDirectory: getKeyDirectory(m.options.Directory), DataDirectory: GetDataDirectory(m.options.Directory),
 		Listener: listener, Logger: m.Logger, Metrics: m.registry, Version: "lab", OnCommit: m.recordCommit,
-		Network: ObserveSends(m.NewNetwork(m.Plan.Fleet.GetManagerEndpoint(m.options.Index)), transport.ChannelPeer,
+		Network: ObserveSends(m.NewNetwork(m.getManagerEndpoint(m.options.Number, m.options.Index)), transport.ChannelPeer,
 			func(message api.Message) { m.consensusBytes.Add(int64(message.SizeVT())) }),
 	}
 	if err := m.attachLiar(&config); err != nil {

@@ -2,6 +2,7 @@ package part
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/transport"
 )
 
-// linkKey identifies a link. Every connection is dialed to a manager.
+// linkKey identifies a link. Every connection is dialed to a manager. Its endpoints hold manager numbers, not indexes.
 type linkKey struct {
 	from, to trace.Endpoint
 }
@@ -32,17 +33,26 @@ func (p *Process) NewNetwork(endpoint trace.Endpoint) transport.Network {
 	})
 }
 
+// getManagerEndpoint returns the endpoint of manager number, which is in the region of index.
+func (p *Process) getManagerEndpoint(number, index int) trace.Endpoint {
+	endpoint := p.Plan.Fleet.GetManagerEndpoint(index)
+	endpoint.Manager = number
+	return endpoint
+}
+
 // findLink returns nil if the connection needs no emulation.
 func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index, found := p.conditions.SpareIndexes[address]
-	if !found {
-		if index = slices.Index(p.Plan.ManagerAddresses[:certificate.ManagerCount], address); index < 0 {
-			return nil, nil
-		}
+	number := slices.Index(p.Plan.ManagerAddresses, address)
+	if number < 0 {
+		return nil, fmt.Errorf("address %s is not a manager of the plan", address)
 	}
-	key := linkKey{from: from, to: p.Plan.Fleet.GetManagerEndpoint(index)}
+	index, isSpare := p.conditions.SpareIndexes[number]
+	if !isSpare {
+		index = number
+	}
+	key := linkKey{from: from, to: p.getManagerEndpoint(number, index)}
 	var roundTrip time.Duration
 	if p.Plan.AddDelay {
 		roundTrip = p.Plan.Fleet.GetRoundTrip(from.Region, key.to.Region)
@@ -60,8 +70,9 @@ func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, er
 
 // isBlocked reports whether a partition crosses the link, or its dialer is paused inside a process that is not.
 func (p *Process) isBlocked(key linkKey) bool {
+	from, to := p.conditions.resolveManager(key.from), p.conditions.resolveManager(key.to)
 	for _, fault := range p.conditions.Faults {
-		if fault.Action == trace.ActionPartition && fault.Target.Contains(key.from) != fault.Target.Contains(key.to) {
+		if fault.Action == trace.ActionPartition && fault.Target.Contains(from) != fault.Target.Contains(to) {
 			return true
 		}
 	}

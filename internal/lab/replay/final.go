@@ -93,17 +93,23 @@ func (r *replay) readFinalState(ctx context.Context) (final *history.Final, err 
 }
 
 func (r *replay) summarizeState(tasks []*api.TaskInfo, services []*api.ServiceInfo, workers []*api.WorkerInfo, secrets []*api.SecretInfo) *history.Final {
-	final := &history.Final{PendingTasks: map[string]uint32{}}
+	final := &history.Final{PendingTasks: map[string]uint32{}, OutdatedTasks: map[string]int{}}
 	indexes := r.Plan.Fleet.IndexWorkers()
-	for _, task := range tasks {
-		if task.Assigned {
-			final.Tasks = append(final.Tasks, history.Task{ID: task.Id, Service: task.Service, Worker: indexes.Find(task.Worker)})
-		}
-	}
+	images := map[string]string{}
 	for _, service := range services {
+		images[service.Spec.GetName()] = service.Spec.GetTask().GetImage()
 		final.Services = append(final.Services, summarizeService(service))
 		if service.PendingTasks > 0 {
 			final.PendingTasks[service.Spec.GetName()] = service.PendingTasks
+		}
+	}
+	for _, task := range tasks {
+		if !task.Assigned {
+			continue
+		}
+		final.Tasks = append(final.Tasks, history.Task{ID: task.Id, Service: task.Service, Worker: indexes.Find(task.Worker)})
+		if task.Image != images[task.Service] {
+			final.OutdatedTasks[task.Service]++
 		}
 	}
 	for _, worker := range workers {

@@ -179,7 +179,7 @@ func (s *supervisor) replaceManager(ctx context.Context, index int, onReplaced f
 	var newcomer *managerHost
 	err := s.update(func() error {
 		newcomer = s.addManager(index)
-		s.conditions.SpareIndexes[s.plan.ManagerAddresses[newcomer.number]] = index
+		s.conditions.SpareIndexes[newcomer.number] = index
 		return nil
 	})
 	if err == nil {

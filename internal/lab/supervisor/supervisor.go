@@ -76,7 +76,7 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 	}
 	s := &supervisor{
 		Options: options, workload: workload, stages: make(chan history.Stage, 16), statuses: make(chan managerStatus, 64),
-		conditions: part.Conditions{SpareIndexes: map[string]int{}},
+		conditions: part.Conditions{SpareIndexes: map[int]int{}},
 	}
 	if !options.NoPin {
 		s.cores = divideCores()
@@ -163,6 +163,9 @@ func (s *supervisor) update(change func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	err := change()
+	for index, host := range s.members {
+		s.conditions.Members[index] = host.number
+	}
 	for _, host := range s.managers {
 		err = errors.Join(err, s.reconcileManager(host))
 	}
