@@ -1,0 +1,122 @@
+package install
+
+import (
+	"debug/elf"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The two tests build with the same flags and run in sequence, so that the second finds the build cache filled.
+
+func TestPackageRunsMainJob(t *testing.T) {
+	skipWithoutPrograms(t, "dpkg-deb")
+	const version = "9.8.7"
+	directory := t.TempDir()
+	shell{t, repositoryRoot, []string{"VERSION=" + version, "ARCHITECTURES=" + runtime.GOARCH, "OUTPUT_DIRECTORY=" + directory}}.runProgram("scripts/package")
+	outside := shell{t: t, directory: directory}
+	outside.runProgram("sha256sum", "--check", "SHA256SUMS")
+	outside.runProgram("dpkg-deb", "--raw-extract", fmt.Sprintf("quorate_%s_%s.deb", version, runtime.GOARCH), "root")
+	root := filepath.Join(directory, "root")
+	binaryPath := filepath.Join(root, "usr/bin/quorate")
+
+	binary, err := elf.Open(binaryPath)
+	requireNoError(t, err)
+	defer binary.Close()
+	if slices.ContainsFunc(binary.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_INTERP }) {
+		t.Error("the binary is linked dynamically")
+	}
+	if output := outside.runProgram(binaryPath, "version"); !strings.HasPrefix(output, "quorate "+version+" ") {
+		t.Errorf("the version is %q, expected %s", output, version)
+	}
+	outside.runProgram("bash", "-ec", "source root/usr/share/bash-completion/completions/quorate; complete -p quorate")
+	for _, script := range []string{"postinst", "prerm"} {
+		outside.runProgram("sh", "-n", "root/DEBIAN/"+script)
+	}
+	for _, component := range []string{"manager", "worker"} {
+		checkUnit(outside, filepath.Join(root, "lib/systemd/system", "quorate-"+component+".service"), binaryPath)
+	}
+	outside.runProgram("grep", "-qx", "KillMode=process", "root/lib/systemd/system/quorate-worker.service")
+	runMainJob(t, binaryPath)
+}
+
+// checkUnit requires that the binary accepts the unit's flags and that systemd, if it is installed, accepts the unit.
+func checkUnit(s shell, unitPath, binaryPath string) {
+	unit, err := os.ReadFile(unitPath)
+	requireNoError(s.t, err)
+	match := regexp.MustCompile(`(?m)^ExecStart=/usr/bin/quorate (.*) \$\w+$`).FindSubmatch(unit)
+	if match == nil {
+		s.t.Fatalf("%s does not start /usr/bin/quorate", unitPath)
+	}
+	s.runProgram(binaryPath, append(strings.Fields(string(match[1])), "--help")...)
+	if _, err := exec.LookPath("systemd-analyze"); err == nil {
+		requireNoError(s.t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(string(unit), "/usr/bin/quorate", binaryPath)), 0o644))
+		if output := s.runProgram("systemd-analyze", "verify", "--man=no", unitPath); strings.Contains(output, filepath.Base(unitPath)) {
+			s.t.Errorf("systemd-analyze warns: %s", output)
+		}
+	}
+}
+
+func TestCloneRunsMainJob(t *testing.T) {
+	root, err := filepath.Abs(repositoryRoot)
+	requireNoError(t, err)
+	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
+		t.Skip("the source is not a git checkout")
+	}
+	directory := t.TempDir()
+	shell{t: t, directory: directory}.runProgram("git", "clone", "--quiet", "--depth=1", "file://"+root, "clone")
+	clone := shell{t, filepath.Join(directory, "clone"), []string{"CGO_ENABLED=0", "GOBIN=" + directory}}
+	clone.runProgram("go", "install", "-trimpath", "./cmd/quorate")
+	requireNoError(t, os.RemoveAll(clone.directory))
+	runMainJob(t, filepath.Join(directory, "quorate"))
+}
+
+// runMainJob starts a development cluster as a new user would, runs 20 sleeping processes on it, and stops it.
+func runMainJob(t *testing.T, binaryPath string) {
+	home := t.TempDir()
+	user := shell{t, home, []string{"HOME=" + home, "XDG_STATE_HOME=", "QUORATE_CONFIG="}}
+	log, stop := user.startProgram(binaryPath, "dev")
+	log.waitForMatch("Cluster ready")
+	user.runProgram(binaryPath, "service", "create", "--name", "web", "--image", "nginx", "--replicas", "20")
+	if output := user.runProgram(binaryPath, "service", "ls"); !strings.Contains(output, "20/20") {
+		t.Errorf("service ls prints %q, expected 20/20", output)
+	}
+	sleepers := listSleepingChildren(t, filepath.Join(home, ".local/state/quorate/dev/worker*/pid"))
+	if len(sleepers) != 20 {
+		t.Errorf("the workers have %d sleeping processes, expected 20", len(sleepers))
+	}
+	stop()
+	for _, statPath := range sleepers {
+		if stat, _ := os.ReadFile(statPath); sleepingProcessPattern.Match(stat) {
+			t.Errorf("a task outlived the development cluster: %s", stat)
+		}
+	}
+}
+
+// sleepingProcessPattern matches /proc/PID/stat of a live `sleep`, and captures the parent's PID.
+var sleepingProcessPattern = regexp.MustCompile(`^\d+ \(sleep\) [^ZX] (\d+) `)
+
+// listSleepingChildren returns the stat files of the sleeping children of the processes whose PID files match pidPattern.
+func listSleepingChildren(t *testing.T, pidPattern string) []string {
+	isParent := map[string]bool{}
+	pidPaths, err := filepath.Glob(pidPattern)
+	requireNoError(t, err)
+	for _, path := range pidPaths {
+		pid, err := os.ReadFile(path)
+		requireNoError(t, err)
+		isParent[strings.TrimSpace(string(pid))] = true
+	}
+	statPaths, err := filepath.Glob("/proc/[0-9]*/stat")
+	requireNoError(t, err)
+	return slices.DeleteFunc(statPaths, func(path string) bool {
+		stat, _ := os.ReadFile(path) // The process may have exited.
+		match := sleepingProcessPattern.FindSubmatch(stat)
+		return match == nil || !isParent[string(match[1])]
+	})
+}

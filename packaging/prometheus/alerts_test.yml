@@ -1,0 +1,131 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: new evidence fires for a day
+    interval: 1m
+    input_series:
+      - {series: 'quorate_consensus_evidence{job="quorate-manager", instance="a"}', values: 0x9 1x1500}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerIsLying"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 23h
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerIsLying"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: []
+
+  - name: a worker refuses an order
+    interval: 1m
+    input_series:
+      - {series: 'quorate_worker_invalid_orders_total{job="quorate-worker", instance="a", manager="2"}', values: 0x9 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerIsForgingOrders"}', value: 1}
+
+  - name: one manager cannot raise an alert about others
+    interval: 1m
+    input_series:
+      - {series: 'quorate_consensus_peer_suspected{job="quorate-manager", instance="a", peer="2"}', values: 1x30}
+      - {series: 'quorate_consensus_peer_suspected{job="quorate-manager", instance="b", peer="2"}', values: 0x30}
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="a"}', values: 5x30}
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="b"}', values: 0+9x30}
+      - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="b"}', values: 0x30}
+      - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="b"}', values: 0x30}
+      - {series: 'quorate_manager_workers{job="quorate-manager", instance="a"}', values: 10x30}
+      - {series: 'quorate_manager_workers{job="quorate-manager", instance="b"}', values: 10x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: two managers can, whatever a third claims
+    interval: 1m
+    input_series:
+      - {series: 'quorate_consensus_peer_suspected{job="quorate-manager", instance="a", peer="3"}', values: 1x30}
+      - {series: 'quorate_consensus_peer_suspected{job="quorate-manager", instance="b", peer="3"}', values: 1x30}
+      - {series: 'quorate_consensus_peer_suspected{job="quorate-manager", instance="c", peer="3"}', values: 0x30}
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="a"}', values: 5x30}
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="b"}', values: 5x30}
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="c"}', values: 0+9x30}
+      - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="b"}', values: 1x30}
+      - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="c"}', values: 0x30}
+      - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="b"}', values: 1x30}
+      - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="c"}', values: 0x30}
+      - {series: 'quorate_manager_workers{job="quorate-manager", instance="a"}', values: 10x30}
+      - {series: 'quorate_manager_workers{job="quorate-manager", instance="b"}', values: 10x30}
+      - {series: 'quorate_manager_workers{job="quorate-manager", instance="c"}', values: 10x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerIsSuspected"}', value: 1}
+          - {labels: '{alertname="QuorateCommitsStalled"}', value: 1}
+          - {labels: '{alertname="QuorateTasksPending"}', value: 1}
+          - {labels: '{alertname="QuorateWorkersDown"}', value: 1}
+
+  - name: one manager is not ready, then a second is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'up{job="quorate-manager", instance="b"}', values: 1x30}
+      - {series: 'up{job="quorate-manager", instance="c"}', values: 1x30}
+      - {series: 'up{job="quorate-manager", instance="d"}', values: 1x9 0x20}
+      - {series: 'quorate_manager_ready{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_ready{job="quorate-manager", instance="b"}', values: 1x30}
+      - {series: 'quorate_manager_ready{job="quorate-manager", instance="c"}', values: 0x30}
+      - {series: 'quorate_manager_ready{job="quorate-manager", instance="d"}', values: 1x9 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerNotReady"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerNotReady"}', value: 2}
+          - {labels: '{alertname="QuorateNoQuorum"}', value: 1}
+
+  - name: all managers are down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-manager", instance="a"}', values: 0x30}
+      - {series: 'up{job="quorate-manager", instance="b"}', values: 0x30}
+      - {series: 'up{job="quorate-manager", instance="c"}', values: 0x30}
+      - {series: 'up{job="quorate-manager", instance="d"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QuorateNoQuorum"}', value: 1}
+
+  - name: local problems
+    interval: 1m
+    input_series:
+      - {series: 'process_open_fds{job="quorate-manager", instance="a"}', values: 900x30}
+      - {series: 'process_open_fds{job="quorate-manager", instance="b"}', values: 100x30}
+      - {series: 'process_max_fds{job="quorate-manager", instance="a"}', values: 1024x30}
+      - {series: 'process_max_fds{job="quorate-manager", instance="b"}', values: 1024x30}
+      - {series: 'quorate_worker_ready{job="quorate-worker", instance="a"}', values: 0x30}
+      - {series: 'quorate_worker_ready{job="quorate-worker", instance="b"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerFileLimit"}', value: 1}
+          - {labels: '{alertname="QuorateWorkerHasNoLease"}', value: 1}
