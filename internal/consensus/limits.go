@@ -56,15 +56,19 @@ const (
 
 	// baseSlack is the delay beyond the round trip that never counts against a leader.
 	baseSlack = 5 * time.Millisecond
-	// suspicionThreshold is the accumulated delay beyond the slack at which a leader is suspected.
-	suspicionThreshold = 30 * time.Millisecond
+	// suspicionThreshold is the accumulated delay beyond the slack at which a leader is suspected, and
+	// probationThreshold the same for one that has been suspected before.
+	suspicionThreshold = 60 * time.Millisecond
+	probationThreshold = 30 * time.Millisecond
+	// displacementThreshold replaces both for a leader that would displace a suspect with a worse record.
+	displacementThreshold = 90 * time.Millisecond
+	// maxOmissionScore is the most that one block's omissions add. A client may not have reached the leader yet.
+	maxOmissionScore = 20 * time.Millisecond
 	// scoreDecay is what each timely view takes off the accumulated delay.
 	scoreDecay = 2 * time.Millisecond
-	// displacementFactor multiplies the threshold for a peer that would displace one with a worse record.
-	displacementFactor = 3
 	// The first suspicion lasts minSuspicion, and each later one suspicionBackoff times as long, up to maxOffenseLevel.
-	minSuspicion     = 10 * time.Second
-	suspicionBackoff = 4
+	minSuspicion     = 2 * time.Second
+	suspicionBackoff = 8
 	maxOffenseLevel  = 3
 	// probationDuration is how long after the end of a suspicion the offense is remembered.
 	probationDuration = 2 * time.Minute

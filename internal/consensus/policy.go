@@ -194,8 +194,11 @@ func (p *LeaderPolicy) getOffenseLevel(now time.Time, peer int) int {
 
 // getThreshold returns the score at which peer becomes the suspect. Honest jitter must not free a known liar.
 func (p *LeaderPolicy) getThreshold(now time.Time, peer int) time.Duration {
-	if p.getOffenseLevel(now, peer) < p.getOffenseLevel(now, p.findSuspect(now)) {
-		return displacementFactor * suspicionThreshold
+	switch level := p.getOffenseLevel(now, peer); {
+	case level < p.getOffenseLevel(now, p.findSuspect(now)):
+		return displacementThreshold
+	case level > 0:
+		return probationThreshold
 	}
 	return suspicionThreshold
 }
@@ -220,6 +223,9 @@ func (p *LeaderPolicy) recordDelay(now time.Time, peer int, kind delayKind, dela
 	}
 	record.excess[kind] = smoothSample(record.excess[kind], excess)
 	if unexplained := excess - p.getSlack(peer, kind); unexplained > 0 {
+		if kind == delayOmission {
+			unexplained = min(unexplained, maxOmissionScore)
+		}
 		record.scores[kind] += unexplained
 	} else {
 		record.scores[kind] = max(record.scores[kind]-scoreDecay, 0)

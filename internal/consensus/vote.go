@@ -220,14 +220,16 @@ func (c *Core) runViewTimer() bool {
 		}
 		return false
 	}
-	if current := c.addRound(c.view); c.countFailedRotations() == 0 && !current.startedAt.IsZero() && current.proposalAt.IsZero() {
+	current := c.addRound(c.view)
+	if c.countFailedRotations() == 0 && !current.startedAt.IsZero() && current.proposalAt.IsZero() {
 		startedAt, timeout = getLater(current.startedAt, c.stalledAt), min(timeout, c.policy.getProbationDeadline(c.now, leader))
 	}
 	if !c.isDue(startedAt.Add(timeout)) {
 		return false
 	}
 	c.statistics.Timeouts++
-	c.addRound(c.view).hasTimedOut = true
+	// The liar can start the timer for unsettled work at the followers alone, so only the application's work blames.
+	current.hasTimedOut = !current.startedAt.IsZero() && c.now.Sub(current.startedAt) >= timeout
 	c.castSkipVote(c.view)
 	return true
 }

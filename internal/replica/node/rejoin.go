@@ -31,7 +31,9 @@ type startupCheck struct {
 	replied consensus.PeerSet
 	// quorumAt is when the second reply arrived.
 	quorumAt time.Time
-	// commitView is the highest view of a commit certificate in the replies.
+	// commitView is the highest view of a commit certificate in the replies. commit is that certificate, until the core
+	// has it: the check waits for its block, and the liar may have shown it to nobody else.
+	commit     *api.CommitCertificate
 	commitView uint64
 }
 
@@ -43,8 +45,8 @@ func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 		return
 	}
 	check.replied |= consensus.SelectPeer(peer)
-	if _, checkpoint, err := consensus.VerifyCommit(n.config.Scheme, n.trust.Current(), reply.Commit); err == nil {
-		check.commitView = max(check.commitView, checkpoint.View)
+	if commit, checkpoint, err := consensus.VerifyCommit(n.config.Scheme, n.trust.Current(), reply.Commit); err == nil && checkpoint.View > check.commitView {
+		check.commit, check.commitView = commit, checkpoint.View
 	}
 	var history *api.SigningHistory
 	if n.isCoreCurrent() {
@@ -58,6 +60,10 @@ func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 // advanceRecovery completes the start-up check, and tells the core whether it may sign.
 func (n *Node) advanceRecovery() {
 	if check := &n.recovery.check; !n.recovery.isChecked {
+		if check.commit != nil && n.isCoreCurrent() {
+			n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: n.trust.Current().Epoch(), Commit: check.commit})
+			check.commit = nil
+		}
 		replyCount := bits.OnesCount8(uint8(check.replied))
 		if replyCount >= certificate.Witnesses && check.quorumAt.IsZero() {
 			check.quorumAt = n.now

@@ -1,0 +1,261 @@
+package simulation
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// The liar equivocates and replays, so a manager that forgot a signature would soon contradict it.
+func TestPowerLossAtEveryWriteNeverCausesConflictingSignatures(t *testing.T) {
+	for write, hasFailed := 1, true; hasFailed; write++ {
+		s := newScenario(t, 100)
+		s.useFrequentSnapshots()
+		s.addLiar(managerZ).behavior = behavior{equivocate: 1, second: 0.5, replay: 0.5}
+		victim := s.machines[managerA]
+		victim.disk.writeCount, victim.disk.failAt = 0, write
+		s.startAll()
+		s.startLoad(20*time.Millisecond, 300*time.Millisecond)
+		s.runFor(300 * time.Millisecond)
+		hasFailed = s.counts["crash at a write"] > 0
+		s.healFaults()
+		if s.checkLiveness(); s.violation != nil {
+			t.Fatalf("with a crash at write %d: %v", write, s.violation)
+		}
+		if !hasFailed && write < 100 {
+			t.Fatalf("the run has only %d writes", write)
+		}
+	}
+}
+
+func TestDamagedLogLeadsToARejoin(t *testing.T) {
+	s := newScenario(t, 0)
+	s.startAll()
+	s.commitCommands(5, 0, 1, 2, 3)
+	image := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
+	image[node.GetLogDirectory(s.machines[managerA].disk.memory, dataDirectoryPath)+"/0000000000000001.log"][500] ^= 1
+	s.replaceDataOfA(image)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseRejoining)
+	s.requireLiveness()
+	if len(s.machines[managerA].disk.copyDirectory(dataDirectoryPath+"/replica.discarded")) == 0 {
+		t.Fatal("the damaged log was not kept")
+	}
+}
+
+func TestSkipVotesAreResentAfterARestart(t *testing.T) {
+	s := newScenario(t, 0)
+	s.silenceLiar()
+	s.network.filter = func(_, _ *machine, message *api.PeerMessage) bool { return message.Vote == nil }
+	s.startAll()
+	s.submitCommand()
+	s.waitUntil("all have skipped view 1", 2*time.Second, func() bool {
+		return s.findSentVote(managerA, 1) != nil && s.findSentVote(managerB, 1) != nil && s.findSentVote(managerC, 1) != nil
+	})
+	s.cutPower(managerA, managerB, managerC)
+	s.healFaults()
+	s.waitUntilApplied(time.Second, managerA, managerB, managerC)
+}
+
+func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
+	s := newScenario(t, 0)
+	voted, rival := s.captureRivalBlocks()
+	s.network.filter = func(from, to *machine, _ *api.PeerMessage) bool {
+		return from.id == managerZ || from.id != managerA && to.id != managerA
+	}
+	s.sendFromLiar(managerA, &api.PeerMessage{Block: voted})
+	s.sendFromLiar(managerB, &api.PeerMessage{Block: rival})
+	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.waitUntil("A and B have voted", time.Second, func() bool { return s.findSentVote(managerA, 1) != nil && s.findSentVote(managerB, 1) != nil })
+	s.sendFromLiar(managerB, s.secondVote(s.findSentVote(managerB, 1)))
+	s.waitUntil("B has committed", time.Second, func() bool { return s.machines[managerB].running.committed.Height == 1 })
+	s.cutPower(managerA)
+	s.healFaults()
+	s.waitUntilApplied(time.Second, managerA)
+
+	isServed, hash := false, certificate.HashHeader(rival.Header.Header)
+	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+		isServed = isServed || from.id == managerA && to.id == managerZ && message.Block.GetHeader().EqualVT(rival.Header)
+		return true
+	}
+	s.sendFromLiar(managerA, &api.PeerMessage{BlockRequest: hash[:]})
+	s.waitUntil("A has served the rival", time.Second, func() bool { return isServed })
+}
+
+func TestWipedManagerRejoinsAndThenReplacesAnother(t *testing.T) {
+	s := newScenario(t, 3000)
+	s.useFrequentSnapshots()
+	s.startAll()
+	s.commitCommands(30, 0, 1, 2, 3)
+	s.replaceDataOfA(nil)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseVoting)
+	s.cutPower(managerB)
+	s.commitCommands(10, managerA, managerZ, managerC)
+	if s.counts["snapshot transferred"] != 1 || s.counts["rejoin completed"] != 1 {
+		t.Fatalf("expected one transfer and one rejoin: %v", s.counts)
+	}
+}
+
+func TestCommitsResumeAfterAnHourWithoutAQuorum(t *testing.T) {
+	s := newScenario(t, 0)
+	s.tuning.PingInterval = 500 * time.Millisecond
+	s.startAll()
+	s.commitCommands(3, 0, 1, 2, 3)
+	s.cutPower(managerB, managerC)
+	s.submitCommand()
+	s.runFor(time.Hour)
+	s.startAll()
+	s.waitUntilApplied(2*time.Second, 0, 1, 2, 3)
+}
+
+func TestLiarCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
+	for name, buildReply := range map[string]func(s *scenario) *api.StartupReply{
+		"the manager's own report": func(s *scenario) *api.StartupReply {
+			message := certificate.EncodeSkip(99)
+			signature := s.scheme.Sign(getFixture().genesis.Current(), managerA, nil, certificate.DomainReport, message)
+			return &api.StartupReply{Votes: []*api.Vote{{View: 99, Signature: signature}, {View: 99, Checkpoint: message, Signature: signature}}}
+		},
+		"an old vote under a new view": func(s *scenario) *api.StartupReply {
+			vote := s.findSentVote(managerA, 2).CloneVT()
+			vote.View = 99
+			return &api.StartupReply{Votes: []*api.Vote{vote}}
+		},
+		"the liar's own signatures": func(s *scenario) *api.StartupReply {
+			liar := s.getSigner(managerZ)
+			return &api.StartupReply{Proposal: liar.SignProposal(certificate.Header{View: 100}, nil, nil).Header, Votes: []*api.Vote{liar.SignSkipVote(99)}}
+		},
+		"a lock as a commit": func(s *scenario) *api.StartupReply {
+			vote := s.getSigner(managerZ).SignBlockVote(certificate.Checkpoint{ClusterID: getFixture().genesis.ClusterID(), Epoch: 1, View: 99, Height: 99}, nil)
+			return &api.StartupReply{Commit: &api.CommitCertificate{Checkpoint: vote.Checkpoint, Signatures: []*api.Signature{
+				{Signer: managerZ, Signature: vote.Signature}, {Signer: managerB, Signature: s.getSigner(managerB).SignSkipVote(99).Signature},
+				{Signer: managerC, Signature: s.getSigner(managerC).SignSkipVote(99).Signature},
+			}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 0)
+			s.startAll()
+			s.commitCommands(4, 0, 1, 2, 3)
+			s.cutPower(managerA)
+			s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+				if message.StartupReply == nil {
+					return nil
+				}
+				return &api.PeerMessage{StartupReply: buildReply(s)}
+			})
+			s.startAll()
+			s.requireLiveness()
+		})
+	}
+}
+
+// Z completes a commit with the votes of B and C, and shows it only to the start-up check of A, whose vote is needed.
+func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
+	s := newScenario(t, 0)
+	s.startAll()
+	s.commitCommands(3, 0, 1, 2, 3)
+	s.cutPower(managerA)
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+		if message.StartupReply == nil && (message.Vote == nil || len(message.Vote.Checkpoint) != 0) && message.Block == nil {
+			return nil
+		}
+		return message
+	})
+	s.commitCommands(1, managerZ)
+	s.startAll()
+	s.requireLiveness()
+}
+
+func TestCommitsContinueIfTheLiarFallsSilentWhenARejoinEnds(t *testing.T) {
+	for commandCount := 1; commandCount <= certificate.ManagerCount; commandCount++ {
+		s := newScenario(t, 0)
+		s.startAll()
+		s.commitCommands(commandCount, 0, 1, 2, 3)
+		s.replaceDataOfA(nil)
+		s.startAll()
+		s.waitForPhase(managerA, node.PhaseVoting)
+		s.silenceLiar()
+		s.requireLiveness()
+	}
+}
+
+// Z equivocates in view 1, and X is final with the votes of Z, A and B. A loses its vote. Only Z and C, which saw
+// nothing of X, answer it, and Z offers it the rival again.
+func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
+	for name, loseVote := range map[string]func(s *scenario, old directoryImage){
+		"old data directory":   func(s *scenario, old directoryImage) { s.replaceDataOfA(old) },
+		"empty data directory": func(s *scenario, _ directoryImage) { s.replaceDataOfA(nil) },
+		"last log record missing": func(s *scenario, _ directoryImage) {
+			image := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
+			for path, content := range image {
+				if offset := bytes.LastIndex(content, s.findSentVote(managerA, 1).Signature); offset > 0 {
+					image[path] = content[:offset]
+				}
+			}
+			s.replaceDataOfA(image)
+		},
+		"crash during the rejoin": func(s *scenario, _ directoryImage) {
+			s.replaceDataOfA(nil)
+			s.startAll()
+			s.runFor(100 * time.Millisecond)
+			s.cutPower(managerA)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 0)
+			x, rival := s.captureRivalBlocks()
+			old := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
+			s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+				return from.id == managerZ || to.id == managerZ || message.Ping != nil || message.StartupReply != nil || to.id == managerA
+			}
+			s.setCut(true, managerB, managerA, managerC)
+			s.sendFromLiar(managerA, &api.PeerMessage{Block: x})
+			s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
+			s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+			s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
+			loseVote(s, old)
+			s.startAll()
+			for range 20 {
+				s.runFor(100 * time.Millisecond)
+				s.sendFromLiar(managerA, &api.PeerMessage{Block: rival})
+			}
+			if s.requireNoViolation(); s.machines[managerA].running.status.Phase != node.PhaseRejoining {
+				t.Fatalf("A is %s, expected it to rejoin", s.machines[managerA].running.status.Phase)
+			}
+		})
+	}
+}
+
+func TestPeerExposesARollbackOfBothDirectories(t *testing.T) {
+	s := newScenario(t, 0)
+	s.startAll()
+	s.commitCommands(2, 0, 1, 2, 3)
+	victim := s.machines[managerA].disk
+	oldKeys, oldData := victim.copyDirectory(keyDirectoryPath), victim.copyDirectory(dataDirectoryPath)
+	s.commitCommands(3, 0, 1, 2, 3)
+	s.replaceDataOfA(oldData)
+	victim.replaceDirectory(keyDirectoryPath, oldKeys)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseRejoining)
+	s.requireLiveness()
+}
+
+// A skips view w + 1 early and loses its log. Its nonce then commits in view w, so it must not vote for a block in w + 1.
+func TestRejoinedManagerOnlySkipsTheViewAfterItsFloor(t *testing.T) {
+	s := newScenario(t, 0)
+	s.startAll()
+	s.commitCommands(2, 0, 1, 2, 3)
+	s.replaceDataOfA(nil)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseVoting)
+	floor := s.machines[managerA].running.committed.View
+	s.commitCommands(3, 0, 1, 2, 3)
+	if vote := s.findSentVote(managerA, floor+1); s.findSentVote(managerA, floor) != nil || vote == nil || len(vote.Checkpoint) != 0 {
+		t.Fatalf("A voted in view %d, its floor, or did not skip the next one: %v", floor, vote)
+	}
+}
