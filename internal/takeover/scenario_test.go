@@ -167,6 +167,14 @@ func (s *scenario) requireUnharmed(scaledReplicas uint32) {
 	if fleet := cluster.Fleet; fleet.Services != 2 || fleet.Workers != workerCount || fleet.DownWorkers != 0 {
 		s.t.Fatalf("the fleet is %v, expected 2 services and %d workers that are up", fleet, workerCount)
 	}
+	// A worker that was marked down is up again within one report, so only the event trail shows it.
+	trail, _, err := s.Client.Read(s.t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS})
+	requireNoError(s.t, err)
+	for _, event := range trail.Events {
+		if event.Action == "worker.down" {
+			s.t.Fatalf("worker %s was marked down", event.Target)
+		}
+	}
 	if offset := time.Since(time.UnixMilli(cluster.TimeMs)); offset.Abs() > testcluster.Timeout {
 		s.t.Fatalf("cluster time is %v from the real time", offset)
 	}

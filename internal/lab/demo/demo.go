@@ -34,9 +34,10 @@ type demonstration struct {
 	sealedSecret  *api.PutSecret
 	stableTaskIDs []uint64
 	// replicas is the count of scaledService that the last command requested.
-	replicas      uint32
-	shownEvidence map[string]bool
-	successCount  int
+	replicas        uint32
+	shownEvidence   map[string]bool
+	lastEventNumber uint64
+	successCount    int
 }
 
 // step is one numbered part of the output.

@@ -59,7 +59,17 @@ func (d *demonstration) observeWhile(ctx context.Context, isRunning func() bool)
 	if err != nil {
 		return seen, err
 	}
-	seen.downWorkerCount, seen.clockError = info.Fleet.DownWorkers, time.Since(time.UnixMilli(info.TimeMs)).Abs()
+	seen.clockError = time.Since(time.UnixMilli(info.TimeMs)).Abs()
+	// A worker that was marked down is up again within one report, so only the event trail shows it.
+	trail, _, err := d.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, AfterEvent: d.lastEventNumber})
+	if err != nil {
+		return seen, err
+	}
+	for _, event := range trail.Events {
+		if d.lastEventNumber = event.Number; event.Action == "worker.down" {
+			seen.downWorkerCount++
+		}
+	}
 	assignedIDs, err := d.listAssignedTasks(ctx, "")
 	var runningIDs []uint64
 	for _, running := range d.workers {

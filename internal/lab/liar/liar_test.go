@@ -119,6 +119,11 @@ func (f *fixture) runUntil(check func() error) {
 	if _, assignedIDs := f.listTasks(""); !slices.Equal(runningIDs, assignedIDs) {
 		f.t.Errorf("the drivers run tasks %v, expected the certified %v", runningIDs, assignedIDs)
 	}
+	// A worker that was marked down is up again within one report, so only the event trail shows it.
+	trail, _, err := f.Client.Read(f.t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, Worker: f.Workers[0].Spec.Name})
+	if err != nil || slices.ContainsFunc(trail.Events, func(event *api.Event) bool { return event.Action == "worker.down" }) {
+		f.t.Errorf("the worker's events are %v (error %v), expected no worker.down", trail, err)
+	}
 	cluster, err := f.Client.GetCluster(f.t.Context())
 	if err != nil {
 		f.t.Fatal(err)
