@@ -146,14 +146,12 @@ func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
 func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
 	c := newCluster(t)
 	x := c.proposeFirst(0)
-	for _, index := range []int{2, 3} {
-		c.deliverNow(index, 0, &api.PeerMessage{Block: x.Block, Vote: c.signVote(index, x)})
-	}
+	c.deliverNow(2, 0, &api.PeerMessage{Block: x.Block, Vote: c.signVote(2, x)})
 	header, _ := certificate.DecodeHeader(x.Header.Header)
 	header.View = 2
 	c.deliverNow(2, 0, &api.PeerMessage{Block: c.members[2].signer.SignProposal(header, nil, &api.Justification{View: 2})})
 	if slices.ContainsFunc(c.members[0].sent, func(sent *api.PeerMessage) bool { return sent.Vote.GetView() == 2 && sent.Vote.Header != nil }) {
-		t.Fatal("the manager voted for a block that passes over the commit of view 1")
+		t.Fatal("the manager voted for a block that passes over the lock of view 1")
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	// the sync of the vote.
 	overlapSyncBytes = 128 << 10
 	// maxRelayBytes is the largest payload that a voter relays to the next leader, who fetches a larger one.
-	maxRelayBytes = 64 << 10
+	maxRelayBytes = 1 << 20
 	// minRelayRoundTrip is the round trip below which a fetch costs less than relaying every block.
 	minRelayRoundTrip = 4 * time.Millisecond
 	// fetchDelay and fetchDelayPerByte give a proposal in transit the time to arrive before it is requested.

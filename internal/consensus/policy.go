@@ -126,8 +126,6 @@ func (p *LeaderPolicy) getMedianRoundTrip() time.Duration {
 	return median
 }
 
-func (p *LeaderPolicy) getRoundTrip(peer int) time.Duration { return p.peers[peer].roundTrip }
-
 // getDistance returns the delay that the network explains for peer. The minimum keeps a liar from growing its round
 // trip once it lies, and the cap limits one that lied from the start.
 func (p *LeaderPolicy) getDistance(peer int) time.Duration {

@@ -173,7 +173,7 @@ func (c *Core) castBlockVote(current *round) {
 func (c *Core) relayBlock(current *round) {
 	target, next := current.validBlock, certificate.GetLeader(current.view+1)
 	if current.view == c.view && !c.hasProposed(current.view) && !target.isFinal && !target.holders.Contains(next) &&
-		len(target.message.Payload) <= maxRelayBytes && c.policy.getRoundTrip(next) >= minRelayRoundTrip {
+		len(target.message.Payload) <= maxRelayBytes && c.policy.getDistance(next) >= minRelayRoundTrip {
 		c.sendMessage(SelectPeer(next), &api.PeerMessage{Block: target.message})
 	}
 }

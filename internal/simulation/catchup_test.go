@@ -74,9 +74,11 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 			return response
 		},
 		"offers its own snapshot": func(response *api.SyncResponse) *api.SyncResponse {
+			digest := sha256.Sum256([]byte("forged"))
 			for _, offer := range response.Offers {
-				offer.Manifest.ChunkDigests[0]++
+				offer.Manifest.Size, offer.Manifest.ChunkDigests = 6, digest[:]
 			}
+			response.Chunk = []byte("forged")
 			return response
 		},
 	} {
@@ -259,4 +261,25 @@ func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
 		s.commitCommands(25, managerA)
 		s.requireLiveness()
 	}
+}
+
+func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
+	s := newScenario(t, 3000)
+	s.useFrequentSnapshots()
+	s.startAll()
+	s.commitCommands(2, 0, 1, 2, 3)
+	s.cutPower(managerA)
+	s.commitCommands(60, managerB)
+	flood := &api.SyncResponse{Continued: true, Entries: slices.Repeat([]*api.SyncEntry{{Commit: &api.CommitCertificate{}}}, 500)}
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+		if message.SyncResponse != nil {
+			return nil
+		}
+		return claimHugeHeight(message)
+	})
+	for delay := range 200 {
+		s.scheduleEvent(time.Duration(delay)*scenarioLatency, func() { s.sendFromLiar(managerA, &api.PeerMessage{SyncResponse: flood}) })
+	}
+	s.startAll()
+	s.waitUntilApplied(500*time.Millisecond, managerA)
 }

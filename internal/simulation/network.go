@@ -22,6 +22,8 @@ type network struct {
 	// lossRate and reordering go beyond what TCP does.
 	lossRate     float64
 	isReordering bool
+	// isLiarInstant gives the liar links without latency, so that its reactions overtake honest votes.
+	isLiarInstant bool
 	// filter is optional. It drops the messages for which it returns false.
 	filter func(from, to *machine, message *api.PeerMessage) bool
 	// bytesPerSecond limits each Sync stream, unless it is 0.
@@ -143,7 +145,10 @@ func (w *world) sendMessage(from *machine, slot int, message *api.PeerMessage, e
 			network.filter != nil && !network.filter(from, to, message) || network.lossRate > 0 && w.drawChance(network.lossRate) {
 			continue
 		}
-		arrival := max(w.elapsed, outgoing.heldUntil) + outgoing.latency + w.drawDuration(network.jitter) + extraDelay
+		arrival := max(w.elapsed, outgoing.heldUntil) + extraDelay
+		if !network.isLiarInstant || from.isHonest() && to.isHonest() {
+			arrival += outgoing.latency + w.drawDuration(network.jitter)
+		}
 		if network.stallRate > 0 && w.drawChance(network.stallRate) {
 			arrival += w.drawDuration(network.maxStall)
 		}

@@ -68,6 +68,7 @@ func (s *schedule) drawEnvironment() {
 	network.clientDelay = drawElement(w, maxLatency, 5*maxLatency)
 	network.stallRate, network.maxStall = drawElement(w, 0, 0, 0.01, 0.1), drawElement(w, 100*time.Millisecond, 400*time.Millisecond)
 	network.lossRate, network.isReordering = drawElement(w, 0, 0, 0, 0.02, 0.2), w.drawChance(0.4)
+	network.isLiarInstant = w.drawChance(0.5)
 	w.tuning = node.Tuning{
 		MaxTimeout: drawElement(w, 400*time.Millisecond, node.DefaultTuning.MaxTimeout), PingInterval: drawElement(w, 100*time.Millisecond, 250*time.Millisecond),
 		SnapshotWeight: drawElement[uint64](w, 1<<10, 4<<10, 1<<20), ChunkBytes: 512, SegmentBytes: drawElement(w, 1, 16<<10),

@@ -53,7 +53,7 @@ func (n *Node) requestSync() {
 }
 
 func (n *Node) buildSyncRequest(source *syncSource) *api.SyncRequest {
-	if n.download != nil && n.download.isInstalling || !n.isDue(source.restsUntil) {
+	if n.download != nil && n.download.isInstalling || len(source.entries) > 0 || !n.isDue(source.restsUntil) {
 		return nil
 	}
 	if n.download != nil && findOffer(source.offers, n.download.info) {
@@ -93,18 +93,17 @@ func (n *Node) receiveSyncResponse(peer int, response *api.SyncResponse) {
 	}
 }
 
-// feedSyncEntries gives the idle core one certificate with its blocks from each peer, and reports whether it had any.
-func (n *Node) feedSyncEntries() bool {
-	hasFed := false
+// feedSyncEntries gives the idle core one certificate with its blocks from each peer.
+func (n *Node) feedSyncEntries() {
 	for peer := range certificate.ManagerCount {
 		source := &n.peers[peer].source
 		for index := 0; len(source.entries) > 0 && (index == 0 || source.entries[0].GetCommit() == nil); index++ {
 			n.core.ReceiveFinal(n.now, peer, source.entries[0])
-			source.entries, hasFed = source.entries[1:], true
+			source.entries = source.entries[1:]
+			n.scheduleWake(n.now)
 		}
 		if len(source.entries) == 0 {
 			source.entries, source.queuedBytes = nil, 0
 		}
 	}
-	return hasFed
 }

@@ -169,10 +169,9 @@ func (n *Node) Step(now time.Time) time.Time {
 	}
 	n.now, n.wakeAt = now, time.Time{}
 	n.advanceRecovery()
-	if n.stepCore() || n.feedSyncEntries() {
-		n.scheduleWake(now)
-	} else {
+	if !n.stepCore() {
 		n.requestSync()
+		n.feedSyncEntries()
 	}
 	n.sendPings()
 	if n.failure != nil {

@@ -1,0 +1,52 @@
+# When to skip a leader
+
+## The problem
+
+At 400 commands a second for 60 s, a p99 target leaves 240 commands, or 0.6 s of traffic, for everything that goes wrong. A timeout
+on the reference network is about 150 ms, so a liar may be waited for about three times a minute. It must be skipped without waiting
+the rest of the time, and it must not be able to cost much while staying unsuspected. Honest managers stall too.
+
+[docs/protocol.md](../docs/protocol.md#replacing-leaders) has the rules. These are the reasons.
+
+## Decisions
+
+**The early skip is sent on entering the previous view.** The starting design sent it with the previous vote. A lock needs two
+votes and a skip certificate three, so the next leader would have waited for the slowest manager. Two views early would be
+better still, but the floor of a rejoin covers only one.
+
+**An unavailable peer is not a suspect.** A closed stream or a ping that says "not voting" skips its views at once, and leaves
+no record. A restart costs no timeout and no probation.
+
+**Distance is the minimum round trip, capped at twice the median.** With a smoothed value, a liar delays its pings and buys the
+same delay for its proposals.
+
+**Delay accumulates.** A plain threshold lets the liar sit just under it in every view. Here only the slack is free in every view,
+and a 60 ms burst takes 30 timely views to earn back.
+
+**The leader's own vote is measured.** A liar that is late only to one follower makes that one skip early. If it also withholds its
+vote, its blocks lock but never commit, and the other two followers see nothing late.
+
+**Only the application's work blames a leader.** The liar can start the timer at the followers alone, by showing only them a rejoin
+nonce or a vote. They still skip, but suspect nobody.
+
+**Voters relay blocks up to 1 MiB.** My first limit was 64 KiB, to save bandwidth. A liar can pad its block past such a limit,
+withhold it from the next leader, and make that one look late by a fetch. Above 1 MiB this attack remains.
+
+## What was wrong at first
+
+The first version suspected at 30 ms of accumulated delay, for 10 s, 40 s and then 160 s.
+
+| observation | cause | change |
+| --- | --- | --- |
+| On a fresh, idle cluster, three managers suspected the fourth of omitting commands. | A client sends once three managers are ready, so one old command was missing from one block. | One block adds at most 20 ms. |
+| Fault-free runs on a machine with a load average of 20 to 45 skipped 86 of 367 views, and 1,158 of 6,372 at peak load. | Stalls of 10 to 100 ms, each of which cost an honest manager 10 s of its views. | 60 ms for a first offense, and 2 s, 16 s, 128 s. |
+
+Both schedules give a silent liar one timeout and two probations in its first minute. The second is cheaper for a mistake.
+`TestSuspicionExpiresWithBackoffAndATighterDeadline` checks the three gaps.
+
+## What a liar can still do
+
+- Delay each proposal by the slack, plus the difference between its round trip and the real turnaround.
+- Leave out commands that are younger than its round trip, so that they wait one more view.
+- Propose valid blocks that are slow to execute. That raises everyone's own execution time, which the slack forgives.
+  Only the application can refuse such blocks.
