@@ -169,6 +169,20 @@ func TestMissingAnswerOrEffectIsInfiniteUnlessCutOff(t *testing.T) {
 	}
 }
 
+func TestManyConcurrentReadsAreDecided(t *testing.T) {
+	f := newFixture(t)
+	for i := range 200 {
+		f.addRead(311, newService(uint32(3-i%2*2), uint64(2+i%2)))
+	}
+	if report := f.check(t); !report.HasPassed() || report.Checked.ReadSegmentTimeouts != 0 {
+		t.Errorf("coverage %+v:\n%s", report.Checked, report.FormatSummary())
+	}
+	f.addRead(318, newService(3, 2))
+	if report := f.check(t); report.ViolationCounts[RuleLinearizable] != 1 {
+		t.Errorf("a read went backwards:\n%s", report.FormatSummary())
+	}
+}
+
 func TestClockOffsetIsCorrectedWithTheFastestSample(t *testing.T) {
 	const offset = 3_600_000_000
 	f := newFixture(t)

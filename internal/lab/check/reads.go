@@ -15,6 +15,8 @@ import (
 type boundedRead struct {
 	*read
 	first, last int
+	// firstMatch and lastMatch are the extreme ones of those positions whose state it observed.
+	firstMatch, lastMatch int
 }
 
 // checkReads checks, for each service, that its reads and commands are linearizable in the certified order.
@@ -60,8 +62,14 @@ func (c *checker) boundReads(service *serviceHistory, reads []*read) []boundedRe
 		first, _ := slices.BinarySearch(requiredFrom, answered.getEarliestStart())
 		last, _ := slices.BinarySearch(allowedFrom, answered.getLatestEnd()+1)
 		last = max(first, last)
-		if slices.ContainsFunc(service.states[first:last+1], func(state history.Service) bool { return matchesState(state, answered.Service) }) {
-			valid = append(valid, boundedRead{read: answered, first: first, last: last})
+		bounded := boundedRead{read: answered, first: first, last: last, firstMatch: last + 1}
+		for position := first; position <= last; position++ {
+			if matchesState(service.states[position], answered.Service) {
+				bounded.firstMatch, bounded.lastMatch = min(bounded.firstMatch, position), position
+			}
+		}
+		if bounded.firstMatch <= last {
+			valid = append(valid, bounded)
 		} else {
 			c.addViolation(RuleStaleRead, "the read of %s at %.0f ms (event %d) returned %+v, expected %+v or one of the next %d states",
 				answered.event.Service, c.getRunMs(answered.dueAt), answered.Event, answered.Service, service.states[first], last-first)
@@ -71,24 +79,41 @@ func (c *checker) boundReads(service *serviceHistory, reads []*read) []boundedRe
 }
 
 // checkSegment gives reads, and the writes up to position last that are concurrent with them, to porcupine.
-// Its state is a position, and each write is valid only at its own, so only the reads are searched over.
+//
+// The writes have a certified order, and a read that matches one state has a known position among them. Reads of
+// one position can always be ordered by their start. These operations therefore form a fixed sequence of steps, the
+// model's state is an index into it, and only the reads that match several states are searched over.
 func (c *checker) checkSegment(service *serviceHistory, reads []boundedRead, last int) {
-	first := reads[0].first
 	var operations []porcupine.Operation
-	for position := first; position < last; position++ {
-		write := service.writes[position]
-		operations = append(operations, porcupine.Operation{Input: position, Call: int64(write.getEarliestStart()), Return: int64(write.getAcknowledgement())})
-	}
+	pinnedReads := map[int][]boundedRead{}
 	for _, answered := range reads {
-		operations = append(operations, porcupine.Operation{Output: answered.Service, Call: int64(answered.getEarliestStart()), Return: int64(answered.getLatestEnd())})
+		if answered.firstMatch == answered.lastMatch {
+			pinnedReads[answered.firstMatch] = append(pinnedReads[answered.firstMatch], answered)
+		} else {
+			operations = append(operations, porcupine.Operation{Output: answered.Service, Call: int64(answered.getEarliestStart()), Return: int64(answered.getLatestEnd())})
+		}
+	}
+	// positions holds the position before each step, and after the last.
+	positions := []int{reads[0].first}
+	addStep := func(start, end clock.Time, nextPosition int) {
+		operations = append(operations, porcupine.Operation{Input: len(positions) - 1, Call: int64(start), Return: int64(end)})
+		positions = append(positions, nextPosition)
+	}
+	for position := reads[0].first; position <= last; position++ {
+		for _, answered := range pinnedReads[position] {
+			addStep(answered.getEarliestStart(), answered.getLatestEnd(), position)
+		}
+		if position < last {
+			addStep(service.writes[position].getEarliestStart(), service.writes[position].getAcknowledgement(), position+1)
+		}
 	}
 	specification := porcupine.Model{
-		Init: func() any { return first },
+		Init: func() any { return 0 },
 		Step: func(state, input, output any) (bool, any) {
-			if position, isWrite := input.(int); isWrite {
-				return state == position, position + 1
+			if step, isStep := input.(int); isStep {
+				return state == step, step + 1
 			}
-			return matchesState(service.states[state.(int)], output.(history.Service)), state
+			return matchesState(service.states[positions[state.(int)]], output.(history.Service)), state
 		},
 	}
 	switch porcupine.CheckOperationsTimeout(specification, operations, linearizabilityTimeout) {

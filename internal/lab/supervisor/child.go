@@ -7,15 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/part"
+	"github.com/quorate/quorate/internal/lab/pin"
 )
 
 // child is a running part. It ends when its standard input closes, so it cannot outlive the supervisor.
@@ -57,7 +56,7 @@ func startChild(executable, logDirectory string, config childConfig) (*child, er
 	if err := errors.Join(inputError, outputError); err != nil {
 		return nil, err
 	}
-	if err := startPinned(command, config.cores); err != nil {
+	if err := pin.StartCommand(command, config.cores); err != nil {
 		return nil, fmt.Errorf("starting %s: %w", config.name, err)
 	}
 	c := &child{name: config.name, process: command.Process, conditions: make(chan []byte, maxQueuedConditions), exited: make(chan struct{})}
@@ -86,43 +85,6 @@ func startChild(executable, logDirectory string, config childConfig) (*child, er
 		}
 	}()
 	return c, nil
-}
-
-// startPinned forks from a thread that is pinned to cores, so that the child's runtime starts with that affinity.
-func startPinned(command *exec.Cmd, cores *unix.CPUSet) error {
-	if cores == nil {
-		return command.Start()
-	}
-	result := make(chan error)
-	go func() {
-		// The thread stays locked, so the runtime discards it with the goroutine.
-		runtime.LockOSThread()
-		err := unix.SchedSetaffinity(0, cores)
-		if err == nil {
-			err = command.Start()
-		}
-		result <- err
-	}()
-	return <-result
-}
-
-// divideCores returns the cores of each manager index, followed by those of all other parts.
-// All are nil if this process may use too few cores.
-func divideCores() (sets [certificate.ManagerCount + 1]*unix.CPUSet) {
-	var available unix.CPUSet
-	if unix.SchedGetaffinity(0, &available) != nil || available.Count() < certificate.ManagerCount*coresPerManager+minOtherCores {
-		return sets
-	}
-	for i := range sets {
-		sets[i] = &unix.CPUSet{}
-	}
-	for core, count := 0, 0; count < available.Count(); core++ {
-		if available.IsSet(core) {
-			sets[min(count/coresPerManager, certificate.ManagerCount)].Set(core)
-			count++
-		}
-	}
-	return sets
 }
 
 func (c *child) sendConditions(line []byte) {

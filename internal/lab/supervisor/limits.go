@@ -5,10 +5,6 @@ import "time"
 const (
 	// agentsPerProcess keeps a fleet process well under 20,000 file descriptors.
 	agentsPerProcess = 500
-	// coresPerManager is the number of cores that each manager is pinned to,
-	// if at least minOtherCores remain for the other parts.
-	coresPerManager = 4
-	minOtherCores   = 4
 
 	// startDelay lets every part learn the start of the run phase in advance.
 	startDelay = 200 * time.Millisecond

@@ -20,6 +20,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/part"
+	"github.com/quorate/quorate/internal/lab/pin"
 	"github.com/quorate/quorate/internal/lab/plan"
 	"github.com/quorate/quorate/internal/lab/replay"
 	"github.com/quorate/quorate/internal/lab/trace"
@@ -79,7 +80,7 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 		conditions: part.Conditions{SpareIndexes: map[int]int{}},
 	}
 	if !options.NoPin {
-		s.cores = divideCores()
+		s.cores = pin.DivideCores()
 	}
 	addresses, err := findFreeAddresses(workload)
 	if err != nil {
