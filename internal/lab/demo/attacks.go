@@ -87,7 +87,7 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 		d.printField("", "suspected by %s: %.110q", strings.Join(found.suspectingManagers, ", "), found.reason)
 	}
 	if len(found.evidence) > 0 {
-		d.printField("", "%d proofs verify offline, such as: %s %s", len(found.evidence), liarName, found.evidence[0])
+		d.printField("", "evidence that verifies offline: %s %s", liarName, found.evidence[0])
 	}
 	d.printVerdict(seen.isHarmless())
 	return d.liar.SetBehavior(liar.Behavior{})
