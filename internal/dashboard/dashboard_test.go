@@ -175,7 +175,8 @@ func newStatus(suspicions []apijson.Object, claims *api.ManagerStatus) apijson.O
 	for _, name := range []string{"a", "b", "c", markup} {
 		managers = append(managers, apijson.Object{"name": name, "address": markup, "unverified": apijson.ConvertMessage(claims)})
 	}
-	return apijson.Object{"cluster_id": "00", "epoch": 0, "managers": managers, "suspicions": suspicions, "evidence": []any{}}
+	return apijson.Object{"cluster_id": "00", "epoch": 2, "managers": managers, "suspicions": suspicions,
+		"evidence": []apijson.Object{{"manager": "b", "epoch": 1, "description": markup}}}
 }
 
 func TestRemoteTextStaysText(t *testing.T) {
@@ -188,7 +189,7 @@ func TestRemoteTextStaysText(t *testing.T) {
 	}, newStatus(
 		[]apijson.Object{{"suspect": "a", "by": "b", "reason": markup}, {"suspect": "c", "by": "a", "reason": "slow"}, {"suspect": "c", "by": markup, "reason": "slow"}},
 		&api.ManagerStatus{Phase: markup, Version: markup, Error: strings.Repeat(markup, 10_000), Peers: []*api.PeerStatus{{Index: 1 << 31}}})))
-	for _, selector := range []string{"#services", "#task-scope", "#workers", "#regions", "#events", "#managers article:nth-child(4) h3"} {
+	for _, selector := range []string{"#services", "#task-scope", "#workers", "#regions", "#events", "#earlier-evidence", "#managers article:nth-child(4) h3"} {
 		page.waitForText(selector, markup)
 	}
 	page.waitForText("#tasks", `a\u{202e}b\u{1b}`+markup)
@@ -196,6 +197,7 @@ func TestRemoteTextStaysText(t *testing.T) {
 
 	page.waitForText("#managers article:nth-child(1) h3", "One accuser")
 	page.waitForText("#managers article:nth-child(1) p:last-child .claim", markup)
+	page.waitForText("#managers article:nth-child(2) h3", "Responding") // The evidence is against an earlier manager b.
 	page.waitForText("#managers article:nth-child(3) h3", "Suspected by 2")
 	if length := evaluateExpression[int](page, `document.getElementById("managers").textContent.length`); length > 5000 {
 		t.Errorf("the managers' cards have %d characters, expected long claims to be truncated", length)

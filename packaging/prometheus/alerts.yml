@@ -2,7 +2,8 @@
 # with names that start with quorate-manager and quorate-worker.
 #
 # A manager's metrics are its own word. Each rule therefore holds with one liar: it takes two managers' agreement,
-# or it fires on a claim that is either true or itself a lie. No rule lets one manager suppress an alert about others.
+# or it fires on a claim that is either true or itself a lie. The rules count instances, because one manager can
+# export any number of series.
 groups:
   - name: quorate-lies
     rules:
@@ -27,7 +28,7 @@ groups:
           description: No task was affected. Replace the manager.
 
       - alert: QuorateManagerIsSuspected
-        expr: count by (job, peer) (avg_over_time(quorate_consensus_peer_suspected[10m]) > 0.5) >= 2
+        expr: count by (job, peer) (group by (job, peer, instance) (avg_over_time(quorate_consensus_peer_suspected[10m]) > 0.5)) >= 2
         for: 5m
         labels:
           severity: warning
@@ -38,7 +39,11 @@ groups:
   - name: quorate-availability
     rules:
       - alert: QuorateNoQuorum
-        expr: (count by (job) (quorate_manager_ready == 1) or 0 * count by (job) (up{job=~"quorate-manager.*"})) < 3
+        expr: |
+          (
+            count by (job) (group by (job, instance) (quorate_manager_ready == 1))
+              or 0 * count by (job) (up{job=~"quorate-manager.*"})
+          ) < 3
         for: 1m
         labels:
           severity: critical
@@ -57,7 +62,7 @@ groups:
 
       # Clock reports keep blocks coming in an idle cluster.
       - alert: QuorateCommitsStalled
-        expr: count by (job) (changes(quorate_consensus_height[2m]) == 0) >= 2
+        expr: count by (job) (group by (job, instance) (changes(quorate_consensus_height[2m]) == 0)) >= 2
         for: 1m
         labels:
           severity: critical
@@ -77,7 +82,7 @@ groups:
   - name: quorate-fleet
     rules:
       - alert: QuorateWorkersDown
-        expr: count by (job) (quorate_manager_down_workers > 0.05 * quorate_manager_workers) >= 2
+        expr: count by (job) (group by (job, instance) (quorate_manager_down_workers > 0.05 * quorate_manager_workers)) >= 2
         for: 5m
         labels:
           severity: warning
@@ -86,7 +91,7 @@ groups:
           description: Run `quorate node ls`.
 
       - alert: QuorateTasksPending
-        expr: count by (job) (quorate_manager_pending_tasks > 0) >= 2
+        expr: count by (job) (group by (job, instance) (quorate_manager_pending_tasks > 0)) >= 2
         for: 15m
         labels:
           severity: warning

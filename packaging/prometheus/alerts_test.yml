@@ -42,6 +42,7 @@ tests:
       - {series: 'quorate_consensus_height{job="quorate-manager", instance="a"}', values: 5x30}
       - {series: 'quorate_consensus_height{job="quorate-manager", instance="b"}', values: 0+9x30}
       - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="a", copy="2"}', values: 1x30}
       - {series: 'quorate_manager_pending_tasks{job="quorate-manager", instance="b"}', values: 0x30}
       - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="a"}', values: 1x30}
       - {series: 'quorate_manager_down_workers{job="quorate-manager", instance="b"}', values: 0x30}

@@ -62,15 +62,16 @@ function rankService(service) {
 export function renderServices(services) {
   const matches = createFilter("service-filter");
   const listed = services.filter((service) => matches(service.spec.name)).sort((first, second) => rankService(first) - rankService(second));
-  setTable("services", ["Name", "Image", "Running", "Rollout", "Detail"], listed, (service) => {
+  setTable("services", ["Name", "Image", "Running", "Rollout or problem"], listed, (service) => {
     const { desired_tasks: desired, running_tasks: running, rollout_state: rollout } = service;
     const tone = rolloutTones[rollout];
     return [
       createScopeButton("service", service.spec.name),
       service.spec.task?.image ?? "",
       createBar(running < desired ? "warning" : "good", running / desired, `${formatNumber(running)}/${formatNumber(desired)}`),
-      tone ? createBar(tone, service.updated_tasks / desired, `${rollout.replace("_", " ")} ${service.updated_tasks}/${desired}`) : "",
-      createElement("span", "muted", service.pending_reason || (tone && service.rollout_message) || service.last_failure),
+      createElement("span", "",
+        tone ? createBar(tone, service.updated_tasks / desired, `${rollout.replace("_", " ")} ${service.updated_tasks}/${desired} `) : "",
+        createElement("span", "muted", service.pending_reason || (tone && service.rollout_message) || service.last_failure)),
     ];
   });
   return listed[0];
@@ -86,7 +87,7 @@ export function renderTasks(scope, tasks) {
   const states = Object.keys(taskTones);
   tasks.sort((first, second) => states.indexOf(first.state) - states.indexOf(second.state));
   setTable("tasks", ["Task", "ID", "Worker", "Image", "State", "Reason"], tasks, (task) => [
-    createElement("span", "", createScopeButton("service", task.service), `.${task.slot}`), task.id ? String(task.id) : "",
+    createElement("span", "", createScopeButton("service", task.service), task.slot ? `.${task.slot}` : ""), task.id ? String(task.id) : "",
     createScopeButton("worker", task.worker), task.image, createBadge(taskTones[task.state] ?? "", task.state),
     createElement("span", "muted", task.message),
   ]);

@@ -65,6 +65,7 @@ function describeProblem() {
 function renderConnection() {
   const problem = describeProblem();
   document.body.classList.toggle("stale", Boolean(problem));
+  document.body.classList.toggle("disconnected", failures.has("managers"));
   getElement("banner").hidden = !problem;
   getElement("login").hidden = failures.get("cluster")?.status !== 401;
   if (problem) {

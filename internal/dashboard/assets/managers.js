@@ -47,7 +47,7 @@ function classifyManager(manager, evidenceCount, accuserCount) {
  */
 function createCard(status, index) {
   const manager = status.managers[index];
-  const evidence = status.evidence.filter((item) => item.manager === manager.name);
+  const evidence = status.evidence.filter((item) => item.manager === manager.name && item.epoch === status.epoch);
   const suspicions = status.suspicions.filter((item) => item.suspect === manager.name && item.by !== manager.name);
   const [tone, verdict] = classifyManager(manager, evidence.length, suspicions.length);
   const card = createElement("article", "panel",
@@ -71,7 +71,7 @@ function createCard(status, index) {
   // Accusers who give one reason share a line.
   for (const reason of new Set(suspicions.map((item) => item.reason))) {
     const accusers = suspicions.filter((item) => item.reason === reason).map((item) => item.by);
-    card.append(createElement("p", "", `Claimed by ${accusers.join(", ")}: `, createClaim(reason)));
+    card.append(createElement("p", "", `Suspected by ${accusers.join(", ")}: `, createClaim(reason)));
   }
   return card;
 }
@@ -80,4 +80,7 @@ function createCard(status, index) {
 export function renderManagers(status) {
   setContent("identity", `cluster ${status.cluster_id.slice(0, 12)} · epoch ${status.epoch}`);
   setContent("managers", ...status.managers.map((_, index) => createCard(status, index)));
+  // A newcomer may take the name of the manager that it replaces, so older evidence goes on no card.
+  setContent("earlier-evidence", ...status.evidence.filter((item) => item.epoch !== status.epoch).map((item) =>
+    createElement("p", "bad", `Verified evidence from before a replacement: ${item.manager} ${item.description} of epoch ${item.epoch}.`)));
 }
