@@ -152,8 +152,9 @@ func (c *checker) checkInstalled(p *process, checkpoint certificate.Checkpoint) 
 	if !p.machine.isHonest() || checkpoint.Height == 0 {
 		return
 	}
-	if p.node != nil && checkpoint.Height <= p.committed.Height {
-		c.world.reportViolation("%s went back from height %d to %d", p.machine, p.committed.Height, checkpoint.Height)
+	// The node's own height counts: a start that found damage may have installed a state and then discarded it.
+	if p.node != nil && checkpoint.Height <= p.node.Describe().Height {
+		c.world.reportViolation("%s went back from height %d to %d", p.machine, p.node.Describe().Height, checkpoint.Height)
 	}
 	c.recordFinal(checkpoint)
 }
