@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+)
+
+const (
+	lieDuration    = 2500 * time.Millisecond
+	outageDuration = 1500 * time.Millisecond
+)
+
+// injector runs the steps of the schedule, one at a time, and records their faults.
+type injector struct {
+	cluster  *cluster
+	recorder *recorder
+	admin    *client.Client
+	random   *rand.Rand
+	// liarIndex is the only manager that may lie in the current epoch, as the threat model requires.
+	liarIndex int
+	step      step
+}
+
+// runStep returns when all four managers vote again and each session has a new result.
+func (i *injector) runStep(ctx context.Context, next step) error {
+	i.step = next
+	if next.behavior == "" {
+		if err := i.injectFault(ctx); err != nil {
+			return err
+		}
+		return i.waitForRecovery(ctx)
+	}
+	index := i.liarIndex
+	liar := i.cluster.managers[index]
+	lie := fault{Action: actionLie, Manager: index, StartAt: i.recorder.getTime()}
+	liar.stop(syscall.SIGTERM)
+	err := i.runLiar(ctx)
+	liar.stop(syscall.SIGTERM)
+	if err == nil && liar == i.cluster.managers[index] {
+		err = i.cluster.startManager(liar)
+	}
+	var readErr error
+	lie.Lies, readErr = i.cluster.takeLies()
+	i.endFault(lie)
+	if err := errors.Join(err, readErr); err != nil {
+		return err
+	}
+	return i.waitForRecovery(ctx)
+}
+
+func (i *injector) runLiar(ctx context.Context) error {
+	if err := i.startManager(i.liarIndex); err != nil {
+		return err
+	}
+	if i.step.fault == "" {
+		sleepFor(ctx, lieDuration)
+		return i.recorder.waitForReceipts(ctx)
+	}
+	sleepFor(ctx, lieDuration/4)
+	if err := i.injectFault(ctx); err != nil {
+		return err
+	}
+	if i.step.fault == "wipe" || i.step.fault == "rollback" {
+		// A manager that rejoins counts as failed, so it and the liar may stop commits until the lie ends.
+		sleepFor(ctx, lieDuration/2)
+		return nil
+	}
+	return i.recorder.waitForReceipts(ctx)
+}
+
+func (i *injector) waitForRecovery(ctx context.Context) error {
+	if err := waitForManagers(ctx, i.admin); err != nil {
+		return err
+	}
+	return i.recorder.waitForReceipts(ctx)
+}
+
+func waitForManagers(ctx context.Context, admin *client.Client) error {
+	return waitUntil(ctx, func() error {
+		for _, report := range admin.GetManagerStatuses(ctx) {
+			if report.Err != nil {
+				return fmt.Errorf("%s: %w", report.Manager.Name, report.Err)
+			}
+			if report.Status.Phase != "voting" {
+				return fmt.Errorf("%s is in phase %q, expected voting", report.Manager.Name, report.Status.Phase)
+			}
+		}
+		return nil
+	})
+}
+
+func (i *injector) endFault(ended fault) {
+	ended.Step, ended.EndAt = i.step.String(), i.recorder.getTime()
+	i.recorder.updateRecord(func(record *record) { record.Faults = append(record.Faults, ended) })
+}
+
+// startManager starts manager index, as a liar if the step says so.
+func (i *injector) startManager(index int) error {
+	if i.step.behavior == "" || index != i.liarIndex {
+		return i.cluster.startManager(i.cluster.managers[index])
+	}
+	if i.step.behavior == "censor" {
+		return i.cluster.startLiar(index, "censor:admin")
+	}
+	return i.cluster.startLiar(index, i.step.behavior)
+}
+
+func (i *injector) injectFault(ctx context.Context) error {
+	// During a lie, the faults of one or two managers hit honest ones.
+	order := i.random.Perm(certificate.ManagerCount)
+	if i.step.behavior != "" {
+		order = append(slices.DeleteFunc(order, func(index int) bool { return index == i.liarIndex }), i.liarIndex)
+	}
+	wait := func() error { sleepFor(ctx, outageDuration); return ctx.Err() }
+	switch i.step.fault {
+	case "kill-one":
+		return i.killManagers(order[:1], wait)
+	case "kill-two":
+		return i.killManagers(order[:2], wait)
+	case "kill-all":
+		return i.killManagers(order, wait)
+	case "kill-repeatedly":
+		return i.killRepeatedly(ctx)
+	case "pause-one":
+		return i.pauseManagers(order[:1], wait)
+	case "pause-two":
+		return i.pauseManagers(order[:2], wait)
+	case "wipe":
+		return i.killManagers(order[:1], func() error {
+			return os.RemoveAll(filepath.Join(i.cluster.managers[order[0]].directory, "data"))
+		})
+	case "rollback":
+		return i.rollBack(ctx, order[0], "data")
+	case "rollback-keys":
+		// A manager whose two directories are both rolled back counts as the liar.
+		return i.rollBack(ctx, i.liarIndex, ".")
+	case "restart-worker":
+		return i.killWorkers(i.random.Perm(workerCount)[:2], wait)
+	case "restart-everything":
+		return i.killWorkers(i.random.Perm(workerCount), func() error { return i.killManagers(order, wait) })
+	case faultReplace:
+		return i.replaceLiar(ctx)
+	}
+	return fmt.Errorf("unknown fault %q", i.step.fault)
+}
+
+// killManagers sends SIGKILL to the managers, calls whileDown, and starts them again.
+func (i *injector) killManagers(indexes []int, whileDown func() error) error {
+	for _, index := range indexes {
+		process := i.cluster.managers[index].process
+		process.isEnding.Store(true)
+		process.sendSignal(syscall.SIGKILL)
+	}
+	for _, index := range indexes {
+		i.cluster.managers[index].stop(syscall.SIGKILL)
+	}
+	startAt := i.recorder.getTime()
+	err := whileDown()
+	for _, index := range indexes {
+		i.endFault(fault{Action: actionStop, Manager: index, StartAt: startAt})
+		err = errors.Join(err, i.startManager(index))
+	}
+	return err
+}
+
+// killRepeatedly kills random sets of managers at short intervals, so that some die while they start.
+func (i *injector) killRepeatedly(ctx context.Context) error {
+	for range 8 {
+		indexes := i.random.Perm(certificate.ManagerCount)[:1+i.random.IntN(certificate.ManagerCount)]
+		if err := i.killManagers(indexes, func() error { return nil }); err != nil {
+			return err
+		}
+		sleepFor(ctx, time.Duration(i.random.Int64N(int64(400*time.Millisecond))))
+	}
+	return nil
+}
+
+func (i *injector) pauseManagers(indexes []int, whilePaused func() error) error {
+	for _, index := range indexes {
+		i.cluster.managers[index].process.sendSignal(syscall.SIGSTOP)
+	}
+	for _, index := range indexes {
+		if err := i.cluster.managers[index].process.waitUntilPaused(); err != nil {
+			return err
+		}
+	}
+	startAt := i.recorder.getTime()
+	err := whilePaused()
+	for _, index := range indexes {
+		i.endFault(fault{Action: actionStop, Manager: index, StartAt: startAt})
+		i.cluster.managers[index].process.sendSignal(syscall.SIGCONT)
+	}
+	return err
+}
+
+// rollBack copies a subdirectory of a paused manager, lets the manager run, and restarts it on the copy.
+func (i *injector) rollBack(ctx context.Context, index int, subdirectory string) error {
+	directory, backup := filepath.Join(i.cluster.managers[index].directory, subdirectory), i.cluster.getPath("rollback")
+	if err := i.pauseManagers([]int{index}, func() error { return os.CopyFS(backup, os.DirFS(directory)) }); err != nil {
+		return err
+	}
+	sleepFor(ctx, outageDuration/2)
+	return i.killManagers([]int{index}, func() error {
+		return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory))
+	})
+}
+
+func (i *injector) killWorkers(indexes []int, whileDown func() error) error {
+	startAt := i.recorder.getTime()
+	for _, index := range indexes {
+		i.cluster.workers[index].stop(syscall.SIGKILL)
+	}
+	err := whileDown()
+	for _, index := range indexes {
+		err = errors.Join(err, i.cluster.startWorker(i.cluster.workers[index]))
+		i.endFault(fault{Action: actionStop, Worker: i.cluster.workers[index].name, StartAt: startAt})
+	}
+	return err
+}
+
+// replaceLiar starts a new epoch, in which a survivor is the liar.
+func (i *injector) replaceLiar(ctx context.Context) error {
+	replacement := fault{Action: actionReplace, Manager: i.liarIndex, StartAt: i.recorder.getTime()}
+	err := i.cluster.replaceManager(ctx, i.liarIndex)
+	i.endFault(replacement)
+	i.liarIndex = (i.liarIndex + 1 + i.random.IntN(certificate.ManagerCount-1)) % certificate.ManagerCount
+	return err
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"math/rand/v2"
+	"regexp"
+	"slices"
+)
+
+// behaviors lists the lies of docs/liar.md.
+var behaviors = []string{
+	"slow", "slow-unsuspected", "censor", "equivocate", "view-change-flood", "frame-peers", "withhold-block",
+	"forge-commands", "forge-orders", "replay-orders", "forge-status", "drop-status", "stale-read", "forge-receipts",
+	"skew-clock", "silent",
+}
+
+const faultReplace = "replace"
+
+// repeatableFaults lists the faults that injector.injectFault can repeat in one run.
+var repeatableFaults = []string{
+	"kill-one", "kill-two", "kill-all", "kill-repeatedly", "pause-one", "pause-two", "wipe", "rollback", "rollback-keys",
+	"restart-worker", "restart-everything",
+}
+
+// step is a lie, a fault, or a fault during a lie.
+type step struct{ behavior, fault string }
+
+// String returns the name that --filter matches.
+func (s step) String() string {
+	if s.behavior != "" && s.fault != "" {
+		return s.fault + "+" + s.behavior
+	}
+	return s.fault + s.behavior
+}
+
+// drawRound returns those of these steps that filter matches, in random order: each lie, each fault, and each fault
+// during a random lie. The first round also replaces the liar, in its middle.
+func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
+	var steps []step
+	for _, behavior := range behaviors {
+		steps = append(steps, step{behavior: behavior})
+	}
+	for _, fault := range repeatableFaults {
+		steps = append(steps, step{fault: fault}, step{fault: fault, behavior: behaviors[random.IntN(len(behaviors))]})
+	}
+	random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
+	if isFirst {
+		steps = slices.Insert(steps, len(steps)/2, step{fault: faultReplace, behavior: behaviors[random.IntN(len(behaviors))]})
+	}
+	return slices.DeleteFunc(steps, func(s step) bool { return !filter.MatchString(s.String()) })
+}
