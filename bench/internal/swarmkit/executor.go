@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"sync/atomic"
+	"sync"
 
 	"github.com/moby/swarmkit/v2/agent/exec"
 	"github.com/moby/swarmkit/v2/api"
@@ -34,13 +34,19 @@ func (executor) Controller(task *api.Task) (exec.Controller, error) {
 }
 
 type controller struct {
-	service   string
-	isRunning atomic.Bool
-	stopped   chan struct{}
+	service string
+	stopped chan struct{}
+
+	mutex                sync.Mutex
+	isStarted, isStopped bool
 }
 
+// Start does nothing after Remove, which the agent may call while a start is in progress.
 func (c *controller) Start(context.Context) (err error) {
-	if !c.isRunning.Swap(true) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isStarted && !c.isStopped {
+		c.isStarted = true
 		_, err = fmt.Println(1, c.service)
 	}
 	return err
@@ -56,8 +62,14 @@ func (c *controller) Wait(ctx context.Context) error {
 }
 
 func (c *controller) Shutdown(context.Context) (err error) {
-	if c.isRunning.Swap(false) {
-		close(c.stopped)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return nil
+	}
+	c.isStopped = true
+	close(c.stopped)
+	if c.isStarted {
 		_, err = fmt.Println(-1, c.service)
 	}
 	return err

@@ -13,4 +13,7 @@ const (
 	// for cpuSampleDuration.
 	settledCPUCores   = 0.5
 	cpuSampleDuration = 2 * time.Second
+	// diagnosticTimeout and maxLoggedServices bound the log of the services that are behind at the timeout.
+	diagnosticTimeout = 10 * time.Second
+	maxLoggedServices = 5
 )

@@ -140,10 +140,39 @@ func (c *cluster) runScales(parent context.Context, scales []workload.Event, ser
 	})
 	result := c.tracker.SummarizeCommands(commands)
 	result.Managers = usages
+	if result.UnfinishedCount > 0 {
+		c.logUnfinishedServices(parent, commandsByService)
+	}
 	if parent.Err() != nil {
 		return result, context.Cause(parent)
 	}
 	return result, err
+}
+
+// logUnfinishedServices compares the agents' task counts with the leader's, for the services that are behind.
+func (c *cluster) logUnfinishedServices(ctx context.Context, commandsByService map[string][]*workload.Command) {
+	ctx, cancel := context.WithTimeout(ctx, diagnosticTimeout)
+	defer cancel()
+	listed, err := c.control.ListTasks(ctx, &api.ListTasksRequest{})
+	if err != nil {
+		log.Printf("  listing the tasks: %v", err)
+		return
+	}
+	stateCounts := map[string]map[string]int{}
+	for name, queue := range commandsByService {
+		if len(stateCounts) < maxLoggedServices && c.tracker.SummarizeCommands(queue).UnfinishedCount > 0 {
+			stateCounts[name] = map[string]int{}
+		}
+	}
+	for _, task := range listed.Tasks {
+		if counts := stateCounts[task.ServiceAnnotations.Name]; counts != nil {
+			counts[fmt.Sprint(task.Status.State, "->", task.DesiredState)]++
+		}
+	}
+	for name, counts := range stateCounts {
+		queue := commandsByService[name]
+		log.Printf("  %s: expected %d tasks, the agents run %d, the leader has %v", name, queue[len(queue)-1].Replicas, c.tracker.CountServiceTasks(name), counts)
+	}
 }
 
 // scaleService keeps cached current, so that a command normally needs one request.

@@ -89,6 +89,13 @@ func (t *Tracker) CountRunningTasks() (count int) {
 	return count
 }
 
+// CountServiceTasks is CountRunningTasks for one service.
+func (t *Tracker) CountServiceTasks(name string) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getService(name).runningCount
+}
+
 // SummarizeCommands returns the latencies and counts of commands. An effect needs the acknowledgement too.
 func (t *Tracker) SummarizeCommands(commands []*Command) (result Result) {
 	t.mutex.Lock()
