@@ -222,6 +222,22 @@ func TestExitIsReportedWithoutLease(t *testing.T) {
 	})
 }
 
+// A forward step of the wall clock ends a lease between two heartbeats, which this test imitates by forgetting it.
+func TestOrderWithoutLeaseAdvancesHeartbeat(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.startAgent()
+		advanceClock(2 * minRetryInterval)
+		c.agent.mutex.Lock()
+		clear(c.agent.guard.confirmedAt[:])
+		clear(c.agent.guard.readAt[:])
+		c.agent.mutex.Unlock()
+		c.commit(1)
+		c.expectRunning()
+		advanceClock(2 * minRetryInterval)
+		c.expectRunning(1)
+	})
+}
+
 func TestHeartbeatsAreJittered(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startAgent()

@@ -120,10 +120,14 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 	} else if order != nil {
 		err = a.guard.acceptOrder(order, false)
 	}
+	after, _ := a.guard.authorize(now)
 	if a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter() {
 		a.orderSpecs = specs
+		if after == nil {
+			a.retrySoon()
+		}
 	}
-	if after, _ := a.guard.authorize(now); after != nil && (after != before || a.lacksSpec && order != nil) {
+	if after != nil && (after != before || a.lacksSpec && order != nil) {
 		a.requestReconcile()
 	}
 	a.scheduleMarkWrite()
