@@ -126,10 +126,12 @@ type WorkerRecord struct {
 	Evicted       bool                   `protobuf:"varint,5,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	ChangeCounter uint64                 `protobuf:"varint,6,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
 	// Set while the worker's tasks wait for a review.
-	ReviewCause   *Cause `protobuf:"bytes,7,opt,name=review_cause,json=reviewCause,proto3" json:"review_cause,omitempty"`
-	Relabeled     bool   `protobuf:"varint,8,opt,name=relabeled,proto3" json:"relabeled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReviewCause *Cause `protobuf:"bytes,7,opt,name=review_cause,json=reviewCause,proto3" json:"review_cause,omitempty"`
+	Relabeled   bool   `protobuf:"varint,8,opt,name=relabeled,proto3" json:"relabeled,omitempty"`
+	// The orchestration time from which a down worker may be evicted.
+	EvictionClockMs int64 `protobuf:"varint,9,opt,name=eviction_clock_ms,json=evictionClockMs,proto3" json:"eviction_clock_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -216,6 +218,13 @@ func (x *WorkerRecord) GetRelabeled() bool {
 		return x.Relabeled
 	}
 	return false
+}
+
+func (x *WorkerRecord) GetEvictionClockMs() int64 {
+	if x != nil {
+		return x.EvictionClockMs
+	}
+	return 0
 }
 
 // TemplateRecord is a task spec of one service.
@@ -1093,7 +1102,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequence\x12'\n" +
 	"\x0feviction_credit\x18\x06 \x01(\x03R\x0eevictionCredit\x12\x1f\n" +
 	"\vbusy_blocks\x18\a \x01(\rR\n" +
-	"busyBlocks\"\xb7\x02\n" +
+	"busyBlocks\"\xe3\x02\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1102,7 +1111,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aevicted\x18\x05 \x01(\bR\aevicted\x12%\n" +
 	"\x0echange_counter\x18\x06 \x01(\x04R\rchangeCounter\x124\n" +
 	"\freview_cause\x18\a \x01(\v2\x11.quorate.v1.CauseR\vreviewCause\x12\x1c\n" +
-	"\trelabeled\x18\b \x01(\bR\trelabeled\"_\n" +
+	"\trelabeled\x18\b \x01(\bR\trelabeled\x12*\n" +
+	"\x11eviction_clock_ms\x18\t \x01(\x03R\x0fevictionClockMs\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +

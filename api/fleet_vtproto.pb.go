@@ -55,6 +55,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.ChangeCounter = m.ChangeCounter
 	r.ReviewCause = m.ReviewCause.CloneVT()
 	r.Relabeled = m.Relabeled
+	r.EvictionClockMs = m.EvictionClockMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +367,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if this.Relabeled != that.Relabeled {
+		return false
+	}
+	if this.EvictionClockMs != that.EvictionClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -856,6 +860,11 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EvictionClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionClockMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Relabeled {
 		i--
@@ -1741,6 +1750,9 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	if m.Relabeled {
 		n += 2
 	}
+	if m.EvictionClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictionClockMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2456,6 +2468,25 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relabeled = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictionClockMs", wireType)
+			}
+			m.EvictionClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictionClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

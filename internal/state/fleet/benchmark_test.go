@@ -72,7 +72,7 @@ func (w *workload) runTimedBlock(submit func(*Fleet)) {
 }
 
 func (w *workload) runUntilIdle() {
-	for w.fleet.HasWork() || len(w.facts) > 0 || len(w.fleet.evictable) > 0 {
+	for w.fleet.HasWork() || len(w.facts) > 0 || w.fleet.evictionQueue.Len() > 0 {
 		w.runTimedBlock(nil)
 	}
 }

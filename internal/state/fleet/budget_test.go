@@ -78,6 +78,7 @@ func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALostRegion(t *testing.T) {
 	s.deployService(makeServiceSpec("large", "v1", 40_000))
 	s.runUntilSettled()
 	s.setWorkersDown(true, listIndexes(100, 4)...)
+	s.passEvictionDelay()
 	s.timeMs += 1000
 	s.requireOwnBlockEffect("worker-1", func(*Fleet) {})
 	s.require(s.fleet.HasWork(), "the evictions were no backlog")

@@ -114,10 +114,12 @@ func (f *Fleet) explainWorker(w *worker, servicePrefix string) string {
 	switch {
 	case w.assignedCount == 0 || w.keepsTasks():
 		return ""
-	case w.down && !w.evicted && f.areEvictionsPaused():
+	case w.awaitsEviction() && f.areEvictionsPaused():
 		return fmt.Sprintf("evictions are paused because %d of %d workers are down; drain the worker to replace its tasks",
 			f.totals.downWorkers, f.workers.Len())
-	case w.down && !w.evicted:
+	case w.awaitsEviction() && f.clockMs < w.evictionClockMs:
+		return fmt.Sprintf("waiting %d s for other failed workers to be detected before the eviction", evictionDelayMs/1000)
+	case w.awaitsEviction():
 		return "waiting for the eviction rate limit"
 	}
 	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.

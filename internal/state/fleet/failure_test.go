@@ -19,6 +19,15 @@ func (s *simulation) setWorkersDown(down bool, indexes ...uint32) Effects {
 	})
 }
 
+// passEvictionDelay returns the effects of the block in which the eviction of the newest down workers is due.
+func (s *simulation) passEvictionDelay() (effects Effects) {
+	for range evictionDelayMs / maxClockStepMs {
+		s.timeMs += maxClockStepMs
+		effects = s.runBlock(nil)
+	}
+	return effects
+}
+
 func listIndexes(count, step uint32) (indexes []uint32) {
 	for position := range count {
 		indexes = append(indexes, position*step)
@@ -67,8 +76,8 @@ func TestDrainMovesBatchesWithinTheDisruptionBudget(t *testing.T) {
 
 func TestReturningRegionKeepsItsTasksUntilTheirReplacementsRun(t *testing.T) {
 	s, _ := newRolloutSimulation(t, 8, nil)
-	s.timeMs += 1000
-	s.requireChanges(s.setWorkersDown(true, 0).TaskChanges, 2, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
+	s.setWorkersDown(true, 0)
+	s.requireChanges(s.passEvictionDelay().TaskChanges, 2, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
 	endpoints := s.readAllPages(&api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS}).GetEndpoints()
 	s.require(s.getService("web").GetRunningTasks() == 6 && len(endpoints) == 6, "lost tasks count as running")
 
@@ -83,6 +92,7 @@ func TestReturningWorkerKeepsTasksThatFitNowhereElse(t *testing.T) {
 	s.deployService(makeServiceSpec("web", "v1", 2))
 	s.runUntilSettled()
 	s.setWorkersDown(true, 0)
+	s.passEvictionDelay()
 	s.require(s.getService("web").GetPendingTasks() == 2, "service: %v", s.getService("web"))
 	s.require(len(s.setWorkersDown(false, 0).TaskChanges)+len(s.runUntilSettled()) == 0, "the worker's return restarted tasks")
 }
@@ -92,11 +102,40 @@ func TestEvictionsAreRateLimited(t *testing.T) {
 	s.deployService(makeServiceSpec("web", "v1", 100))
 	s.runUntilSettled()
 	s.setWorkersDown(true, listIndexes(25, 4)...)
-	s.require(s.fleet.evictable.Count() == 25-minEvictionRate, "%d workers wait for eviction", s.fleet.evictable.Count())
+	s.passEvictionDelay()
+	s.require(s.fleet.evictionQueue.Len() == 25-minEvictionRate, "%d workers wait for eviction", s.fleet.evictionQueue.Len())
 	s.runStep(500)
-	s.require(s.fleet.evictable.Count() == 25-minEvictionRate*3/2, "%d workers wait for eviction", s.fleet.evictable.Count())
+	s.require(s.fleet.evictionQueue.Len() == 25-minEvictionRate*3/2, "%d workers wait for eviction", s.fleet.evictionQueue.Len())
 	s.runUntilSettled()
 	s.require(s.getService("web").GetRunningTasks() == 100 && s.countTasksBy("web", (*api.WorkerSpec).GetRegion)["north"] == 0, "the lost region has tasks")
+}
+
+func TestRegionThatIsDetectedGraduallyMovesEachSlotOnce(t *testing.T) {
+	s := newRegionalSimulation(t, 40)
+	s.deployService(makeServiceSpec("web", "v1", 80))
+	s.runUntilSettled()
+	// The last heartbeats of the north are spread over one interval, and its reports add to that.
+	north := listIndexes(10, 4)
+	var changes []TaskChange
+	for _, index := range north {
+		s.timeMs += (api.HeartbeatInterval.Milliseconds() + 500) / int64(len(north))
+		changes = append(changes, s.setWorkersDown(true, index).TaskChanges...)
+	}
+	s.requireContains(s.getWorker("worker-0").GetMessage(), "waiting 3 s for other failed workers")
+	changes = append(changes, s.runUntilSettled()...)
+	startCount := 0
+	for _, change := range changes {
+		startCount += countIf(change.Start)
+		s.require(!change.Start || !slices.Contains(north, getWorkerIndex(change.TaskID)), "a replacement went to the failed worker %s", change.Worker)
+	}
+	s.require(startCount == 20, "%d replacements for 20 lost tasks", startCount)
+}
+
+func TestWorkerThatReturnsWithinTheEvictionDelayKeepsItsTasks(t *testing.T) {
+	s, _ := newRolloutSimulation(t, 8, nil)
+	changes := slices.Concat(s.setWorkersDown(true, 0).TaskChanges, s.runStep(1000).TaskChanges,
+		s.setWorkersDown(false, 0).TaskChanges, s.passEvictionDelay().TaskChanges)
+	s.require(len(changes) == 0 && s.isSettled(), "task changes: %v", changes)
 }
 
 func TestEvictionsPauseWhileMostWorkersAreDown(t *testing.T) {
@@ -105,7 +144,7 @@ func TestEvictionsPauseWhileMostWorkersAreDown(t *testing.T) {
 	s.runUntilSettled()
 	effects := s.setWorkersDown(true, listIndexes(6, 1)...)
 	s.require(slices.ContainsFunc(effects.Events, func(event Event) bool { return event.Action == "evictions.paused" }), "events: %v", effects.Events)
-	s.require(len(effects.TaskChanges)+len(s.runStep(1000).TaskChanges) == 0 && s.isSettled(), "tasks moved during the pause")
+	s.require(len(effects.TaskChanges)+len(s.passEvictionDelay().TaskChanges) == 0 && s.isSettled(), "tasks moved during the pause")
 	s.requireContains(s.getWorker("worker-0").GetMessage(), "evictions are paused because 6 of 8 workers are down")
 
 	s.requireChanges(s.setAvailability("worker-0", drain).TaskChanges, 1, 0, byCommand)
@@ -118,6 +157,7 @@ func TestFlappingWorkersCannotMultiplyTasksDuringARollout(t *testing.T) {
 	for round := range uint32(100) {
 		s.timeMs += 500
 		s.setWorkersDown(true, round%4)
+		s.passEvictionDelay()
 		s.runStep(500)
 		s.setWorkersDown(false, round%4)
 		s.runStep(0)

@@ -50,7 +50,7 @@ type Fleet struct {
 	allWorkers        bitmap.Set
 	schedulable       bitmap.Set
 	unreviewed        bitmap.Set
-	evictable         bitmap.Set
+	evictionQueue     table.Map[uint64, uint32]
 	loads             table.Array[loadChunk]
 	assignments       *merkleNode
 
@@ -147,7 +147,7 @@ func (f *Fleet) Fork() *Fleet {
 	fork.waitGroups, fork.taskSpecs, fork.secretUses = f.waitGroups.Fork(), f.taskSpecs.Fork(), f.secretUses.Fork()
 	fork.workersByName, fork.workersByKey = f.workersByName.Fork(), f.workersByKey.Fork()
 	fork.workersByTerm, fork.workersByCapacity = f.workersByTerm.Fork(), f.workersByCapacity.Fork()
-	fork.removedServices, fork.satisfiable = f.removedServices.Fork(), f.satisfiable.Fork()
+	fork.removedServices, fork.satisfiable, fork.evictionQueue = f.removedServices.Fork(), f.satisfiable.Fork(), f.evictionQueue.Fork()
 	// The lists in fork.block are append-only until EndBlock, so a discarded fork leaves those of f intact.
 	return &fork
 }
@@ -193,7 +193,7 @@ func (f *Fleet) sealBlock() {
 // HasWork reports whether an empty block at the same cluster time would make progress.
 func (f *Fleet) HasWork() bool {
 	_, timerDue := f.findDueTimer()
-	return f.backlog.Len() > 0 || len(f.unreviewed) > 0 || f.canEvict() || timerDue
+	return f.backlog.Len() > 0 || len(f.unreviewed) > 0 || f.findEvictableWorker() != nil || timerDue
 }
 
 // Summarize returns the counts of services, workers and tasks.
@@ -201,7 +201,7 @@ func (f *Fleet) Summarize() *api.FleetSummary {
 	_, timerDue := f.findDueTimer()
 	unfinished := f.totals.unfinishedServices + f.unreviewed.Count() + countIf(timerDue)
 	if !f.areEvictionsPaused() {
-		unfinished += f.evictable.Count()
+		unfinished += f.evictionQueue.Len()
 	}
 	return &api.FleetSummary{
 		Services:       uint64(f.servicesByName.Len()),

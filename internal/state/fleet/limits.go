@@ -87,6 +87,9 @@ const (
 	// maxClockStepMs is how far one block advances the orchestration clock, so that an outage fails no rollout.
 	maxClockStepMs = 1000
 
+	// evictionDelayMs is how long a worker is down before its eviction. Workers that fail together are marked down
+	// over one heartbeat interval and a few reports, and no replacement must go to those that are marked last.
+	evictionDelayMs = 3000
 	// Each second, at most 1/evictionRateDivisor of the workers are evicted, or minEvictionRate if that is more.
 	evictionRateDivisor = 20
 	minEvictionRate     = 10

@@ -21,14 +21,14 @@ func (f *Fleet) loadFleetRecord(record *api.FleetRecord) {
 func makeWorkerRecord(w *worker) *api.WorkerRecord {
 	return &api.WorkerRecord{
 		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted,
-		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled,
+		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled, EvictionClockMs: w.evictionClockMs,
 	}
 }
 
 func parseWorkerRecord(record *api.WorkerRecord) workerStatus {
 	return workerStatus{
 		spec: record.GetSpec(), availability: record.GetAvailability(), down: record.GetDown(), evicted: record.GetEvicted(),
-		reviewCause: record.GetReviewCause(), relabeled: record.GetRelabeled(),
+		reviewCause: record.GetReviewCause(), relabeled: record.GetRelabeled(), evictionClockMs: record.GetEvictionClockMs(),
 	}
 }
 

@@ -35,14 +35,24 @@ func (f *Fleet) areEvictionsPaused() bool {
 	return down >= minPauseWorkers && 2*down > f.workers.Len()-f.totals.drainedDownWorkers
 }
 
-func (f *Fleet) canEvict() bool {
-	return len(f.evictable) > 0 && f.evictionCredit >= creditPerEviction && !f.areEvictionsPaused()
+// findEvictableWorker returns the worker that has been down longest, or nil if none may be evicted now.
+func (f *Fleet) findEvictableWorker() *worker {
+	_, index, found := f.evictionQueue.Min()
+	if !found || f.evictionCredit < creditPerEviction || f.areEvictionsPaused() {
+		return nil
+	}
+	if w := f.workers.Get(index); w.evictionClockMs <= f.clockMs {
+		return w
+	}
+	return nil
 }
 
 func (f *Fleet) evictWorkers() {
-	for f.block.limit = f.block.spent + f.block.budget.eviction; f.canEvict() && f.hasBudget(); {
+	f.block.limit = f.block.spent + f.block.budget.eviction
+	for w := f.findEvictableWorker(); w != nil && f.hasBudget(); w = f.findEvictableWorker() {
 		f.evictionCredit -= creditPerEviction
-		w := f.editWorker(f.evictable[0].First())
+		f.evictionQueue.Delete(w.getEvictionKey())
+		w = f.editWorker(w.index)
 		w.evicted = true
 		f.reviewWorker(w, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.spec.GetName()})
 	}

@@ -40,6 +40,8 @@ type workerStatus struct {
 	reviewCause  *api.Cause
 	availability api.Availability
 	down         bool
+	// evictionClockMs is the time from which a down worker may be evicted.
+	evictionClockMs int64
 	// evicted is set once the rate limit has allowed the replacement of a down worker's tasks.
 	evicted bool
 	// relabeled is set if the worker was added, or its labels have changed, since the last review.
@@ -65,6 +67,13 @@ func (w *workerStatus) isSchedulable() bool {
 
 // keepsTasks reports whether tasks that are on the worker may stay there.
 func (w *workerStatus) keepsTasks() bool { return !w.down && !w.isDraining() }
+
+func (w *workerStatus) awaitsEviction() bool { return w.down && !w.evicted }
+
+// getEvictionKey orders the eviction queue by time, and then by index.
+func (w *worker) getEvictionKey() uint64 {
+	return uint64(w.evictionClockMs)<<workerIndexBits | uint64(w.index)
+}
 
 func (w *workerStatus) getCapacity() resources {
 	return resources{w.spec.GetCpuMillis(), w.spec.GetMemoryMib(), maxWorkerSpecKiB}
@@ -101,11 +110,15 @@ func (f *Fleet) setWorkerStatus(w *worker, next workerStatus) {
 	}
 	f.totals.downWorkers += countIf(next.down) - countIf(w.down)
 	f.totals.drainedDownWorkers += countIf(next.down && next.isDraining()) - countIf(w.down && w.isDraining())
-	w.workerStatus = next
+	if w.awaitsEviction() {
+		f.evictionQueue.Delete(w.getEvictionKey())
+	}
+	if w.workerStatus = next; w.awaitsEviction() {
+		f.evictionQueue.Set(w.getEvictionKey(), w.index)
+	}
 	f.allWorkers = f.allWorkers.With(w.index, next.spec != nil)
 	f.schedulable = f.schedulable.With(w.index, next.isSchedulable())
 	f.unreviewed = f.unreviewed.With(w.index, next.reviewCause != nil)
-	f.evictable = f.evictable.With(w.index, next.down && !next.evicted)
 	if next.spec == nil {
 		f.workers.Set(w.index, nil)
 	}

@@ -117,7 +117,8 @@ func (f *Fleet) RemoveWorker(commandID certificate.Hash, operation *api.RemoveWo
 	return w.index, nil
 }
 
-// SetWorkerDown stops placing tasks on a worker, and queues it for eviction. It ignores an unknown or down worker.
+// SetWorkerDown stops placing tasks on a worker, and queues it for eviction after evictionDelayMs. It ignores an
+// unknown or down worker.
 func (f *Fleet) SetWorkerDown(index uint32) {
 	w := f.workers.Get(index)
 	if w == nil || w.down {
@@ -125,7 +126,7 @@ func (f *Fleet) SetWorkerDown(index uint32) {
 	}
 	wasPaused := f.areEvictionsPaused()
 	next := w.workerStatus
-	next.down = true
+	next.down, next.evictionClockMs = true, f.clockMs+evictionDelayMs
 	f.setWorkerStatus(f.editWorker(index), next)
 	f.emitEvent("worker.down", w.spec.GetName(), "")
 	if !wasPaused && f.areEvictionsPaused() {
@@ -140,7 +141,7 @@ func (f *Fleet) SetWorkerUp(index uint32) {
 		return
 	}
 	next := w.workerStatus
-	next.down, next.evicted = false, false
+	next.down, next.evicted, next.evictionClockMs = false, false, 0
 	if next.reviewCause == nil {
 		next.reviewCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.spec.GetName()}
 	}
