@@ -81,11 +81,26 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		}
 		block.Commands[index], unverified = command, append(unverified, command)
 	}
+	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
+		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)
+	}
 	saturatedSigners, err := checkCommandOrder(parent, block.Commands)
 	if err != nil {
 		return state.Block{}, nil, err
 	}
 	return block, saturatedSigners, m.verifyCommands(unverified)
+}
+
+// measureTrimmedPayload returns the size of the payload that an honest leader builds from reports and commands.
+func measureTrimmedPayload(reports []*api.SignedReport, commands []*state.Command) int {
+	trimmed := &api.Payload{Commands: make([]*api.SignedCommand, len(commands))}
+	for _, signed := range reports {
+		trimmed.Reports = append(trimmed.Reports, trimReport(signed))
+	}
+	for index, command := range commands {
+		trimmed.Commands[index] = command.Signed
+	}
+	return trimmed.SizeVT()
 }
 
 // checkCommandOrder requires each session's commands to continue its sequence on parent, and returns the signers

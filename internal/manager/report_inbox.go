@@ -65,7 +65,14 @@ func (r *reportInbox) findVerified(epoch uint64, signed *api.SignedReport) *api.
 	return nil
 }
 
+// trimReport drops the unknown fields of signed, with which its sender could make an honest leader's payload exceed
+// its limits.
+func trimReport(signed *api.SignedReport) *api.SignedReport {
+	return &api.SignedReport{Signer: signed.Signer, Report: signed.Report, Signature: signed.Signature}
+}
+
 func (r *reportInbox) addFromPeer(managers *certificate.Managers, signed *api.SignedReport) error {
+	signed = trimReport(signed)
 	body, err := r.verify(managers, signed)
 	if err == nil {
 		r.add(managers.Epoch(), signed, body, false)

@@ -57,7 +57,8 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		ID:      certificate.HashCommand(encoded),
 		Session: SessionKey{Signer: signer, ID: [SessionIDSize]byte(body.SessionId), ExpiresAtMs: body.SessionExpiresAtMs},
 		Signer:  signer,
-		Signed:  signed,
-		Body:    body,
+		// The copy drops unknown fields, with which a relay could make an honest leader's payload exceed its limits.
+		Signed: &api.SignedCommand{Command: encoded, Signature: signed.Signature},
+		Body:   body,
 	}, nil
 }
