@@ -24,6 +24,7 @@ func TestPromisesHoldAndEachCheckDetectsCorruption(t *testing.T) {
 	}
 	observed, err := recordRun(t.Context(), runOptions{
 		binaries: programs, directory: directory, seed: 1, filter: regexp.MustCompile(shortFilter), progress: t.Output(),
+		maxRoundTrip: defaultMaxRoundTrip,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -222,6 +223,15 @@ func TestCheckReadsRequiresMonotonicReads(t *testing.T) {
 		}}}
 		if c.checkReads(); len(c.violations) != test.expectedCount {
 			t.Errorf("%s: violations are %q, expected %d", test.name, c.violations, test.expectedCount)
+		}
+	}
+}
+
+func TestAddWithinCountsOnlyIntervals(t *testing.T) {
+	intervals := []interval{{0, 10}, {20, 30}}
+	for _, test := range []struct{ start, duration, expected time.Duration }{{2, 5, 7}, {8, 5, 23}, {15, 5, 25}, {27, 5, 32}, {40, 5, 45}} {
+		if actual := addWithin(intervals, test.start, test.duration); actual != test.expected {
+			t.Errorf("addWithin(%d, %d) = %d, expected %d", test.start, test.duration, actual, test.expected)
 		}
 	}
 }

@@ -46,6 +46,7 @@ func addWithin(intervals []interval, start, duration time.Duration) time.Duratio
 			break
 		}
 		duration -= max(counted.end-start, 0)
+		start = max(start, counted.end)
 	}
 	return start + duration
 }

@@ -14,11 +14,15 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/quorate/quorate/certificate"
 )
 
-const workerCount = 4
+const (
+	workerCount = 4
+	proxyCount  = certificate.ManagerCount + 1
+)
 
 // binaries holds the paths of the programs under test.
 type binaries struct{ quorate, lab string }
@@ -28,6 +32,8 @@ type node struct {
 	name      string
 	directory string
 	process   *child
+	// proxy is nil for a worker.
+	proxy *proxy
 }
 
 func (n *node) stop(signal syscall.Signal) {
@@ -45,8 +51,9 @@ type cluster struct {
 	watcher   *watcher
 	managers  [certificate.ManagerCount]*node
 	workers   [workerCount]*node
-	// spareAddress is the address of the manager that replaces another.
-	spareAddress string
+	// proxies has one entry for each manager, and a last one for the manager that replaces another.
+	proxies      []*proxy
+	maxRoundTrip time.Duration
 
 	mutex    sync.Mutex
 	failures []string
@@ -63,11 +70,17 @@ func (c *cluster) runAsAdmin(ctx context.Context, arguments ...string) ([]byte, 
 }
 
 func (c *cluster) start(ctx context.Context) error {
-	addresses, err := chooseAddresses(certificate.ManagerCount + 2)
+	addresses, err := chooseAddresses(2*proxyCount + 1)
 	if err != nil {
 		return err
 	}
-	c.spareAddress = addresses[certificate.ManagerCount]
+	for index := range proxyCount {
+		started, err := startProxy(ctx, addresses[index], addresses[proxyCount+index], c.maxRoundTrip)
+		if err != nil {
+			return err
+		}
+		c.proxies = append(c.proxies, started)
+	}
 	trace := c.getPath("trace.jsonl")
 	if _, err := runProgram(ctx, c.lab, "generate", trace, "--preset", "small", "--duration", "1s"); err != nil {
 		return err
@@ -78,7 +91,7 @@ func (c *cluster) start(ctx context.Context) error {
 	}
 	for index := range c.managers {
 		name := fmt.Sprintf("manager%d", index+1)
-		c.managers[index] = &node{name: name, directory: c.getPath(name)}
+		c.managers[index] = &node{name: name, directory: c.getPath(name), proxy: c.proxies[index]}
 		if err := os.CopyFS(c.getPath(name), os.DirFS(c.getAdminPath(name))); err != nil {
 			return err
 		}
@@ -128,14 +141,14 @@ func listDirectoryFlags(manager *node) []string {
 }
 
 func (c *cluster) startManager(manager *node) error {
-	return c.startNode(manager, c.quorate, append([]string{"manager"}, listDirectoryFlags(manager)...)...)
+	return c.startNode(manager, c.quorate, append([]string{"manager", "--listen", manager.proxy.backend}, listDirectoryFlags(manager)...)...)
 }
 
 // startLiar runs the lab's manager on the directories of manager index.
 func (c *cluster) startLiar(index int, behavior string) error {
 	return c.startNode(c.managers[index], c.lab, "manager", "--plan", c.getPath("plan"), "--number", strconv.Itoa(index),
 		"--data-directory", c.managers[index].directory, "--output-directory", c.getPath("liar"), "--log-level", "info",
-		"--fault", fmt.Sprintf("byzantine:manager:%d:%s", index, behavior))
+		"--listen", c.managers[index].proxy.backend, "--fault", fmt.Sprintf("byzantine:manager:%d:%s", index, behavior))
 }
 
 var liePattern = regexp.MustCompile(`lie,action=([a-z -]+)`)
@@ -161,11 +174,10 @@ func (c *cluster) startWorker(worker *node) error {
 	return err
 }
 
-// replaceManager follows the procedure of docs/cli.md, and then ends the old manager.
-func (c *cluster) replaceManager(ctx context.Context, index int) error {
-	old, newcomer := c.managers[index], &node{name: "newcomer", directory: c.getPath("newcomer")}
-	identityPath, trustPath := c.getPath("newcomer.identity"), c.getPath("cluster.trust")
-	identity, err := runProgram(ctx, c.quorate, "manager", "keygen", "--name", newcomer.name, "--address", c.spareAddress,
+// startNewcomer follows docs/cli.md up to the administrator's command.
+func (c *cluster) startNewcomer(ctx context.Context, newcomer *node) error {
+	identityPath, trustPath := c.getPath(newcomer.name+".identity"), c.getPath("cluster.trust")
+	identity, err := runProgram(ctx, c.quorate, "manager", "keygen", "--name", newcomer.name, "--address", newcomer.proxy.listener.Addr().String(),
 		"--key-dir", filepath.Join(newcomer.directory, "keys"))
 	if err != nil {
 		return err
@@ -180,16 +192,16 @@ func (c *cluster) replaceManager(ctx context.Context, index int) error {
 	if _, err := runProgram(ctx, c.quorate, append([]string{"manager", "join", trustPath}, listDirectoryFlags(newcomer)...)...); err != nil {
 		return err
 	}
-	if err := c.startManager(newcomer); err != nil {
+	return c.startManager(newcomer)
+}
+
+// replaceManager repeats the administrator's command, which resumes after an error.
+func (c *cluster) replaceManager(ctx context.Context, old, newcomer *node) error {
+	return waitUntil(ctx, func() error {
+		_, err := c.runAsAdmin(ctx, "manager", "replace", old.name, c.getPath(newcomer.name+".identity"),
+			"--recovery-key", c.getAdminPath("recovery.key"), "--wait-timeout", recoveryTimeout.String())
 		return err
-	}
-	c.managers[index] = newcomer
-	// A retired manager may exit by itself.
-	old.process.isEnding.Store(true)
-	defer old.stop(syscall.SIGTERM)
-	_, err = c.runAsAdmin(ctx, "manager", "replace", old.name, identityPath,
-		"--recovery-key", c.getAdminPath("recovery.key"), "--wait-timeout", recoveryTimeout.String())
-	return err
+	})
 }
 
 // findSecretFiles lists the files that hold value, in the cluster's whole directory.
@@ -224,4 +236,7 @@ func (c *cluster) stop() {
 	}
 	group.Wait()
 	c.watcher.killTasks()
+	for _, started := range c.proxies {
+		_ = started.listener.Close()
+	}
 }

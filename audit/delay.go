@@ -3,7 +3,9 @@ package main
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -42,5 +44,53 @@ func copyWithDelay(destination, source net.Conn, delay time.Duration) {
 		time.Sleep(time.Until(next.dueAt))
 		// After an error, the copy in the other direction closes source.
 		_, _ = destination.Write(next.content)
+	}
+}
+
+// proxy listens on a manager's public address. It gives each connection a random round trip, so that honest
+// managers lag behind each other and behind the liar.
+type proxy struct {
+	listener net.Listener
+	// backend is the address that the manager listens on.
+	backend     string
+	connections sync.Map
+}
+
+func startProxy(ctx context.Context, address, backend string, maxRoundTrip time.Duration) (*proxy, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	p := &proxy{listener: listener, backend: backend}
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go p.forward(ctx, accepted, rand.N(maxRoundTrip+1))
+		}
+	}()
+	return p, nil
+}
+
+func (p *proxy) forward(ctx context.Context, accepted net.Conn, roundTrip time.Duration) {
+	defer accepted.Close()
+	remote, err := new(net.Dialer).DialContext(ctx, "tcp", p.backend)
+	if err != nil {
+		return
+	}
+	p.connections.Store(accepted, nil)
+	defer p.connections.Delete(accepted)
+	go copyWithDelay(remote, accepted, roundTrip/2)
+	copyWithDelay(accepted, remote, roundTrip/2)
+}
+
+// closeConnections closes each connection with the given probability.
+func (p *proxy) closeConnections(probability float64) {
+	for connection := range p.connections.Range {
+		if rand.Float64() < probability {
+			_ = connection.(net.Conn).Close()
+		}
 	}
 }

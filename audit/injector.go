@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	lieDuration    = 2500 * time.Millisecond
-	outageDuration = 1500 * time.Millisecond
+	lieDuration        = 2500 * time.Millisecond
+	longOutageDuration = 11 * time.Second
+	outageDuration     = 1500 * time.Millisecond
 )
 
 // injector runs the steps of the schedule, one at a time, and records their faults.
@@ -28,7 +30,9 @@ type injector struct {
 	random   *rand.Rand
 	// liarIndex is the only manager that may lie in the current epoch, as the threat model requires.
 	liarIndex int
-	step      step
+	// liar is the node that lies in the current step, if it has a behavior.
+	liar *node
+	step step
 }
 
 // runStep returns when all four managers vote again and each session has a new result.
@@ -42,6 +46,7 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 	}
 	index := i.liarIndex
 	liar := i.cluster.managers[index]
+	i.liar = liar
 	lie := fault{Action: actionLie, Manager: index, StartAt: i.recorder.getTime()}
 	liar.stop(syscall.SIGTERM)
 	err := i.runLiar(ctx)
@@ -70,7 +75,7 @@ func (i *injector) runLiar(ctx context.Context) error {
 	if err := i.injectFault(ctx); err != nil {
 		return err
 	}
-	if i.step.fault == "wipe" || i.step.fault == "rollback" {
+	if strings.HasPrefix(i.step.fault, "wipe") || i.step.fault == "rollback" {
 		// A manager that rejoins counts as failed, so it and the liar may stop commits until the lie ends.
 		sleepFor(ctx, lieDuration/2)
 		return nil
@@ -106,7 +111,7 @@ func (i *injector) endFault(ended fault) {
 
 // startManager starts manager index, as a liar if the step says so.
 func (i *injector) startManager(index int) error {
-	if i.step.behavior == "" || index != i.liarIndex {
+	if i.step.behavior == "" || i.cluster.managers[index] != i.liar {
 		return i.cluster.startManager(i.cluster.managers[index])
 	}
 	if i.step.behavior == "censor" {
@@ -130,15 +135,22 @@ func (i *injector) injectFault(ctx context.Context) error {
 	case "kill-all":
 		return i.killManagers(order, wait)
 	case "kill-repeatedly":
-		return i.killRepeatedly(ctx)
+		return i.killRepeatedly(ctx, 8)
 	case "pause-one":
 		return i.pauseManagers(order[:1], wait)
 	case "pause-two":
 		return i.pauseManagers(order[:2], wait)
 	case "wipe":
-		return i.killManagers(order[:1], func() error {
-			return os.RemoveAll(filepath.Join(i.cluster.managers[order[0]].directory, "data"))
-		})
+		return i.wipe(order[0])
+	case "wipe-then-kill":
+		if err := i.wipe(order[0]); err != nil {
+			return err
+		}
+		return i.killRepeatedly(ctx, 3)
+	case "reset-connections":
+		return i.resetConnections(ctx)
+	case faultLongOutage:
+		return i.pauseManagers(order[:2], func() error { sleepFor(ctx, longOutageDuration); return ctx.Err() })
 	case "rollback":
 		return i.rollBack(ctx, order[0], "data")
 	case "rollback-keys":
@@ -174,8 +186,8 @@ func (i *injector) killManagers(indexes []int, whileDown func() error) error {
 }
 
 // killRepeatedly kills random sets of managers at short intervals, so that some die while they start.
-func (i *injector) killRepeatedly(ctx context.Context) error {
-	for range 8 {
+func (i *injector) killRepeatedly(ctx context.Context, count int) error {
+	for range count {
 		indexes := i.random.Perm(certificate.ManagerCount)[:1+i.random.IntN(certificate.ManagerCount)]
 		if err := i.killManagers(indexes, func() error { return nil }); err != nil {
 			return err
@@ -183,6 +195,21 @@ func (i *injector) killRepeatedly(ctx context.Context) error {
 		sleepFor(ctx, time.Duration(i.random.Int64N(int64(400*time.Millisecond))))
 	}
 	return nil
+}
+
+func (i *injector) wipe(index int) error {
+	return i.killManagers([]int{index}, func() error { return os.RemoveAll(filepath.Join(i.cluster.managers[index].directory, "data")) })
+}
+
+// resetConnections records no fault: the 10 s of P5 run on.
+func (i *injector) resetConnections(ctx context.Context) error {
+	for range 10 {
+		for _, manager := range i.cluster.managers {
+			manager.proxy.closeConnections(0.3)
+		}
+		sleepFor(ctx, outageDuration/10)
+	}
+	return ctx.Err()
 }
 
 func (i *injector) pauseManagers(indexes []int, whilePaused func() error) error {
@@ -228,10 +255,20 @@ func (i *injector) killWorkers(indexes []int, whileDown func() error) error {
 	return err
 }
 
-// replaceLiar starts a new epoch, in which a survivor is the liar.
+// replaceLiar starts a new epoch, in which a survivor is the liar. It kills managers during the replacement.
 func (i *injector) replaceLiar(ctx context.Context) error {
+	c := i.cluster
+	old, newcomer := c.managers[i.liarIndex], &node{name: "newcomer", directory: c.getPath("newcomer"), proxy: c.proxies[proxyCount-1]}
+	if err := c.startNewcomer(ctx, newcomer); err != nil {
+		return err
+	}
+	c.managers[i.liarIndex] = newcomer
+	defer old.stop(syscall.SIGTERM)
 	replacement := fault{Action: actionReplace, Manager: i.liarIndex, StartAt: i.recorder.getTime()}
-	err := i.cluster.replaceManager(ctx, i.liarIndex)
+	replaced := make(chan error)
+	go func() { replaced <- c.replaceManager(ctx, old, newcomer) }()
+	sleepFor(ctx, time.Duration(i.random.Int64N(int64(outageDuration))))
+	err := errors.Join(i.killRepeatedly(ctx, 3), <-replaced)
 	i.endFault(replacement)
 	i.liarIndex = (i.liarIndex + 1 + i.random.IntN(certificate.ManagerCount-1)) % certificate.ManagerCount
 	return err

@@ -17,7 +17,8 @@ const (
 	maxClockLead = 100 * time.Millisecond
 	maxClockLag  = maxCommitGap
 	// recoveryTimeout ends a wait for the cluster. It exceeds maxCommitGap, so that a stall is in the record.
-	recoveryTimeout = 30 * time.Second
+	recoveryTimeout     = 30 * time.Second
+	defaultMaxRoundTrip = 30 * time.Millisecond
 	// maxPrintedViolations caps the lines of one check.
 	maxPrintedViolations = 5
 )

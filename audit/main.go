@@ -27,6 +27,7 @@ func runMain() error {
 	flag.Uint64Var(&options.seed, "seed", 1, "seed of the workload and the fault schedule")
 	flag.DurationVar(&options.duration, "duration", 0, "inject faults for this long (default: one round of all steps)")
 	flag.StringVar(&options.directory, "output-directory", "", "new `directory` for the record, logs and data (default: a temporary one, kept on failure)")
+	flag.DurationVar(&options.maxRoundTrip, "max-round-trip", defaultMaxRoundTrip, "give each connection a random round trip of up to this")
 	filter := flag.String("filter", "", "run only the steps whose names match this `regexp`")
 	binaryDirectory := flag.String("binary-directory", "", "`directory` with quorate and quorate-lab (default: build them)")
 	recordPath := flag.String("check", "", "check this saved record `file`, and run nothing")
@@ -46,8 +47,8 @@ func runMain() error {
 	if options.filter, err = regexp.Compile(*filter); err != nil {
 		return fmt.Errorf("--filter: %w", err)
 	}
-	if options.duration < 0 {
-		return fmt.Errorf("--duration %v is negative", options.duration)
+	if options.duration < 0 || options.maxRoundTrip < 0 {
+		return fmt.Errorf("--duration %v and --max-round-trip %v must not be negative", options.duration, options.maxRoundTrip)
 	}
 	isTemporary := options.directory == ""
 	if isTemporary {

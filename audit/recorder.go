@@ -87,7 +87,7 @@ func (r *recorder) runSession(ctx context.Context, name string, session *client.
 				outcome := waitForOutcome(pending, clientTimeout)
 				r.storeOutcome(sent, outcome)
 				if outcome.Status == client.StatusUnknown {
-					r.storeOutcome(sent, waitForOutcome(pending, 2*recoveryTimeout))
+					r.storeOutcome(sent, waitForOutcome(pending, longOutageDuration+recoveryTimeout))
 				}
 			})
 		}

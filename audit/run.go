@@ -33,8 +33,10 @@ type runOptions struct {
 	seed      uint64
 	// duration is the time after which no step starts. If it is 0, one round runs.
 	duration time.Duration
-	filter   *regexp.Regexp
-	progress io.Writer
+	// maxRoundTrip bounds the delay that is added to each connection.
+	maxRoundTrip time.Duration
+	filter       *regexp.Regexp
+	progress     io.Writer
 }
 
 // run is one recording.
@@ -56,7 +58,7 @@ func recordRun(ctx context.Context, options runOptions) (*record, error) {
 	}
 	r := &run{
 		runOptions: options,
-		cluster:    &cluster{binaries: options.binaries, directory: options.directory, watcher: watcher},
+		cluster:    &cluster{binaries: options.binaries, directory: options.directory, watcher: watcher, maxRoundTrip: options.maxRoundTrip},
 		recorder:   &recorder{record: result, versions: map[string]uint64{}, lastAcknowledged: map[string]time.Duration{}},
 	}
 	watchContext, stopWatching := context.WithCancel(ctx)
@@ -231,6 +233,8 @@ func (r *run) waitForConvergence(ctx context.Context) error {
 }
 
 func (r *run) readFinalState(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
 	// An abandoned command that only one manager has received needs time to reach a block.
 	sleepFor(ctx, time.Second)
 	r.recorder.lookUpAbandoned(ctx, r.admin)

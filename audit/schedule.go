@@ -13,12 +13,15 @@ var behaviors = []string{
 	"skew-clock", "silent",
 }
 
-const faultReplace = "replace"
+const (
+	faultReplace    = "replace"
+	faultLongOutage = "long-outage"
+)
 
 // repeatableFaults lists the faults that injector.injectFault can repeat in one run.
 var repeatableFaults = []string{
 	"kill-one", "kill-two", "kill-all", "kill-repeatedly", "pause-one", "pause-two", "wipe", "rollback", "rollback-keys",
-	"restart-worker", "restart-everything",
+	"restart-worker", "restart-everything", "wipe-then-kill", "reset-connections",
 }
 
 // step is a lie, a fault, or a fault during a lie.
@@ -32,16 +35,25 @@ func (s step) String() string {
 	return s.fault + s.behavior
 }
 
-// drawRound returns those of these steps that filter matches, in random order: each lie, each fault, and each fault
-// during a random lie. The first round also replaces the liar, in its middle.
+// drawRound returns those of these steps that filter matches, in random order: each lie, each fault, each fault
+// during a random lie, and a long outage. A filter that is not empty selects among all pairs of a fault and a lie.
+// The first round also replaces the liar, in its middle.
 func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
 	var steps []step
 	for _, behavior := range behaviors {
 		steps = append(steps, step{behavior: behavior})
 	}
 	for _, fault := range repeatableFaults {
-		steps = append(steps, step{fault: fault}, step{fault: fault, behavior: behaviors[random.IntN(len(behaviors))]})
+		steps = append(steps, step{fault: fault})
+		drawn := behaviors[random.IntN(len(behaviors))]
+		for _, behavior := range behaviors {
+			if behavior == drawn || filter.String() != "" {
+				steps = append(steps, step{fault: fault, behavior: behavior})
+			}
+		}
 	}
+	// The outage outlasts the 10 s after which a silent worker is evicted.
+	steps = append(steps, step{fault: faultLongOutage, behavior: "forge-status"})
 	random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 	if isFirst {
 		steps = slices.Insert(steps, len(steps)/2, step{fault: faultReplace, behavior: behaviors[random.IntN(len(behaviors))]})
