@@ -11,6 +11,10 @@ import (
 // MaxMessageFields is the most fields, nested ones included, that DecodeBounded accepts.
 const MaxMessageFields = 1 << 17
 
+// decodedFieldBytes is about the memory of one decoded field beyond its encoding. An empty submessage takes two bytes
+// on the wire, and 60 to 130 when decoded.
+const decodedFieldBytes = 64
+
 // GeneratedMessage is a Message with a descriptor, as every message of the schema is.
 type GeneratedMessage interface {
 	Message
@@ -26,17 +30,33 @@ func DecodeBounded(encoded []byte, message GeneratedMessage) error {
 	return message.UnmarshalVT(encoded)
 }
 
+// DecodeCounted is DecodeBounded that also returns the number of fields, for a message that stays in memory.
+func DecodeCounted(encoded []byte, message GeneratedMessage) (fieldCount int, err error) {
+	if fieldCount, err = countFields(encoded, message, MaxMessageFields); err != nil {
+		return 0, err
+	}
+	return fieldCount, message.UnmarshalVT(encoded)
+}
+
+// EstimateMemory returns the bytes to charge for a decoded message whose encoding has size bytes and fieldCount fields.
+func EstimateMemory(size, fieldCount int) int { return size + fieldCount*decodedFieldBytes }
+
 // CheckFieldCount fails if encoded, a message of the type of message, has more than limit fields.
 func CheckFieldCount(encoded []byte, message GeneratedMessage, limit int) error {
 	// A field takes at least two bytes, so a short message needs no count.
 	if len(encoded) <= 2*limit {
 		return nil
 	}
+	_, err := countFields(encoded, message, limit)
+	return err
+}
+
+func countFields(encoded []byte, message GeneratedMessage, limit int) (int, error) {
 	remaining, err := subtractFields(encoded, message.ProtoReflect().Descriptor(), limit)
 	if err == nil && remaining < 0 {
-		return fmt.Errorf("message has more than %d fields", limit)
+		return 0, fmt.Errorf("message has more than %d fields", limit)
 	}
-	return err
+	return limit - remaining, err
 }
 
 // subtractFields subtracts the fields of encoded and its nested messages from budget, until that is negative.

@@ -12,6 +12,8 @@ const (
 	MaxPayloadBytes = 6 << 20
 	// MaxPayloadCommands is the largest number of commands in a Payload.
 	MaxPayloadCommands = 4096
+	// MaxPayloadFields is the largest number of fields in all commands of a Payload together.
+	MaxPayloadFields = 2 * MaxMessageFields
 	// MaxMessageBytes is the largest message on any stream.
 	MaxMessageBytes = 16 << 20
 	// MaxSecretBytes is the largest secret value.

@@ -50,8 +50,23 @@ func (m *Manager) verifyCommands(commands []*state.Command) error {
 }
 
 // admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
-// If any is new, it forwards them to each manager whose bit is set in forwardMask. After an error it has added nothing.
+// If any is new, it forwards them to each manager whose bit is set in forwardMask. It stops at the first batch that
+// holds an invalid command.
 func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
+	for len(signed) > 0 {
+		count := 0
+		for byteCount := 0; count < len(signed) && byteCount < maxAdmissionBatchBytes; count++ {
+			byteCount += len(signed[count].Command)
+		}
+		if err := m.admitBatch(signed[:count], isAllowed, subscriber, forwardMask); err != nil {
+			return err
+		}
+		signed = signed[count:]
+	}
+	return nil
+}
+
+func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
 	arrival := time.Now()
 	commands := m.pool.FindVerified(signed)
 	var unverified []*state.Command

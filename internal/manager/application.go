@@ -16,7 +16,7 @@ type blockState struct {
 	state *state.State
 	// saturatedSigners had as many commands in the block as an honest leader includes.
 	saturatedSigners []certificate.PublicKey
-	commandCount     int
+	isFull           bool
 }
 
 func getState(opaque replica.State) *state.State { return opaque.(*blockState).state }
@@ -88,7 +88,7 @@ func (a application) GetOldestPending(opaque replica.State) (time.Time, bool) {
 
 func (a application) GetOldestOmitted(opaque replica.State, payloadBytes int) (time.Time, bool) {
 	after := opaque.(*blockState)
-	if after.commandCount == api.MaxPayloadCommands || payloadBytes > api.MaxPayloadBytes-api.MaxCommandBytes {
+	if after.isFull || payloadBytes > api.MaxPayloadBytes-api.MaxCommandBytes {
 		return time.Time{}, false
 	}
 	return a.pool.GetOldestArrival(after.state, after.saturatedSigners)

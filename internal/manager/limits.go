@@ -14,6 +14,11 @@ const (
 	peerReportsPerSecond  = 100
 	peerCommandsPerSecond = 4096
 
+	// maxAdmissionBatchBytes is the size from which the commands of a message are verified before more are decoded.
+	maxAdmissionBatchBytes = 256 << 10
+	// maxReportFields admits witness.MaxReportFacts facts, each with all its fields.
+	maxReportFields = 1 << 15
+
 	// historyDuration is how long every committed state stays available to pinned reads.
 	historyDuration = 2 * time.Second
 	// maxRecentStates bounds those states while the manager catches up faster than real time.

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -98,5 +100,57 @@ func TestPaddedPayloadIsInvalid(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "no signature covers") {
 			t.Errorf("padded %s: got error %v, expected one about unsigned bytes", name, err)
 		}
+	}
+}
+
+// signDenseCommands returns the first commands of a session, each with almost the largest number of fields.
+func signDenseCommands(chain *managertest.Chain, count uint64) (commands []*state.Command, signed []*api.SignedCommand) {
+	for sequence := range count {
+		command := chain.SignCommand(0, &api.Command{Sequence: sequence + 1, Operations: make([]*api.Operation, api.MaxMessageFields-16)})
+		commands, signed = append(commands, command), append(signed, command.Signed)
+	}
+	return commands, signed
+}
+
+func TestFieldsOfAPayloadAreBoundedTogether(t *testing.T) {
+	chain := managertest.NewChain(t)
+	commands, signed := signDenseCommands(chain, 3)
+	leader := newDetachedManager(chain)
+	leader.pool.Add(commands, nil, time.Now())
+	if block := checkOwnPayload(t, chain, leader); len(block.Commands) != 2 || !isBlockFull(block.Commands) {
+		t.Errorf("the block has %d commands, expected a full block of 2", len(block.Commands))
+	}
+	for _, verifier := range []*Manager{leader, newDetachedManager(chain)} {
+		_, _, err := verifier.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&api.Payload{Commands: signed}))
+		if err == nil || !strings.Contains(err.Error(), "more than 262144 fields") {
+			t.Errorf("got error %v, expected one about the number of fields", err)
+		}
+	}
+}
+
+func TestForgedCommandStopsTheDecodingOfItsMessage(t *testing.T) {
+	chain := managertest.NewChain(t)
+	_, signed := signDenseCommands(chain, 1)
+	forged := &api.SignedCommand{Command: signed[0].Command, Signature: make([]byte, 64)}
+	undecodable := &api.SignedCommand{Command: []byte{0xff}}
+	err := newDetachedManager(chain).admitCommands([]*api.SignedCommand{forged, forged, undecodable}, func(certificate.PublicKey) bool { return true }, nil, 0)
+	if err == nil || !strings.Contains(err.Error(), "is not signed by") {
+		t.Errorf("got error %v, expected one about the signature", err)
+	}
+}
+
+func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
+	chain := managertest.NewChain(t)
+	fullFact := &api.TaskFact{TaskId: 1 << 60, Started: true, Healthy: true, Exited: true, ExitCode: -1, Message: "failed"}
+	largest := &api.Report{
+		Sequence: 2, ClockMs: 1, FeatureLevel: 1, Height: 1, Facts: slices.Repeat([]*api.TaskFact{fullFact}, witness.MaxReportFacts),
+		SilentWorkers: make([]uint32, witness.MaxReportWorkers), HeardWorkers: make([]uint32, witness.MaxReportWorkers),
+	}
+	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(largest))); err != nil {
+		t.Errorf("the largest honest report: %v", err)
+	}
+	dense := &api.Report{Facts: make([]*api.TaskFact, api.MaxReportBytes/4)}
+	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(dense))); err == nil || !strings.Contains(err.Error(), "fields") {
+		t.Errorf("got error %v, expected one about the number of fields", err)
 	}
 }

@@ -35,10 +35,20 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	a.metrics.validationSeconds.Observe(validated.Sub(start).Seconds())
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
 
-	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, commandCount: len(block.Commands)})
+	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isBlockFull(block.Commands)})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.Effects = &blockEffects{block, effects}
 	return execution, nil
+}
+
+// isBlockFull reports whether an honest leader may have left out a command because of the number or the fields of
+// commands.
+func isBlockFull(commands []*state.Command) bool {
+	fieldCount := 0
+	for _, command := range commands {
+		fieldCount += command.FieldCount
+	}
+	return len(commands) == api.MaxPayloadCommands || fieldCount > api.MaxPayloadFields-api.MaxMessageFields
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a liar cannot fill blocks with
@@ -71,15 +81,18 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 
 	block.Commands = m.pool.FindVerified(payload.Commands)
 	var unverified []*state.Command
+	fieldCount := 0
 	for index, known := range block.Commands {
-		if known != nil {
-			continue
+		if known == nil {
+			command, err := state.DecodeCommand(m.clusterID, payload.Commands[index])
+			if err != nil {
+				return state.Block{}, nil, fmt.Errorf("command %d: %w", index, err)
+			}
+			block.Commands[index], unverified = command, append(unverified, command)
 		}
-		command, err := state.DecodeCommand(m.clusterID, payload.Commands[index])
-		if err != nil {
-			return state.Block{}, nil, fmt.Errorf("command %d: %w", index, err)
+		if fieldCount += block.Commands[index].FieldCount; fieldCount > api.MaxPayloadFields {
+			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", api.MaxPayloadFields)
 		}
-		block.Commands[index], unverified = command, append(unverified, command)
 	}
 	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)

@@ -42,7 +42,11 @@ func (r *reportInbox) verify(managers *certificate.Managers, signed *api.SignedR
 		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())
 	}
 	body := &api.Report{}
-	if err := body.UnmarshalVT(signed.Report); err != nil {
+	err := api.CheckFieldCount(signed.Report, body, maxReportFields)
+	if err == nil {
+		err = body.UnmarshalVT(signed.Report)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("report of manager %d: %w", signed.Signer, err)
 	}
 	if len(body.Facts) > witness.MaxReportFacts || max(len(body.SilentWorkers), len(body.HeardWorkers)) > witness.MaxReportWorkers {

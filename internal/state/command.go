@@ -26,6 +26,8 @@ type Command struct {
 	Signer  certificate.PublicKey
 	Signed  *api.SignedCommand
 	Body    *api.Command
+	// FieldCount is the number of fields in Body, nested ones included.
+	FieldCount int
 }
 
 // DecodeCommand checks the shape of signed. The caller must verify the signature before it passes the command
@@ -36,7 +38,8 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		return nil, fmt.Errorf("command has %d bytes, limit %d", len(encoded), api.MaxCommandBytes)
 	}
 	body := &api.Command{}
-	if err := api.DecodeBounded(encoded, body); err != nil {
+	fieldCount, err := api.DecodeCounted(encoded, body)
+	if err != nil {
 		return nil, fmt.Errorf("command: %w", err)
 	}
 	switch {
@@ -58,7 +61,8 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		Session: SessionKey{Signer: signer, ID: [SessionIDSize]byte(body.SessionId), ExpiresAtMs: body.SessionExpiresAtMs},
 		Signer:  signer,
 		// The copy drops unknown fields, with which a relay could make an honest leader's payload exceed its limits.
-		Signed: &api.SignedCommand{Command: encoded, Signature: signed.Signature},
-		Body:   body,
+		Signed:     &api.SignedCommand{Command: encoded, Signature: signed.Signature},
+		Body:       body,
+		FieldCount: fieldCount,
 	}, nil
 }

@@ -13,7 +13,7 @@ const (
 	creditBudget = 8192
 
 	// The pool drops commands beyond these limits, which a client that respects its credits does not reach.
-	// The client sends them again.
+	// The client sends them again. The bytes are those of api.EstimateMemory.
 	maxSignerCommands = 4 * maxCredits
 	maxSignerBytes    = 64 << 20
 	maxCommands       = 1 << 17

@@ -132,8 +132,12 @@ func (p *Pool) Add(commands []*state.Command, subscriber Subscriber, now time.Ti
 	return added
 }
 
+func estimateMemory(command *state.Command) int {
+	return api.EstimateMemory(len(command.Signed.Command), command.FieldCount)
+}
+
 func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time) bool {
-	size := len(command.Signed.Command)
+	size := estimateMemory(command)
 	signer := p.backlogs[command.Signer]
 	if signer == nil {
 		signer = &backlog{sessions: map[state.SessionKey]*session{}}
@@ -158,7 +162,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 // hasCapacity applies the pool's limits. The next command of a session that is already waiting is exempt:
 // otherwise its successors could fill the pool and block it.
 func (p *Pool) hasCapacity(signer *backlog, command *state.Command, pending *session) bool {
-	size := len(command.Signed.Command)
+	size := estimateMemory(command)
 	if signer.commandCount < maxSignerCommands && signer.byteCount+size <= maxSignerBytes &&
 		len(p.entries) < maxCommands && p.byteCount+size <= maxBytes {
 		return true
@@ -178,7 +182,7 @@ func (p *Pool) remove(command *state.Command, now time.Time) *entry {
 	if removed == nil {
 		return nil
 	}
-	size := len(removed.command.Signed.Command)
+	size := estimateMemory(removed.command)
 	delete(pending.entries, command.Body.Sequence)
 	delete(p.entries, removed.command.ID)
 	signer.commandCount--

@@ -196,3 +196,15 @@ func TestCommandAgesOnlyFromWhenTheStateAcceptsIt(t *testing.T) {
 		t.Errorf("the command is %v old (found %t), expected it to be new", time.Since(arrival), found)
 	}
 }
+
+func TestPoolChargesForDecodedFields(t *testing.T) {
+	pool, chain := newPool(t)
+	// Each command has 256 KiB, and about 9 MiB when decoded.
+	for sequence := range uint64(10) {
+		command := chain.SignCommand(0, &api.Command{Sequence: sequence + 2, Operations: make([]*api.Operation, api.MaxMessageFields-16)})
+		pool.Add([]*state.Command{command}, nil, time.Now())
+	}
+	if pool.Size() != 7 {
+		t.Errorf("the pool holds %d commands, expected the 7 that fit in %d bytes", pool.Size(), maxSignerBytes)
+	}
+}

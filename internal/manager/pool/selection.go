@@ -61,15 +61,16 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 	slices.SortFunc(queues, func(left, right []*entry) int { return compareArrival(left[0], right[0]) })
 
 	var selected []*api.SignedCommand
+	fieldBudget := api.MaxPayloadFields
 	for len(queues) > 0 {
 		remaining := queues[:0]
 		for _, queue := range queues {
-			signed := queue[0].command.Signed
+			signed, fieldCount := queue[0].command.Signed, queue[0].command.FieldCount
 			size := len(signed.Command) + commandOverheadBytes
-			if len(selected) == api.MaxPayloadCommands || size > byteBudget {
+			if len(selected) == api.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
 				continue
 			}
-			selected, byteBudget = append(selected, signed), byteBudget-size
+			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount
 			if len(queue) > 1 {
 				remaining = append(remaining, queue[1:])
 			}
