@@ -18,6 +18,11 @@ const (
 	maxSignerBytes    = 64 << 20
 	maxCommands       = 1 << 17
 	maxBytes          = 256 << 20
+	// maxSignerSessions bounds what one signer adds to each scan of the pool. A stream has one session at a time.
+	maxSignerSessions = 1024
+	// signerReserveBytes is the backlog that a signer may have in a full pool, so that other keys cannot keep an
+	// administrator from removing them.
+	signerReserveBytes = 16 << 10
 
 	// maxSubscribers bounds the streams that wait for one command's receipt. The oldest is dropped.
 	maxSubscribers = 4

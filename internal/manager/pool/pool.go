@@ -159,15 +159,20 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	return true
 }
 
-// hasCapacity applies the pool's limits. The next command of a session that is already waiting is exempt:
+// hasCapacity applies the pool's limits. They are doubled for the next command of a session that is already waiting:
 // otherwise its successors could fill the pool and block it.
 func (p *Pool) hasCapacity(signer *backlog, command *state.Command, pending *session) bool {
-	size := estimateMemory(command)
-	if signer.commandCount < maxSignerCommands && signer.byteCount+size <= maxSignerBytes &&
-		len(p.entries) < maxCommands && p.byteCount+size <= maxBytes {
+	size, isWaiting := estimateMemory(command), len(pending.entries) > 0
+	signerBytes, totalBytes := signer.byteCount+size, p.byteCount+size
+	switch {
+	case !isWaiting && len(signer.sessions) >= maxSignerSessions:
+		return false
+	case signerBytes <= signerReserveBytes:
+		return true
+	case signer.commandCount < maxSignerCommands && signerBytes <= maxSignerBytes && len(p.entries) < maxCommands && totalBytes <= maxBytes:
 		return true
 	}
-	return len(pending.entries) > 0 && p.byteCount+size <= 2*maxBytes && p.committed.Classify(command) == state.Executable
+	return isWaiting && signerBytes <= 2*maxSignerBytes && totalBytes <= 2*maxBytes && p.committed.Classify(command) == state.Executable
 }
 
 // remove deletes the pending command with the session and sequence number of command, and returns it, or nil.

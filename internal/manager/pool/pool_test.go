@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -206,5 +207,52 @@ func TestPoolChargesForDecodedFields(t *testing.T) {
 	}
 	if pool.Size() != 7 {
 		t.Errorf("the pool holds %d commands, expected the 7 that fit in %d bytes", pool.Size(), maxSignerBytes)
+	}
+}
+
+// buildCommand returns a command of signer in session, which is charged size bytes. Its signature is not valid.
+func buildCommand(chain *managertest.Chain, signer, session int, sequence uint64, size int) *state.Command {
+	command := *chain.SignCommand(signer, &api.Command{Sequence: sequence})
+	command.Session.ID = [state.SessionIDSize]byte(binary.BigEndian.AppendUint64(make([]byte, 8), uint64(session)))
+	command.ID = certificate.HashLeaf(fmt.Append(nil, signer, session, sequence))
+	command.Signed, command.FieldCount = &api.SignedCommand{Command: sharedEncoding[:size]}, 0
+	return &command
+}
+
+var sharedEncoding [api.MaxCommandBytes]byte
+
+func TestOneSignerCannotFillThePoolThroughWaitingSessions(t *testing.T) {
+	pool, chain := newPool(t)
+	for _, command := range []struct {
+		sequence uint64
+		size     int
+	}{{2, 1}, {1, api.MaxCommandBytes}} {
+		for session := range 2 * maxBytes / api.MaxCommandBytes {
+			pool.Add([]*state.Command{buildCommand(chain, 0, session, command.sequence, command.size)}, nil, time.Now())
+		}
+	}
+	if !pool.Add([]*state.Command{buildCommand(chain, 1, 0, 1, api.MaxCommandBytes)}, nil, time.Now()) {
+		t.Errorf("another signer's command was dropped at %d pending bytes", pool.byteCount)
+	}
+}
+
+func TestFullPoolAdmitsASignerWithASmallBacklog(t *testing.T) {
+	pool, chain := newPool(t)
+	pool.byteCount = maxBytes
+	if !pool.Add([]*state.Command{buildCommand(chain, 1, 0, 1, signerReserveBytes)}, nil, time.Now()) {
+		t.Error("a command within the signer's reserve was dropped")
+	}
+	if pool.Add([]*state.Command{buildCommand(chain, 1, 1, 1, 1)}, nil, time.Now()) {
+		t.Error("a command beyond the signer's reserve was admitted")
+	}
+}
+
+func TestSessionsOfASignerAreBounded(t *testing.T) {
+	pool, chain := newPool(t)
+	for session := range maxSignerSessions + 1 {
+		pool.Add([]*state.Command{buildCommand(chain, 0, session, 2, 1)}, nil, time.Now())
+	}
+	if pool.Size() != maxSignerSessions || !pool.Add([]*state.Command{buildCommand(chain, 0, 0, 3, 1)}, nil, time.Now()) {
+		t.Errorf("the pool holds %d commands, expected %d sessions that accept more", pool.Size(), maxSignerSessions)
 	}
 }
