@@ -12,8 +12,8 @@ import (
 	"github.com/quorate/quorate/internal/testcluster"
 )
 
-func newDeployOperation(name string, replicas uint32) *api.Operation {
-	spec := &api.ServiceSpec{Name: name, Replicas: &replicas, Task: &api.TaskSpec{Image: "nginx"}}
+func newDeployOperation(replicas uint32) *api.Operation {
+	spec := &api.ServiceSpec{Name: "web", Replicas: &replicas, Task: &api.TaskSpec{Image: "nginx"}}
 	return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
 }
 
@@ -30,7 +30,7 @@ func TestCommandsTakeEffectWithAnyOneManagerStopped(t *testing.T) {
 	for index, manager := range cluster.Managers {
 		manager.Stop()
 		replicas := []uint32{20, 5, 12, 0}[index]
-		outcome := cluster.Apply(newDeployOperation("web", replicas))
+		outcome := cluster.Apply(newDeployOperation(replicas))
 		if _, err := cluster.Client.Trust().Current().VerifyReceipt(outcome.Receipt); err != nil {
 			t.Fatalf("manager %d stopped: %v", index, err)
 		}
@@ -49,7 +49,7 @@ func TestCommandsTakeEffectWithAnyOneManagerStopped(t *testing.T) {
 
 func TestLossOfTheQuorumRefusesCommandsAndMovesNoTask(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 2})
-	cluster.Apply(newDeployOperation("web", 6))
+	cluster.Apply(newDeployOperation(6))
 	cluster.WaitForService("web", 6)
 	before := listRunningTasks(cluster)
 	operator := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(client.DefaultReadyTimeout))
@@ -59,7 +59,7 @@ func TestLossOfTheQuorumRefusesCommandsAndMovesNoTask(t *testing.T) {
 	if _, err := operator.GetCluster(t.Context()); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("read with two managers: got error %v, expected a refusal", err)
 	}
-	if outcome := operator.Execute(t.Context(), newDeployOperation("web", 1)); outcome.Status != client.StatusRefused {
+	if outcome := operator.Execute(t.Context(), newDeployOperation(1)); outcome.Status != client.StatusRefused {
 		t.Errorf("command with two managers: got %s, expected a refusal", outcome.Status)
 	}
 

@@ -1,0 +1,4 @@
+package manager
+
+// MaxLeaseStaleness is for the external tests.
+const MaxLeaseStaleness = maxLeaseStaleness

@@ -1,0 +1,252 @@
+package manager_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/worker"
+)
+
+// refusalWindow is how long a request must stay unanswered to count as refused. A slow machine can only hide a wrong
+// answer, and never fails a correct manager.
+const refusalWindow = 500 * time.Millisecond
+
+// voteFilter drops block votes between the managers. To a voter that looks the same as a liar that completes the
+// commit certificate and shows it only to a client or a worker.
+type voteFilter struct {
+	mutex      sync.Mutex
+	shouldDrop func(certificate.Checkpoint) bool
+	// deliveredView is the highest view of a delivered block vote, so no later view has a commit.
+	deliveredView uint64
+	droppedViews  map[int]uint64
+}
+
+func (f *voteFilter) setRule(shouldDrop func(certificate.Checkpoint) bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.shouldDrop, f.droppedViews = shouldDrop, map[int]uint64{}
+}
+
+func (f *voteFilter) wrapNetwork(index int, network transport.Network) transport.Network {
+	return hookedNetwork{network, func(stream transport.Stream) transport.Stream {
+		return &filteredStream{stream, func(message api.Message) bool { return f.shouldSend(index, message) }}
+	}}
+}
+
+func (f *voteFilter) shouldSend(sender int, message api.Message) bool {
+	peerMessage, _ := message.(*api.PeerMessage)
+	checkpoint, err := certificate.DecodeCheckpoint(peerMessage.GetVote().GetCheckpoint())
+	if err != nil {
+		return true
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.shouldDrop == nil || !f.shouldDrop(checkpoint) {
+		f.deliveredView = max(f.deliveredView, checkpoint.View)
+		return true
+	}
+	if int(peerMessage.Vote.Signer) == sender {
+		f.droppedViews[sender] = max(f.droppedViews[sender], checkpoint.View)
+	}
+	return false
+}
+
+// waitForVoter returns the index of a manager whose block vote cannot commit while the rule is set.
+func (f *voteFilter) waitForVoter(cluster *testcluster.Cluster) (voter int) {
+	cluster.WaitUntil(func(context.Context) error {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		for index, view := range f.droppedViews {
+			if view > f.deliveredView {
+				voter = index
+				return nil
+			}
+		}
+		return fmt.Errorf("no block vote above view %d was dropped", f.deliveredView)
+	})
+	return voter
+}
+
+// probe is a request to one manager on channel. receive reports whether the next message is the answer.
+type probe struct {
+	channel transport.Channel
+	request api.Message
+	receive func(transport.Stream) (isAnswer bool, err error)
+}
+
+func newWorkerProbe(request *api.WorkerRequest, isAnswer func(*api.WorkerResponse) bool) probe {
+	return probe{transport.ChannelWorker, request, func(stream transport.Stream) (bool, error) {
+		response := &api.WorkerResponse{}
+		err := stream.Receive(response)
+		return isAnswer(response), err
+	}}
+}
+
+func hasHeartbeatReply(response *api.WorkerResponse) bool { return response.Heartbeat != nil }
+
+var (
+	leaseProbe          = newWorkerProbe(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1}}, hasHeartbeatReply)
+	assignmentReadProbe = newWorkerProbe(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1, Read: true}}, hasHeartbeatReply)
+	shareProbe          = newWorkerProbe(&api.WorkerRequest{Secret: &api.SecretRequest{Id: 1, Name: "db", Version: 1}},
+		func(response *api.WorkerResponse) bool { return len(response.Secret.GetShare()) > 0 })
+	readProbe = probe{
+		transport.ChannelClient,
+		&api.ClientRequest{Id: 1, Read: &api.ReadRequest{Query: api.Encode(&api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})}},
+		func(stream transport.Stream) (bool, error) {
+			response := &api.ClientResponse{}
+			err := stream.Receive(response)
+			return response.Read != nil, err
+		},
+	}
+)
+
+var errNoAnswer = errors.New("the manager has not answered")
+
+// probedCluster has one worker whose agent is stopped, so that the test can use its key.
+type probedCluster struct {
+	*testcluster.Cluster
+	voteFilter
+	t         *testing.T
+	workerKey *certificate.PrivateKey
+}
+
+func startProbedCluster(t *testing.T) *probedCluster {
+	c := &probedCluster{t: t}
+	c.Cluster = testcluster.Start(t, testcluster.Options{Workers: 1, WrapNetwork: c.wrapNetwork})
+	c.Workers[0].Stop()
+	identity, err := worker.LoadIdentity(c.Workers[0].DataDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.workerKey = identity.Key
+	return c
+}
+
+func (c *probedCluster) deploySecretConsumer() {
+	if err := c.Client.PutSecret(c.t.Context(), "db", []byte("value"), api.WriteMode_WRITE_MODE_CREATE, nil).Err; err != nil {
+		c.t.Fatal(err)
+	}
+	operation := newDeployOperation(1)
+	operation.GetDeployService().Spec.Task.Secrets = []*api.SecretReference{{Name: "db"}}
+	c.Apply(operation)
+}
+
+// sendProbe returns nil if manager index answers within timeout, and errNoAnswer if it got the request and did not.
+func (c *probedCluster) sendProbe(index int, probe probe, timeout time.Duration) error {
+	key := c.workerKey
+	if probe.channel == transport.ChannelClient {
+		key = c.AdminConfig.Key
+	}
+	stream, err := link.Dial(c.t.Context(), transport.NewNetwork(nil), probe.channel, key, c.Trust, c.Managers[index].Identity)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	timer := time.AfterFunc(timeout, stream.Close)
+	stream.Send(probe.request)
+	for {
+		isAnswer, err := probe.receive(stream)
+		if err != nil && !timer.Stop() {
+			return errNoAnswer
+		}
+		if err != nil || isAnswer {
+			return err
+		}
+	}
+}
+
+func (c *probedCluster) waitForAnswers(probe probe) {
+	c.t.Helper()
+	for index := range certificate.ManagerCount {
+		c.WaitUntil(func(context.Context) error { return c.sendProbe(index, probe, api.HeartbeatInterval) })
+	}
+}
+
+func (c *probedCluster) expectNoAnswer(index int, probe probe, reason string) {
+	c.t.Helper()
+	if err := c.sendProbe(index, probe, refusalWindow); !errors.Is(err, errNoAnswer) {
+		c.t.Fatalf("manager %d got %v %s: error is %v, expected no answer", index, probe.request, reason, err)
+	}
+}
+
+// checkVoterWaitsForCommit checks that probe is answered before and after a vote is unresolved, but not once it has
+// been for delay.
+func checkVoterWaitsForCommit(t *testing.T, probe probe, delay time.Duration) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deploySecretConsumer()
+	cluster.waitForAnswers(probe)
+	cluster.setRule(func(certificate.Checkpoint) bool { return true })
+	voter := cluster.waitForVoter(cluster.Cluster)
+	time.Sleep(delay)
+	cluster.expectNoAnswer(voter, probe, "while its block vote was unresolved")
+	cluster.setRule(nil)
+	cluster.waitForAnswers(probe)
+}
+
+func TestReadWaitsForTheCommitOfTheLastVote(t *testing.T) { checkVoterWaitsForCommit(t, readProbe, 0) }
+
+func TestAssignmentReadWaitsForTheCommitOfTheLastVote(t *testing.T) {
+	checkVoterWaitsForCommit(t, assignmentReadProbe, 0)
+}
+
+func TestShareWaitsForTheCommitOfTheLastVote(t *testing.T) {
+	checkVoterWaitsForCommit(t, shareProbe, 0)
+}
+
+func TestLeaseNeedsARecentReadWait(t *testing.T) {
+	checkVoterWaitsForCommit(t, leaseProbe, manager.MaxLeaseStaleness)
+}
+
+func TestVoteForAHandoverEndsLeasesAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	newcomer := cluster.AddNewcomer()
+	cluster.waitForAnswers(leaseProbe)
+	cluster.setRule(func(checkpoint certificate.Checkpoint) bool { return checkpoint.EndsEpoch() })
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var replacement sync.WaitGroup
+	defer replacement.Wait()
+	defer cancel()
+	replacement.Go(func() {
+		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: newcomer.Identity}
+		if err := cluster.Client.ReplaceManager(ctx, options); ctx.Err() == nil {
+			t.Errorf("the replacement ended with error %v, although no vote for its handover was delivered", err)
+		}
+	})
+	cluster.expectNoAnswer(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a handover")
+}
+
+func TestShareIsRefusedOnceTheTaskIsRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deploySecretConsumer()
+	cluster.waitForAnswers(shareProbe)
+	if err := cluster.Client.ScaleService(t.Context(), "web", 0).Err; err != nil {
+		t.Fatal(err)
+	}
+	// A manager that took no part in the commit may lag, and is then the only one to open its share.
+	shareCount := 0
+	for index := range certificate.ManagerCount {
+		if err := cluster.sendProbe(index, shareProbe, refusalWindow); err == nil {
+			shareCount++
+		} else if !errors.Is(err, errNoAnswer) {
+			t.Fatal(err)
+		}
+	}
+	if shareCount >= certificate.Witnesses {
+		t.Errorf("%d managers opened their shares for a worker without a task", shareCount)
+	}
+}

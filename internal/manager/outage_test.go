@@ -1,0 +1,112 @@
+package manager_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+const (
+	// outageDuration is long enough for every worker to look silent to a manager that hears nothing.
+	outageDuration = api.SilenceTimeout + 2*time.Second
+	// reconnectionDelay is long enough for an eviction, and far below the grace period of api.SilenceTimeout.
+	reconnectionDelay = 2 * time.Second
+)
+
+// hangingStream delivers nothing in either direction while isHung is set, and keeps its connection open.
+type hangingStream struct {
+	transport.Stream
+	isHung *atomic.Bool
+}
+
+func (s *hangingStream) Send(message api.Message) {
+	if !s.isHung.Load() {
+		s.Stream.Send(message)
+	}
+}
+
+func (s *hangingStream) Receive(message api.Message) error {
+	err := s.Stream.Receive(message)
+	for err == nil && s.isHung.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return err
+}
+
+func TestManagerOutagesMarkNoWorkerDownAndMoveNoTask(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name          string
+		hung, stopped []int
+	}{
+		{name: "one hangs, so that each of its views is skipped", hung: []int{1}},
+		{name: "all hang", hung: []int{0, 1, 2, 3}},
+		{name: "all restart", stopped: []int{0, 1, 2, 3}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			var isHung [certificate.ManagerCount]atomic.Bool
+			cluster := testcluster.Start(t, testcluster.Options{Workers: 4, WrapNetwork: func(index int, network transport.Network) transport.Network {
+				return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &hangingStream{stream, &isHung[index]} }}
+			}})
+			cluster.Apply(newDeployOperation(12))
+			cluster.WaitForService("web", 12)
+			before := listRunningTasks(cluster)
+
+			if len(testCase.hung)+len(testCase.stopped) == certificate.ManagerCount {
+				// This worker reconnects after the managers have returned, when its last heartbeat is long past.
+				cluster.Workers[0].Stop()
+			}
+			for _, index := range testCase.hung {
+				isHung[index].Store(true)
+			}
+			for _, index := range testCase.stopped {
+				cluster.Managers[index].Stop()
+			}
+			time.Sleep(outageDuration)
+			for _, index := range testCase.hung {
+				isHung[index].Store(false)
+			}
+			for _, index := range testCase.stopped {
+				cluster.Managers[index].Start()
+			}
+			waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
+			cluster.Workers[0].Start()
+			for _, manager := range cluster.Managers {
+				manager.WaitUntilReady()
+			}
+			waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
+
+			result, _, err := cluster.Client.Read(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS})
+			if err != nil || len(result.Events) == 0 {
+				t.Fatalf("the audit trail is %v, with error %v", result, err)
+			}
+			for _, event := range result.Events {
+				if event.Action == "worker.down" {
+					t.Errorf("a worker was marked down: %v", event)
+				}
+			}
+			if after := listRunningTasks(cluster); !slices.Equal(after, before) {
+				t.Errorf("tasks %v run after the outage, expected %v", after, before)
+			}
+		})
+	}
+}
+
+func waitForClusterTime(cluster *testcluster.Cluster, instant time.Time) {
+	cluster.WaitUntil(func(ctx context.Context) error {
+		info, err := cluster.Client.GetCluster(ctx)
+		if err == nil && info.TimeMs < instant.UnixMilli() {
+			return fmt.Errorf("cluster time is %d ms, expected at least %d", info.TimeMs, instant.UnixMilli())
+		}
+		return err
+	})
+}
