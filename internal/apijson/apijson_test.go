@@ -1,7 +1,9 @@
 package apijson
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -29,6 +31,27 @@ func TestDecodeReversesConvertMessage(t *testing.T) {
 		decoded := original.ProtoReflect().New().Interface()
 		if err := Decode(append([]byte("\ufeff"), document...), decoded); err != nil || !proto.Equal(decoded, original) {
 			t.Errorf("%s decodes to %v, with error %v", document, decoded, err)
+		}
+	}
+}
+
+func TestWriteAgreesWithEncodingJSON(t *testing.T) {
+	result := &api.QueryResult{Cluster: &api.ClusterInfo{Fleet: &api.FleetSummary{}}}
+	for number := range 2000 {
+		result.Tasks = append(result.Tasks, &api.TaskInfo{Id: uint64(number), Message: "\"é\\\n\x00", ExitCode: -1, Cause: &api.Cause{CommandId: []byte{1}}})
+	}
+	tasks := Field{Message: result, Descriptor: result.ProtoReflect().Descriptor().Fields().ByName("tasks")}
+	others := []any{Object{}, []any{}, nil, []Proof{{Format: "a"}}}
+	converted := ConvertMessage(result)
+	for _, indentation := range []string{"", "  "} {
+		var actual, expected bytes.Buffer
+		reference := json.NewEncoder(&expected)
+		reference.SetIndent("", indentation)
+		err := errors.Join(
+			reference.Encode(Object{"result": converted, "tasks": converted["tasks"], "others": others}),
+			Write(&actual, Object{"result": result, "tasks": tasks, "others": others}, indentation != ""))
+		if err != nil || actual.String() != expected.String() {
+			t.Errorf("got %.600s with error %v, expected %.600s", actual.String(), err, expected.String())
 		}
 	}
 }

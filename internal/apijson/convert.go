@@ -6,8 +6,7 @@
 package apijson
 
 import (
-	"encoding/base64"
-	"encoding/hex"
+	"bytes"
 	"strconv"
 	"strings"
 	"unicode"
@@ -31,46 +30,14 @@ type Proof struct {
 	Proof  []byte `json:"proof"`
 }
 
-// ConvertMessage returns the JSON form of message.
+// ConvertMessage returns the JSON form of message as Parse does, for a caller that edits it. Write accepts a message
+// as it is.
 func ConvertMessage(message proto.Message) Object {
-	reflected := message.ProtoReflect()
-	fields := reflected.Descriptor().Fields()
-	converted := make(Object, fields.Len())
-	for index := range fields.Len() {
-		field := fields.Get(index)
-		if !field.HasPresence() || reflected.Has(field) {
-			converted[string(field.Name())] = ConvertField(field, reflected.Get(field))
-		}
-	}
-	return converted
-}
-
-// ConvertField returns the JSON form of the value of field.
-func ConvertField(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
-	if !field.IsList() {
-		return convertValue(field, value)
-	}
-	items := make([]any, value.List().Len())
-	for index := range items {
-		items[index] = convertValue(field, value.List().Get(index))
-	}
-	return items
-}
-
-func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
-	switch field.Kind() {
-	case protoreflect.MessageKind:
-		return ConvertMessage(value.Message().Interface())
-	case protoreflect.EnumKind:
-		return formatEnumNumber(field.Enum(), value.Enum())
-	case protoreflect.BytesKind:
-		if isKeyField(field) {
-			return base64.RawURLEncoding.EncodeToString(value.Bytes())
-		}
-		return hex.EncodeToString(value.Bytes())
-	default:
-		return value.Interface()
-	}
+	var document bytes.Buffer
+	// A message is always written, and always as an object.
+	_ = Write(&document, message, false)
+	converted, _ := Parse(document.Bytes())
+	return converted.(Object)
 }
 
 func isKeyField(field protoreflect.FieldDescriptor) bool {

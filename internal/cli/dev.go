@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 	"github.com/quorate/quorate/internal/devcluster"
 )
 
@@ -117,7 +118,7 @@ func (a *app) createSampleService(ctx context.Context, cluster *devcluster.Clust
 func (a *app) printDevCluster(cluster *devcluster.Cluster) error {
 	if a.useJSON {
 		a.printed = true
-		return writeJSON(a.stdout, object{
+		return apijson.Write(a.stdout, object{
 			"status": "ready", "cluster_id": cluster.Trust.ClusterID(), "config": cluster.AdminConfigPath, "workers": cluster.Workers, "pid": os.Getpid(),
 		}, false)
 	}

@@ -95,7 +95,7 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 			document["code"] = apijson.FormatEnum(rejection.Code)
 		}
 		// The error is already on standard error, so a failure to repeat it needs no report.
-		_ = writeJSON(a.stdout, document, true)
+		_ = apijson.Write(a.stdout, document, true)
 	}
 	return code
 }

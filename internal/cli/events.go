@@ -55,7 +55,7 @@ func (s *session) printEvents(ctx context.Context, query *api.Query) error {
 		}
 		for _, event := range result.Events {
 			if s.useJSON {
-				err = writeJSON(s.stdout, apijson.ConvertMessage(event), false)
+				err = apijson.Write(s.stdout, event, false)
 			} else {
 				_, err = fmt.Fprintln(s.stdout, sanitize(formatEvent(event)))
 			}

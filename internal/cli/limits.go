@@ -21,6 +21,8 @@ const (
 	// The interval between progress reads doubles from minPollInterval to maxPollInterval.
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
+	// maxPolledGoals is the most services or workers whose progress is read at once.
+	maxPolledGoals = 128
 	// progressLineInterval is the least time between progress lines when standard error is not a terminal.
 	progressLineInterval = time.Second
 

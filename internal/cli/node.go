@@ -37,7 +37,7 @@ func (a *app) newNodeCommand() *cobra.Command {
 	group := newGroup("node", "Manage workers",
 		newListCommand(a, "List workers", api.QueryKind_QUERY_KIND_WORKERS, (*api.QueryResult).GetWorkers, nodeListing),
 		newInspectCommand(a, "inspect NODE...", "Show workers as JSON", (*session).getWorker),
-		a.newTaskListCommand("ps NODE...", "List the tasks of workers", newWorkerTasksQuery),
+		a.newTaskListCommand("ps NODE...", "List the tasks of workers", cobra.MinimumNArgs(1), newWorkerTasksQuery),
 		a.newNodeChangeCommand("drain", "Move all tasks off workers", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_DRAIN.Enum()}),
 		a.newNodeChangeCommand("activate", "Let workers accept tasks again", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_ACTIVE.Enum()}),
 		a.newNodeUpdateCommand(),

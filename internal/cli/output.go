@@ -1,17 +1,16 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 	"unicode"
-	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/docker/go-units"
 	"google.golang.org/protobuf/proto"
@@ -23,6 +22,9 @@ import (
 // sanitize escapes every rune that a terminal could interpret instead of displaying: control characters, line
 // breaks, bidirectional overrides and invalid UTF-8.
 func sanitize(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return text
+	}
 	var safe strings.Builder
 	for _, character := range text {
 		if unicode.IsGraphic(character) {
@@ -39,65 +41,63 @@ func printLine(writer io.Writer, format string, arguments ...any) {
 	fmt.Fprintln(writer, sanitize(fmt.Sprintf(format, arguments...)))
 }
 
-// table is the text form of a list. Cells are sanitized when it is written.
-type table struct{ rows [][]any }
+// columnGap is the least number of spaces between two cells of a table.
+const columnGap = 3
 
-func newTable(headers ...any) *table { return &table{rows: [][]any{headers}} }
+// table is the text form of a list.
+type table struct {
+	rows [][]string
+	// widths holds the largest number of runes in each column.
+	widths []int
+}
 
-func (t *table) addRow(cells ...any) { t.rows = append(t.rows, cells) }
+func newTable(headers ...any) *table {
+	t := &table{}
+	t.addRow(headers...)
+	return t
+}
 
-func (t *table) write(writer io.Writer) error {
-	var text bytes.Buffer
-	aligned := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
-	for _, row := range t.rows {
-		cells := make([]string, len(row))
-		for index, cell := range row {
-			cells[index] = sanitize(fmt.Sprint(cell))
+// addRow formats and sanitizes cells.
+func (t *table) addRow(cells ...any) {
+	row := make([]string, len(cells))
+	for column, cell := range cells {
+		text, isString := cell.(string)
+		if !isString {
+			text = fmt.Sprint(cell)
 		}
-		fmt.Fprintln(aligned, strings.Join(cells, "\t"))
+		if column == len(t.widths) {
+			t.widths = append(t.widths, 0)
+		}
+		row[column] = sanitize(text)
+		t.widths[column] = max(t.widths[column], utf8.RuneCountInString(row[column]))
 	}
-	if err := aligned.Flush(); err != nil {
-		return err
+	t.rows = append(t.rows, row)
+}
+
+// write aligns the columns as text/tabwriter would, which takes several times as long.
+func (t *table) write(writer io.Writer) error {
+	buffered := bufio.NewWriterSize(writer, 64<<10)
+	var line []byte
+	for _, row := range t.rows {
+		line = line[:0]
+		for column, cell := range row {
+			line = append(line, cell...)
+			for range t.widths[column] - utf8.RuneCountInString(cell) + columnGap {
+				line = append(line, ' ')
+			}
+		}
+		// Flush returns the error of any write.
+		_, _ = buffered.Write(append(bytes.TrimRight(line, " "), '\n'))
 	}
-	trimmed := make([]byte, 0, text.Len())
-	for line := range bytes.Lines(text.Bytes()) {
-		trimmed = append(append(trimmed, bytes.TrimRight(line, " \n")...), '\n')
-	}
-	_, err := writer.Write(trimmed)
-	return err
+	return buffered.Flush()
 }
 
 // object is a JSON object.
 type object = apijson.Object
 
-// writeJSON writes value as one JSON document, indented or on one line, that is also safe for a terminal.
-func writeJSON(writer io.Writer, value any, indent bool) error {
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	if indent {
-		encoder.SetIndent("", "  ")
-	}
-	if err := encoder.Encode(value); err != nil {
-		return err
-	}
-	var safe bytes.Buffer
-	safe.Grow(encoded.Len())
-	for _, character := range encoded.String() {
-		if character == '\n' || unicode.IsGraphic(character) {
-			safe.WriteRune(character)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, character) {
-			fmt.Fprintf(&safe, `\u%04x`, unit)
-		}
-	}
-	_, err := safe.WriteTo(writer)
-	return err
-}
-
-func convertMessages[M proto.Message](messages []M) []object {
-	return mapItems(messages, func(message M) object { return apijson.ConvertMessage(message) })
+// newArray returns messages as a JSON array.
+func newArray[M proto.Message](messages []M) []any {
+	return mapItems(messages, func(message M) any { return message })
 }
 
 func formatKey(key []byte) string { return base64.RawURLEncoding.EncodeToString(key) }

@@ -46,7 +46,7 @@ func TestTableCellCannotAddRowsOrColumns(t *testing.T) {
 
 func TestJSONIsSafeForTerminalsAndLossless(t *testing.T) {
 	var output bytes.Buffer
-	if err := writeJSON(&output, hostileText, true); err != nil {
+	if err := apijson.Write(&output, hostileText, true); err != nil {
 		t.Fatal(err)
 	}
 	var decoded string
@@ -62,7 +62,7 @@ func TestJSONSpellsValuesAsTheCommandLineDoes(t *testing.T) {
 		apijson.ConvertMessage(&api.Operator{Key: []byte{0xff, 0xff}, Role: 99}),
 		apijson.ConvertMessage(&api.RollbackService{Revision: 7}),
 	}
-	if err := writeJSON(&output, values, false); err != nil {
+	if err := apijson.Write(&output, values, false); err != nil {
 		t.Fatal(err)
 	}
 	expected := `[{"command_id":"ab01","kind":"worker_down","worker":""},{"key":"__8","name":"","role":"99","service_prefix":""},{"name":"","revision":7}]` + "\n"

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -94,35 +95,67 @@ func (s *session) waitForGoals(ctx context.Context, options *waitOptions, outcom
 	if options.quiet || s.useJSON {
 		display = newProgressDisplay(io.Discard)
 	}
-	for _, observe := range observers {
-		err := followGoal(ctx, observe, display, options.progressTimeout)
-		display.finish()
-		if err == nil {
-			continue
-		}
-		if ctx.Err() != nil {
-			err = fmt.Errorf("the wait was interrupted: %w", context.Cause(ctx))
-		}
-		return &commandError{outcome, &exitError{exitNotConverged, fmt.Errorf("the command applied, but %w", err)}}
+	err := followGoals(ctx, observers, display, options.progressTimeout)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if ctx.Err() != nil {
+		err = fmt.Errorf("the wait was interrupted: %w", context.Cause(ctx))
+	}
+	return &commandError{outcome, &exitError{exitNotConverged, fmt.Errorf("the command applied, but %w", err)}}
 }
 
-func followGoal(ctx context.Context, observe observer, display *progressDisplay, progressTimeout time.Duration) error {
-	var goal tracker
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
-		current, err := observe(ctx)
-		if err != nil {
-			return err
+// goal is an observer with the result of its newest poll.
+type goal struct {
+	observe observer
+	tracker
+	current   observation
+	isReached bool
+	err       error
+}
+
+func (g *goal) poll(ctx context.Context, progressTimeout time.Duration) {
+	var current observation
+	if current, g.err = g.observe(ctx); g.err == nil {
+		g.current = current
+		g.isReached, g.err = g.update(time.Now(), current, progressTimeout)
+	}
+}
+
+// followGoals displays the goals one after another, and ends at the first that fails. It polls later goals in advance,
+// so that their round trips and stability periods overlap.
+func followGoals(ctx context.Context, observers []observer, display *progressDisplay, progressTimeout time.Duration) error {
+	defer display.finish()
+	goals := mapItems(observers, func(observe observer) *goal { return &goal{observe: observe} })
+	for interval := minPollInterval; len(goals) > 0; {
+		window := goals[:min(len(goals), maxPolledGoals)]
+		var polls sync.WaitGroup
+		for index, polled := range window {
+			if index > 0 && !polled.progressAt.IsZero() {
+				// A later goal may wait for an earlier one, as drains do for the disruption budget.
+				polled.progressAt, polled.blockedAt = time.Now(), time.Now()
+			}
+			if !polled.isReached {
+				polls.Go(func() { polled.poll(ctx, progressTimeout) })
+			}
 		}
-		display.update(current)
-		if reached, err := goal.update(time.Now(), current, progressTimeout); reached || err != nil {
-			return err
-		}
-		if err := sleep(ctx, interval); err != nil {
-			return err
+		polls.Wait()
+		for _, first := range window {
+			if display.update(first.current); first.err != nil {
+				return first.err
+			}
+			if !first.isReached {
+				if err := sleep(ctx, interval); err != nil {
+					return err
+				}
+				interval = min(2*interval, maxPollInterval)
+				break
+			}
+			display.finish()
+			goals = goals[1:]
 		}
 	}
+	return nil
 }
 
 const progressBarColumns = 20

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -52,7 +53,7 @@ func TestWaitEnds(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				start := time.Now()
 				observe := func(context.Context) (observation, error) { return test.observe(time.Since(start)), nil }
-				err := followGoal(t.Context(), observe, newProgressDisplay(io.Discard), defaultProgressTimeout)
+				err := followGoals(t.Context(), []observer{observe}, newProgressDisplay(io.Discard), defaultProgressTimeout)
 				if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 					t.Errorf("got error %v, expected %q", err, test.expectedError)
 				}
@@ -62,4 +63,39 @@ func TestWaitEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStabilityPeriodsOfManyGoalsOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var observers []observer
+		var expected, output strings.Builder
+		for index := range 2 * maxPolledGoals {
+			fmt.Fprintln(&expected, index)
+			observers = append(observers, func(context.Context) (observation, error) {
+				return observation{description: fmt.Sprint(index), done: true, stabilityPeriod: time.Second}, nil
+			})
+		}
+		start := time.Now()
+		err := followGoals(t.Context(), observers, newProgressDisplay(&output), defaultProgressTimeout)
+		if elapsed := time.Since(start); err != nil || elapsed < 2*time.Second || elapsed > 3*time.Second || output.String() != expected.String() {
+			t.Errorf("the wait ended after %v with error %v and the output %q", elapsed, err, output.String())
+		}
+	})
+}
+
+func TestGoalThatWaitsForAnEarlierOneDoesNotTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		// The second goal begins when the first has ended, long after the progress timeout.
+		newObserver := func(beginsAfter time.Duration) observer {
+			return func(context.Context) (observation, error) {
+				remaining := min(max(10-(time.Since(start)-beginsAfter)/time.Minute, 0), 10)
+				return observation{remaining: uint64(remaining), done: remaining == 0}, nil
+			}
+		}
+		observers := []observer{newObserver(0), newObserver(10 * time.Minute)}
+		if err := followGoals(t.Context(), observers, newProgressDisplay(io.Discard), defaultProgressTimeout); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 // app holds the global flags and the streams of one invocation.
@@ -161,7 +163,7 @@ func (a *app) print(value any, printText func() error) error {
 		return printText()
 	}
 	a.printed = true
-	return writeJSON(a.stdout, value, true)
+	return apijson.Write(a.stdout, value, true)
 }
 
 // printLines is print with a text form of whole lines.

@@ -22,7 +22,7 @@ func (a *app) newServiceCommand() *cobra.Command {
 		a.newServiceRebalanceCommand(),
 		a.newServiceRemoveCommand(),
 		newListCommand(a, "List services", api.QueryKind_QUERY_KIND_SERVICES, (*api.QueryResult).GetServices, serviceListing),
-		a.newTaskListCommand("ps SERVICE...", "List the tasks of services", func(name string) *api.Query {
+		a.newTaskListCommand("ps [SERVICE...]", "List the tasks of services, by default of all", cobra.ArbitraryArgs, func(name string) *api.Query {
 			return &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name}
 		}),
 		newInspectCommand(a, "inspect SERVICE...", "Show services and their revisions as JSON", (*session).getService),

@@ -83,9 +83,10 @@ var taskFilterKeys = newChoiceValue(map[string]func(*api.TaskInfo) string{
 	"node":          (*api.TaskInfo).GetWorker,
 })
 
-// newTaskListCommand returns a `ps` command that lists the tasks of newQuery for each argument.
-func (a *app) newTaskListCommand(use, summary string, newQuery func(name string) *api.Query) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Args: cobra.MinimumNArgs(1)}
+// newTaskListCommand returns a `ps` command that lists the tasks of newQuery for each argument, or all tasks
+// if there is none.
+func (a *app) newTaskListCommand(use, summary string, checkArguments cobra.PositionalArgs, newQuery func(name string) *api.Query) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
 	quiet := command.Flags().BoolP("quiet", "q", false, "print only task IDs")
 	// As in Docker, a task must match one value of each key.
 	type filter struct {
@@ -104,9 +105,13 @@ func (a *app) newTaskListCommand(use, summary string, newQuery func(name string)
 	}}.bind(command.Flags(), "filter,f", "show only tasks with KEY=VALUE, where KEY is "+taskFilterKeys.name, func(*api.Label) {})
 
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		queries := mapItems(names, newQuery)
+		if len(queries) == 0 {
+			queries = []*api.Query{{Kind: api.QueryKind_QUERY_KIND_TASKS}}
+		}
 		var tasks []*api.TaskInfo
-		for _, name := range names {
-			result, err := s.read(ctx, newQuery(name))
+		for _, query := range queries {
+			result, err := s.read(ctx, query)
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 func (a *app) newServiceLogsCommand() *cobra.Command {
@@ -36,7 +37,7 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 				return nil
 			}
 			if a.useJSON {
-				return writeJSON(a.stdout, object{
+				return apijson.Write(a.stdout, object{
 					"service": line.Service, "slot": line.Slot, "task_id": line.TaskID, "worker": line.Worker, "text": line.Text,
 				}, false)
 			}

@@ -145,7 +145,7 @@ func (l listing[M]) print(a *app, items []M, quiet bool) error {
 		return a.printLines(identifiers, identifiers...)
 	}
 	if a.useJSON {
-		return a.print(convertMessages(items), nil)
+		return a.print(newArray(items), nil)
 	}
 	rows := newTable(l.headers...)
 	for _, item := range items {
@@ -180,7 +180,7 @@ func newInspectCommand[M proto.Message](a *app, use, summary string, get func(*s
 					return err
 				}
 			}
-			return writeJSON(a.stdout, convertMessages(items), true)
+			return apijson.Write(a.stdout, newArray(items), true)
 		}),
 	}
 }

@@ -107,10 +107,9 @@ func (a *app) newStackServicesCommand() *cobra.Command {
 }
 
 func (a *app) newStackTasksCommand() *cobra.Command {
-	command := a.newTaskListCommand("ps STACK", "List the tasks of a stack", func(name string) *api.Query {
+	command := a.newTaskListCommand("ps STACK", "List the tasks of a stack", requireStackNames(cobra.ExactArgs(1)), func(name string) *api.Query {
 		return &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Stack: name}
 	})
-	command.Args = requireStackNames(cobra.ExactArgs(1))
 	command.PreRunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
 		_, err := s.listStackServices(ctx, names[0])
 		return err

@@ -63,7 +63,7 @@ func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, op
 			if err != nil {
 				return nil, err
 			}
-			return apijson.Object{"height": height, string(member): apijson.ConvertField(field, result.ProtoReflect().Get(field))}, nil
+			return apijson.Object{"height": height, string(member): apijson.Field{Message: result, Descriptor: field}}, nil
 		},
 	}
 }
@@ -91,7 +91,7 @@ func (g *gateway) getService(ctx context.Context, request *http.Request) (any, e
 	if len(result.Services) != 1 {
 		return nil, fmt.Errorf("the result for service %.64q holds %d services", name, len(result.Services))
 	}
-	return apijson.Object{"height": height, "service": apijson.ConvertMessage(result.Services[0])}, nil
+	return apijson.Object{"height": height, "service": result.Services[0]}, nil
 }
 
 // targetGroup is an element of Prometheus's HTTP service discovery format.

@@ -6,7 +6,6 @@ package localhttp
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,6 +13,8 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"github.com/quorate/quorate/internal/apijson"
 )
 
 // Listen listens on address, a host:port whose host is localhost or a loopback IP address. Port 0 selects a free port.
@@ -89,7 +90,7 @@ func RequireLocalOrigin(next http.Handler) http.Handler {
 func WriteJSON(writer http.ResponseWriter, status int, document any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(document) // An error means that the peer has gone.
+	_ = apijson.Write(writer, document, false) // An error means that the peer has gone.
 }
 
 // WriteError sends {"error": text} as the response.
