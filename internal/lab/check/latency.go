@@ -2,6 +2,7 @@ package check
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,6 +106,7 @@ func (c *checker) measureLatencies() {
 	var acks, effects, reads []float64
 	byType, byRegion, byOperator := map[string][]float64{}, map[string][]float64{}, map[string][]float64{}
 	bySecond := make([][]float64, c.Workload.Duration()/time.Second+1)
+	othersBySecond := make([][]float64, len(bySecond))
 	for _, sent := range c.commands {
 		answeredAt := c.getAnswerTime(&sent.request, &sent.Request)
 		if sent.event.Phase == trace.PhaseSetup {
@@ -123,6 +125,9 @@ func (c *checker) measureLatencies() {
 		byOperator[sent.operator] = append(byOperator[sent.operator], effect)
 		second := min(max(int(c.getRunMs(sent.dueAt)/1000), 0), len(bySecond)-1)
 		bySecond[second] = append(bySecond[second], effect)
+		if sent.operator != trace.BulkOperator {
+			othersBySecond[second] = append(othersBySecond[second], effect)
+		}
 	}
 	for _, sent := range c.reads {
 		answeredAt := c.getAnswerTime(&sent.request, &sent.Request)
@@ -138,7 +143,9 @@ func (c *checker) measureLatencies() {
 	}
 	report.AckMs, report.EffectMs, report.ReadMs = summarizeLatency(acks), summarizeLatency(effects), summarizeLatency(reads)
 	report.EffectMsByType, report.EffectMsByRegion, report.EffectMsByOperator = summarizeGroups(byType), summarizeGroups(byRegion), summarizeGroups(byOperator)
-	for _, sample := range bySecond {
+	report.OtherEffectMs = summarizeLatency(slices.Concat(othersBySecond...))
+	for second, sample := range bySecond {
+		report.OtherEffectMsBySecond = append(report.OtherEffectMsBySecond, summarizeLatency(othersBySecond[second]))
 		report.EffectMsBySecond = append(report.EffectMsBySecond, summarizeLatency(sample))
 	}
 	for _, latency := range report.EffectMsByOperator {

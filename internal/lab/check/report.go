@@ -46,6 +46,9 @@ type Report struct {
 	EffectMsByOperator           map[string]Latency `json:"effect_ms_by_operator"`
 	// EffectMsBySecond is indexed by the second of the run phase in which the commands were due.
 	EffectMsBySecond []Latency `json:"effect_ms_by_second"`
+	// OtherEffectMs and OtherEffectMsBySecond omit the commands of trace.BulkOperator.
+	OtherEffectMs         Latency   `json:"other_effect_ms"`
+	OtherEffectMsBySecond []Latency `json:"other_effect_ms_by_second"`
 }
 
 // Outcomes counts requests by their outcome.

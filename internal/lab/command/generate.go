@@ -31,6 +31,10 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.StringToIntVar(&w.overrides.Mix, "mix", nil, "weights of the command types (default scale=87,deploy=10,remove=1,drain=2)")
 	flags.IntVar(&w.overrides.BurstCommands, "burst", 0, "additional `commands` within one second")
 	flags.DurationVar(&w.overrides.BurstAt, "burst-at", 5*time.Second, "start of the burst")
+	flags.IntVar(&w.overrides.Bulk.DrainWorkers, "bulk-drain", 0, "`workers` that the operator \"bulk\" drains at once")
+	flags.IntVar(&w.overrides.Bulk.DeployReplicas, "bulk-deploy", 0, "`replicas` of a service that the operator \"bulk\" deploys")
+	flags.Float64Var(&w.overrides.Bulk.FloodRate, "bulk-rate", 0, "scale commands per second with which the operator \"bulk\" floods the cluster")
+	flags.DurationVar(&w.overrides.Bulk.At, "bulk-at", 5*time.Second, "time of the bulk drains and deploy, and start of the flood")
 	return w
 }
 
@@ -39,6 +43,7 @@ func (w *workloadFlags) buildOptions() (generator.Options, error) {
 	options.Multiply(w.multiple)
 	given := w.overrides
 	options.Seed, options.BurstCommands, options.BurstAt, options.Faults = given.Seed, given.BurstCommands, given.BurstAt, given.Faults
+	options.Bulk = given.Bulk
 	for name, override := range map[string]func(){
 		"duration":  func() { options.Duration = given.Duration },
 		"workers":   func() { options.Workers = given.Workers },

@@ -67,6 +67,7 @@ func Generate(options Options) (*trace.Trace, error) {
 		name := g.services[g.chooseService()].deployment.Service
 		g.addEvent(trace.Event{Type: trace.TypeRead, Service: name}, trace.PhaseRun, atMs)
 	}
+	g.addBulkLoad()
 	for _, text := range options.Faults {
 		fault, err := trace.ParseFault(text)
 		if err != nil {

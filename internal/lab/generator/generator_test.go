@@ -1,8 +1,11 @@
 package generator
 
 import (
+	"maps"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorate/quorate/internal/lab/trace"
 )
@@ -71,12 +74,32 @@ func TestMixBurstAndFaults(t *testing.T) {
 	}
 }
 
+func TestBulkLoadLeavesTheOtherEventsUnchanged(t *testing.T) {
+	generate := func(bulk Bulk) []trace.Event {
+		return generatePeak(t, func(o *Options) { o.Duration, o.Bulk = 3*time.Second, bulk }).Events
+	}
+	counts := map[string]int{}
+	others := slices.DeleteFunc(generate(Bulk{At: time.Second, DrainWorkers: 200, DeployReplicas: 5000, FloodRate: 500}), func(event trace.Event) bool {
+		if event.Operator == trace.BulkOperator {
+			counts[event.Phase+" "+event.Type]++
+		}
+		return event.Operator == trace.BulkOperator
+	})
+	if expected := map[string]int{"run drain": 200, "run deploy": 1, "run scale": 1000, "setup deploy": floodServiceCount}; !maps.Equal(counts, expected) {
+		t.Errorf("the bulk operator has the events %v, expected %v", counts, expected)
+	}
+	if !reflect.DeepEqual(others, generate(Bulk{})) {
+		t.Error("the bulk load changed the events of the other operators")
+	}
+}
+
 func TestInvalidOptionsAreRefused(t *testing.T) {
 	for name, change := range map[string]func(*Options){
 		"no workers":    func(o *Options) { o.Workers = 0 },
 		"negative rate": func(o *Options) { o.CommandRate = -1 },
 		"huge rate":     func(o *Options) { o.CommandRate = 1e12 },
 		"unknown type":  func(o *Options) { o.Mix = map[string]int{"reboot": 1} },
+		"excess drains": func(o *Options) { o.Bulk.DrainWorkers = o.Workers + 1 },
 		"empty mix":     func(o *Options) { o.Mix = nil },
 		"bad target":    func(o *Options) { o.Faults = []string{"kill:manager:9@1s"} },
 	} {

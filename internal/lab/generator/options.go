@@ -31,6 +31,8 @@ type Options struct {
 	// BurstCommands are sent within the second that starts at BurstAt, on top of CommandRate.
 	BurstCommands int
 	BurstAt       time.Duration
+	// Bulk is the load of trace.BulkOperator, on top of all other commands.
+	Bulk Bulk
 	// Faults are in the syntax of trace.ParseFault.
 	Faults []string
 }
@@ -74,10 +76,16 @@ func (o *Options) validate() error {
 		{"the number of commands", o.CommandRate * o.Duration.Seconds(), 0},
 		{"the number of reads", o.ReadRate * o.Duration.Seconds(), 0},
 		{"the size of the burst", float64(o.BurstCommands), 0},
+		{"the number of workers to drain", float64(o.Bulk.DrainWorkers), 0},
+		{"the size of the large service", float64(o.Bulk.DeployReplicas), 0},
+		{"the number of flooding commands", o.Bulk.FloodRate * o.Duration.Seconds(), 0},
 	} {
 		if inRange := quantity.value >= quantity.minimum && quantity.value <= maxGeneratedItems; !inRange {
 			return fmt.Errorf("%s is %v, expected %v to %d", quantity.name, quantity.value, quantity.minimum, maxGeneratedItems)
 		}
+	}
+	if o.Bulk.DrainWorkers > o.Workers {
+		return fmt.Errorf("the number of workers to drain is %d, expected at most %d", o.Bulk.DrainWorkers, o.Workers)
 	}
 	total := 0
 	for _, name := range slices.Sorted(maps.Keys(o.Mix)) {

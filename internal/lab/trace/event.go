@@ -25,6 +25,9 @@ const (
 	PhaseRun   = "run"
 )
 
+// BulkOperator is the operator whose commands disturb the others. The report also gives the latencies without it.
+const BulkOperator = "bulk"
+
 // Event is any line of a trace but the first. The numbers of a command are not validated, because a trace
 // may hold commands that the cluster must reject.
 type Event struct {
