@@ -169,8 +169,8 @@ func VerifyCommit(scheme Scheme, managers *certificate.Managers, commit *api.Com
 	return nil, certificate.Checkpoint{}, errors.New("commit certificate lacks the valid signatures of three managers")
 }
 
-// VisitSignatures calls visit for the signatures that Receive or ReceiveFinal may check for message, so that the
-// caller can fill a cache on another goroutine. It stops when visit returns false.
+// VisitSignatures calls visit for the signatures that Receive, ReceiveFinal or a check of evidence may verify for message,
+// so that the caller can fill a cache on another goroutine. It stops when visit returns false.
 func VisitSignatures(message *api.PeerMessage, visit func(signer uint32, statement *api.SignedStatement) bool) {
 	visitor := signatureVisitor{visit: visit}
 	visitor.visitVote(message.Vote)
@@ -179,6 +179,11 @@ func VisitSignatures(message *api.PeerMessage, visit func(signer uint32, stateme
 	visitor.visitJustification(message.Justification)
 	visitor.visitHeader(message.Block.GetHeader())
 	visitor.visitJustification(message.Block.GetJustification())
+	for _, statement := range [...]*api.SignedStatement{message.Evidence.GetFirst(), message.Evidence.GetSecond()} {
+		if statement != nil {
+			visitor.visitStatement(message.Evidence.Signer, statement)
+		}
+	}
 	for _, entry := range message.SyncResponse.GetEntries() {
 		visitor.visitCommit(entry.GetCommit())
 		visitor.visitHeader(entry.GetBlock().GetHeader())

@@ -12,6 +12,25 @@ func ReceiveBounded(stream transport.Stream, message api.GeneratedMessage) (int,
 	return bounded.size, err
 }
 
+// ReceiveCounted is stream.Receive through api.DecodeCounted. It returns the size of the encoding, and its number of
+// fields.
+func ReceiveCounted(stream transport.Stream, message api.GeneratedMessage) (size, fieldCount int, err error) {
+	counted := &countedMessage{GeneratedMessage: message}
+	err = stream.Receive(counted)
+	return counted.size, counted.fieldCount, err
+}
+
+type countedMessage struct {
+	api.GeneratedMessage
+	size, fieldCount int
+}
+
+func (m *countedMessage) UnmarshalVT(encoded []byte) (err error) {
+	m.size = len(encoded)
+	m.fieldCount, err = api.DecodeCounted(encoded, m.GeneratedMessage)
+	return err
+}
+
 type boundedMessage struct {
 	api.GeneratedMessage
 	size int

@@ -55,11 +55,11 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 	replica := m.loop.replica
 	for {
 		message := &api.PeerMessage{}
-		size, err := link.ReceiveBounded(stream, message)
+		size, fieldCount, err := link.ReceiveCounted(stream, message)
 		if err != nil {
 			return err
 		}
-		next := arrival{message, int64(size), time.Now()}
+		next := arrival{message, int64(api.EstimateMemory(size, fieldCount)), time.Now()}
 		kind := classifyMessage(message)
 		replica.metrics.receivedBytes[kind].Add(float64(size))
 		switch {
@@ -68,7 +68,7 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		case source.peer == node.ObserverSlot && !replica.config.Application.IsObserver(stream.PeerKey()):
 			return errors.New("the replacement of this newcomer has ended")
 		}
-		if err := errors.Join(source.inbox.messages.Wait(ctx), source.inbox.bytes.WaitN(ctx, size)); err != nil {
+		if err := errors.Join(source.inbox.messages.Wait(ctx), source.inbox.bytes.WaitN(ctx, int(next.size))); err != nil {
 			return err
 		}
 		if kind == trafficGossip {
@@ -102,19 +102,24 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 }
 
 // verifySignatures fills the cache with the verdicts that the event loop is about to need. It decides nothing.
+// It charges for each signature at once, and stops when ctx ends, so a stream that has been replaced costs no more.
 func (m *mesh) verifySignatures(ctx context.Context, limiter *rate.Limiter, message *api.PeerMessage) error {
-	managers, err := m.status.Trust.GetManagers(message.Epoch)
-	if err != nil {
-		managers = m.status.Trust.Current()
+	managers := m.status.Trust.Current()
+	if named, err := m.status.Trust.GetManagers(message.Epoch); err == nil {
+		managers = named
 	}
+	var err error
 	newCount := 0
 	consensus.VisitSignatures(message, func(signer uint32, statement *api.SignedStatement) bool {
 		if _, isNew := m.loop.replica.signatures.verifyOnce(managers, signer, certificate.Domain(statement.Domain), statement.Message, statement.Signature); isNew {
 			newCount++
+			err = limiter.Wait(ctx)
+		} else {
+			err = ctx.Err()
 		}
-		return newCount < maxSignaturesPerMessage
+		return err == nil && newCount < maxSignaturesPerMessage
 	})
-	if err := limiter.WaitN(ctx, newCount); err != nil || newCount < maxSignaturesPerMessage {
+	if err != nil || newCount < maxSignaturesPerMessage {
 		return err
 	}
 	return fmt.Errorf("a message has %d or more new signatures", maxSignaturesPerMessage)

@@ -11,7 +11,10 @@ const (
 	maxSyncRequestsPerSecond = 100
 	// maxSignaturesPerMessage limits the new signatures in one message. It must be below signatureCacheSize.
 	maxSignaturesPerMessage = 8192
-	// maxQueuedMessages and maxQueuedBytes limit what waits for the event loop.
+	// maxStatementBytes exceeds the size of a header and of a checkpoint.
+	maxStatementBytes = 512
+	// maxQueuedMessages and maxQueuedBytes limit what waits for the event loop. The bytes, here and in
+	// maxBytesPerSecond, are those of api.EstimateMemory.
 	maxQueuedMessages = 256
 	maxQueuedBytes    = 32 << 20
 )

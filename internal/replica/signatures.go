@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -47,6 +48,10 @@ func (c *signatureCache) Verify(managers *certificate.Managers, signer uint32, d
 }
 
 func (c *signatureCache) verifyOnce(managers *certificate.Managers, signer uint32, domain certificate.Domain, message, signature []byte) (isValid, isNew bool) {
+	// Hashing such input would cost more than a verification, and nobody would be charged for it.
+	if len(message) > maxStatementBytes || len(signature) != ed25519.SignatureSize {
+		return false, false
+	}
 	key := hashSignature(managers, signer, domain, message, signature)
 	c.mutex.Lock()
 	isValid, found := c.current[key]
