@@ -71,6 +71,21 @@ func (n *Node) buildSyncRequest(source *syncSource) *api.SyncRequest {
 	return &api.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
 }
 
+// trimEntries drops the parts that no honest peer sends, which can take far more memory than their encoding.
+func trimEntries(entries []*api.SyncEntry) []*api.SyncEntry {
+	trimmed := make([]*api.SyncEntry, len(entries))
+	for index, entry := range entries {
+		trimmed[index] = &api.SyncEntry{}
+		if commit := entry.GetCommit(); len(commit.GetSignatures()) <= certificate.ManagerCount {
+			trimmed[index].Commit = commit
+		}
+		if block := entry.GetBlock(); block != nil {
+			trimmed[index].Block = &api.Block{Header: block.Header, Payload: block.Payload}
+		}
+	}
+	return trimmed
+}
+
 func (n *Node) receiveSyncResponse(peer int, response *api.SyncResponse) {
 	source := &n.peers[peer].source
 	if source.requestedAt.IsZero() || len(response.Entries) > maxResponseEntries+1 {
@@ -86,10 +101,14 @@ func (n *Node) receiveSyncResponse(peer int, response *api.SyncResponse) {
 		}
 		return
 	}
-	if source.offers = n.verifyOffers(response.Offers); len(response.Entries) == 0 || n.core == nil {
+	// Offers are verified on the event loop, so only the one response that ends a request and starts a rest may hold any.
+	if source.offers = nil; len(response.Entries) == 0 && !response.Continued {
+		source.offers = n.verifyOffers(response.Offers)
+	}
+	if len(response.Entries) == 0 || n.core == nil {
 		source.restsUntil = n.now.Add(n.config.Tuning.PingInterval)
 	} else if size := response.SizeVT(); source.queuedBytes+size <= maxQueuedEntryBytes {
-		source.entries, source.queuedBytes = append(source.entries, response.Entries...), source.queuedBytes+size
+		source.entries, source.queuedBytes = append(source.entries, trimEntries(response.Entries)...), source.queuedBytes+size
 	}
 }
 

@@ -26,7 +26,8 @@ func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
 	return slices.ContainsFunc(offers, func(other *snapshotInfo) bool { return other.offer.Manifest.EqualVT(info.offer.Manifest) })
 }
 
-// verifyOffers returns the offers whose checkpoints are final, with proofs that hold nothing else.
+// verifyOffers returns the offers whose checkpoints are final, with proofs that hold nothing else. It stops at the
+// first invalid proof.
 func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 	var verified []*snapshotInfo
 	for _, offer := range offers[max(len(offers)-maxOffers, 0):] {
@@ -39,13 +40,14 @@ func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 			continue
 		}
 		commit, certified, err := consensus.VerifyCommit(n.config.Scheme, managers, offer.Proof.GetCertificate())
-		if err != nil {
-			continue
+		if err != nil || len(offer.Proof.Ancestors) > maxOfferAncestors {
+			break
 		}
-		if proven, err := certificate.FollowAncestors(certified, offer.Proof.Ancestors); err == nil && proven == checkpoint {
-			proof := &api.CheckpointProof{Ancestors: offer.Proof.Ancestors, Certificate: commit}
-			verified = append(verified, &snapshotInfo{offer: &api.SnapshotOffer{Manifest: offer.Manifest, Proof: proof}, checkpoint: checkpoint})
+		if proven, err := certificate.FollowAncestors(certified, offer.Proof.Ancestors); err != nil || proven != checkpoint {
+			break
 		}
+		proof := &api.CheckpointProof{Ancestors: offer.Proof.Ancestors, Certificate: commit}
+		verified = append(verified, &snapshotInfo{offer: &api.SnapshotOffer{Manifest: offer.Manifest, Proof: proof}, checkpoint: checkpoint})
 	}
 	return verified
 }

@@ -37,6 +37,8 @@ const (
 	retainedSnapshots = 2
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each asker.
 	maxOffers = retainedSnapshots + peerSlots
+	// maxOfferAncestors is the longest proof of an offer. It equals the blocks that one certificate may cover.
+	maxOfferAncestors = 4096
 	// pinDuration is how long after its last request a peer keeps a snapshot and the log after it from removal.
 	pinDuration = 30 * time.Second
 	// maxPinnedBytes limits the log that pins retain, unless the snapshot is larger.

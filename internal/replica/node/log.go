@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -14,31 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/storage"
 )
 
-const (
-	logFormatVersion = 1
-	markVersion      = 1
-	markSize         = 1 + 2*8
-)
-
-// highWaterMark counts the signing records whose signatures may have left the process. It lives in the key directory,
-// so it exposes a data directory that has gone back in time.
-type highWaterMark struct{ epoch, sequence uint64 }
-
-func (m highWaterMark) encode() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{markVersion}, m.epoch), m.sequence)
-}
-
-// decodeMark returns the zero mark for an empty value.
-func decodeMark(encoded []byte) (highWaterMark, error) {
-	if len(encoded) == 0 {
-		return highWaterMark{}, nil
-	}
-	if len(encoded) != markSize || encoded[0] != markVersion {
-		return highWaterMark{}, fmt.Errorf("high-water mark has format version %d and %d bytes, expected %d and %d",
-			encoded[0], len(encoded), markVersion, markSize)
-	}
-	return highWaterMark{binary.BigEndian.Uint64(encoded[1:]), binary.BigEndian.Uint64(encoded[9:])}, nil
-}
+const logFormatVersion = 1
 
 // blockLocation locates the record of a block.
 type blockLocation struct {
@@ -53,8 +27,10 @@ func (l *blockLocation) isCertified() bool { return l.commit != storage.Position
 
 // blockLog is the log with its high-water mark and an index of its blocks.
 type blockLog struct {
-	records  *storage.Log
-	mark     *storage.Mark
+	records *storage.Log
+	mark    *storage.Mark
+	// marked is the value in mark.
+	marked   highWaterMark
 	sequence uint64
 	buffer   []byte
 
@@ -179,7 +155,7 @@ func (l *blockLog) storeSignatures(record *api.SigningRecord, proposed *api.Bloc
 	if err := l.syncSigningRecord(record, proposed); err != nil {
 		return err
 	}
-	return l.mark.Store(highWaterMark{record.History.Epoch, l.sequence}.encode())
+	return l.raiseMark(record)
 }
 
 // removeThrough removes the segments that hold only blocks up to height and records before the newest summary.

@@ -206,6 +206,7 @@ func (n *Node) stepCore() bool {
 		return false
 	}
 	if output.Signed != nil {
+		output.Signed.RejoinEpoch = n.recovery.rejoinEpoch
 		n.stopOnError(n.log.storeSignatures(output.Signed, output.Block))
 		n.publishStatus()
 	} else if output.Block != nil {

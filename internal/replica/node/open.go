@@ -103,7 +103,8 @@ func (n *Node) openMark() (highWaterMark, error) {
 		return highWaterMark{}, err
 	}
 	n.log.mark = mark
-	return decodeMark(mark.Load())
+	n.log.marked, err = decodeMark(mark.Load())
+	return n.log.marked, err
 }
 
 // startEmpty starts a new log. signedEpoch is the newest epoch of which the old one showed signatures.

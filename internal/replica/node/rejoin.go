@@ -35,6 +35,8 @@ type startupCheck struct {
 	// has it: the check waits for its block, and the liar may have shown it to nobody else.
 	commit     *api.CommitCertificate
 	commitView uint64
+	// isMarkStale is set if a reply holds a signature beyond the high-water mark.
+	isMarkStale bool
 }
 
 func (n *Node) mustRejoin() bool { return n.recovery.rejoinEpoch >= n.trust.Current().Epoch() }
@@ -47,6 +49,10 @@ func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 	check.replied |= consensus.SelectPeer(peer)
 	if commit, checkpoint, err := consensus.VerifyCommit(n.config.Scheme, n.trust.Current(), reply.Commit); err == nil && checkpoint.View > check.commitView {
 		check.commit, check.commitView = commit, checkpoint.View
+	}
+	view := n.log.marked.view
+	if consensus.ProvesStaleLog(&n.signer, &api.SigningHistory{LastProposalView: view, LastBlockVoteView: view, LastSkipVoteView: view}, reply) {
+		check.isMarkStale = true
 	}
 	var history *api.SigningHistory
 	if n.isCoreCurrent() {
@@ -73,7 +79,18 @@ func (n *Node) advanceRecovery() {
 	}
 	if n.core != nil {
 		n.core.SetVoting(n.getPhase() == PhaseVoting)
+		n.core.SetFirstUnsignedView(n.getFirstUnsignedView())
 	}
+}
+
+// getFirstUnsignedView returns, during a rejoin, the view from which the high-water mark shows that the manager has
+// signed nothing. It returns 0 in any other phase, and if the mark is lost or a peer has contradicted it.
+func (n *Node) getFirstUnsignedView() uint64 {
+	if n.getPhase() != PhaseRejoining || !n.recovery.isChecked || n.recovery.check.isMarkStale || !n.isCoreCurrent() ||
+		n.log.marked.epoch != n.trust.Current().Epoch() {
+		return 0
+	}
+	return n.log.marked.view + 1
 }
 
 // beginRejoin durably forbids signing in epoch until a fresh nonce has committed.

@@ -64,7 +64,7 @@ func (n *Node) restoreFromDisk() error {
 	}
 	if mark.sequence < last.Sequence && last.History != nil {
 		// The signatures of the last record are about to be sent for the first time.
-		return n.log.mark.Store(highWaterMark{max(mark.epoch, last.History.Epoch), last.Sequence}.encode())
+		return n.log.raiseMark(last)
 	}
 	return nil
 }
