@@ -43,6 +43,8 @@ type Core struct {
 
 	isVoting bool
 	history  *api.SigningHistory
+	// firstUnsignedView is the value of SetFirstUnsignedView.
+	firstUnsignedView uint64
 
 	// root is the last committed block, and tip the block that justifies the current view.
 	root, tip *block
@@ -125,6 +127,10 @@ func (c *Core) SetVoting(isVoting bool) {
 	}
 	c.isVoting = isVoting && c.self >= 0
 }
+
+// SetFirstUnsignedView tells a Core that is not voting that the manager has signed nothing from view on. It may then
+// break a tie in those views. The value 0 forbids that.
+func (c *Core) SetFirstUnsignedView(view uint64) { c.firstUnsignedView = view }
 
 // SetFloor ends a rejoin. The manager then signs nothing up to the committed view, and only a skip vote in the next
 // one, which it may have cast early before it lost its log.

@@ -7,7 +7,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// maySignIn reports whether the manager may still sign a vote in view. It is the only guard of one vote per view.
+// maySignIn reports whether the manager may still sign a vote in view. Apart from breakTie, it is the only guard
+// of one vote per view.
 func (c *Core) maySignIn(view uint64) bool {
 	if !c.isVoting || view < c.lowestView || view <= c.history.Floor {
 		return false
@@ -44,6 +45,7 @@ func (c *Core) maySkip(view uint64) bool { return c.maySignIn(view) && !c.hasPro
 func (c *Core) signMessages() {
 	c.trackUnsettledWork()
 	if !c.isVoting {
+		c.breakTie()
 		return
 	}
 	for _, current := range c.listRoundsFrom(max(c.view, lateVoteViews) - lateVoteViews) {
@@ -62,6 +64,25 @@ func (c *Core) signMessages() {
 	}
 	if c.shouldPropose() {
 		c.proposeBlock()
+	}
+}
+
+// breakTie casts the one vote that a rejoining manager may cast. If the leader has given the other two non-leaders
+// different blocks, only this manager's vote can end the view. A rejoin needs a commit, so without that vote the
+// cluster would never commit again, even after the leader had become honest.
+func (c *Core) breakTie() {
+	current, leader := c.findRound(c.view), certificate.GetLeader(c.view)
+	if c.firstUnsignedView == 0 || c.view < c.firstUnsignedView || current == nil || leader == c.self || current.hasVoted(c.self) {
+		return
+	}
+	var votedBlocks []certificate.Hash
+	for signer, vote := range current.blockVotes {
+		if vote != nil && signer != leader {
+			votedBlocks = append(votedBlocks, current.votedBlocks[signer])
+		}
+	}
+	if len(votedBlocks) == lockVoteCount && votedBlocks[0] != votedBlocks[1] {
+		c.castSkipVote(c.view)
 	}
 }
 

@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// Z gives B and C different blocks while A rejoins. Only A can end that view, and A's rejoin needs a later commit.
+func TestRejoiningManagerEndsAViewInWhichTheLeaderEquivocated(t *testing.T) {
+	s := newScenario(t, 0)
+	x, rival := s.captureRivalBlocks()
+	s.replaceDataOfA(nil)
+	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
+	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.waitUntil("B and C have voted", time.Second, func() bool { return s.findSentVote(managerB, 1) != nil && s.findSentVote(managerC, 1) != nil })
+	s.startAll()
+	s.waitUntil("A has voted", livenessBound, func() bool { return s.findSentVote(managerA, 1) != nil })
+
+	// The vote has moved the high-water mark, which must not make a restart look like the end of the rejoin.
+	s.cutPower(managerA)
+	s.startAll()
+	s.runFor(2 * time.Second)
+	if phase := s.machines[managerA].running.status.Phase; phase != node.PhaseRejoining {
+		t.Fatalf("A is %s before any commit, expected it to rejoin", phase)
+	}
+
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage { return message })
+	s.cutPower(managerZ)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseVoting)
+	s.commitCommands(1, managerA, managerB, managerC)
+}
+
+// The same tie, but A has voted for X and only Z knows it. X may be final, so A's skip vote would lock the rival.
+func TestRejoiningManagerLeavesATieInWhichItMayHaveVoted(t *testing.T) {
+	s := newScenario(t, 0)
+	x, rival := s.captureRivalBlocks()
+	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+		return from.id != managerA || to.id == managerZ || message.Ping != nil
+	}
+	s.sendFromLiar(managerA, &api.PeerMessage{Block: x})
+	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
+	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
+	s.replaceDataOfA(nil)
+	s.startAll()
+	s.runFor(livenessBound)
+	if s.requireNoViolation(); len(s.findSentVote(managerA, 1).Checkpoint) == 0 {
+		t.Fatal("A has skipped the view in which it voted for X")
+	}
+}
