@@ -131,3 +131,28 @@ func TestJoinTokenAndBackupOnRealManagers(t *testing.T) {
 		t.Errorf("the backup is of height %d, and a command was acknowledged at %d", verified.Checkpoint.Height, outcome.Result.Height)
 	}
 }
+
+func TestReplacementPassesAMalformedSecret(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+	defer cancel()
+	c := cluster.Client
+	checkError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	malformed, err := c.SealSecret("malformed", []byte("value"), api.WriteMode_WRITE_MODE_CREATE, nil)
+	checkError(t, err)
+	malformed.GetPutSecret().Payload.RecoverySealedKey[40]++
+	cluster.Apply(malformed)
+	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
+	checkError(t, err)
+	var progress strings.Builder
+	checkError(t, c.ReplaceManager(ctx, client.ReplaceOptions{
+		OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddNewcomer().Identity, RecoveryKey: recoveryKey,
+		Progress: func(line string) { fmt.Fprintln(&progress, line) },
+	}))
+	if text := progress.String(); !strings.Contains(text, `secret "malformed"`) || strings.Contains(text, `"db"`) {
+		t.Errorf("the progress is %q, expected it to name only the malformed secret", text)
+	}
+	checkError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
+	cluster.WaitForService("after", 1)
+}

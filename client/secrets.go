@@ -56,7 +56,7 @@ func (c *Client) ReshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey
 	if err != nil {
 		return 0, err
 	}
-	return c.reshareSecrets(ctx, recoveryKey, current.trust.Current())
+	return c.reshareSecrets(ctx, recoveryKey, current.trust.Current(), nil)
 }
 
 // checkRecoveryKey checks that recoveryKey is the cluster's.
@@ -71,14 +71,15 @@ func (c *Client) checkRecoveryKey(recoveryKey hpke.PrivateKey) error {
 }
 
 // reshareSecrets stores shares for managers. It lists the secrets again if one is removed meanwhile.
-func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey, managers *certificate.Managers) (count int, err error) {
+// onMalformed is passed to splitSecrets.
+func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error)) (count int, err error) {
 	for range maxAttempts {
 		result, _, readErr := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
 		if readErr != nil {
 			return count, fmt.Errorf("list the secrets: %w", readErr)
 		}
 		// One malformed secret must not keep the others unreadable.
-		operations, splitErr := c.splitSecrets(result.Secrets, recoveryKey, managers)
+		operations, splitErr := c.splitSecrets(result.Secrets, recoveryKey, managers, onMalformed)
 		err = nil
 		for chunk := range slices.Chunk(operations, maxReshareOperations) {
 			if err = c.Execute(ctx, chunk...).Err; err != nil {
@@ -97,8 +98,10 @@ func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey
 }
 
 // splitSecrets returns an operation for each version that lacks shares for managers, and an error for those that
-// cannot be split.
-func (c *Client) splitSecrets(secrets []*api.SecretInfo, recoveryKey hpke.PrivateKey, managers *certificate.Managers) ([]*api.Operation, error) {
+// cannot be split. If onMalformed is not nil, it receives those errors instead, and the versions get void shares.
+func (c *Client) splitSecrets(
+	secrets []*api.SecretInfo, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error),
+) ([]*api.Operation, error) {
 	var operations []*api.Operation
 	var failures []error
 	setHash := managers.Hash()
@@ -111,9 +114,13 @@ func (c *Client) splitSecrets(secrets []*api.SecretInfo, recoveryKey hpke.Privat
 				return nil, err
 			}
 			shares, err := secret.Reshare(recoveryKey, info.Name, version, managers)
-			if err != nil {
+			if err != nil && onMalformed == nil {
 				failures = append(failures, fmt.Errorf("%w: its writer stored it malformed, so remove it", err))
 				continue
+			}
+			if err != nil {
+				onMalformed(err)
+				shares = secret.CreateVoidShares(managers)
 			}
 			reshare := &api.ReshareSecret{Name: info.Name, Version: version.Version, Shares: shares, Digest: version.Digest}
 			operations = append(operations, &api.Operation{Kind: &api.Operation_ReshareSecret{ReshareSecret: reshare}})

@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cloudflare/circl/group"
 	"github.com/cloudflare/circl/secretsharing"
@@ -115,6 +116,15 @@ func Reshare(recoveryKey hpke.PrivateKey, name string, version *api.SecretVersio
 		return nil, fmt.Errorf("the recovered key of version %d of secret %q does not match its commitment", version.Version, name)
 	}
 	return splitKey(dataKey, managers, name, certificate.Hash(version.Digest))
+}
+
+// CreateVoidShares returns well-formed shares that no manager can open, for a version that Reshare cannot split.
+func CreateVoidShares(managers *certificate.Managers) *api.SecretShares {
+	setHash := managers.Hash()
+	return &api.SecretShares{
+		Epoch: managers.Epoch(), ManagerSetHash: setHash[:],
+		SealedShares: slices.Repeat([][]byte{make([]byte, SealedKeyBytes)}, certificate.ManagerCount),
+	}
 }
 
 func splitKey(dataKey group.Scalar, managers *certificate.Managers, name string, digest certificate.Hash) (*api.SecretShares, error) {

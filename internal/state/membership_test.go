@@ -155,3 +155,17 @@ func TestFeatureLevelNeedsAllFourManagers(t *testing.T) {
 		t.Fatal("this release reads a snapshot of a newer feature level")
 	}
 }
+
+func TestDeployerCannotChangeSecretsWhileASetIsStaged(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("ci", api.Role_ROLE_DEPLOYER, ""), buildBegin(0, deriveManager("m4", 2)))
+	c.expectResult("ci", codeApplied, "", c.buildPutSecret("key", "one"))
+	c.applyOperations(c.buildStage())
+	staged := c.state.Replacement().StagedManagers
+	reshares := c.buildReshares(staged)
+	c.expectResult("ci", codeWrongEpoch, "replacement", c.buildPutSecret("key", "two"))
+	c.expectResult("ci", codeConflict, "replacement", buildRemoveSecret("key"))
+	c.applyOperations(append(reshares, c.buildComplete())...)
+	c.state = c.state.EnterEpoch(staged)
+	c.expectResult("ci", codeApplied, "", c.buildPutSecret("key", "two"), buildRemoveSecret("key"))
+}

@@ -128,6 +128,9 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	if err := authorizeOperation(request.signer, operation); err != nil {
 		return err
 	}
+	if err := s.checkSecretsWritable(request.signer, operation); err != nil {
+		return err
+	}
 	commandID := request.command.ID
 	switch kind := operation.GetKind().(type) {
 	case *api.Operation_ScaleService:

@@ -122,6 +122,23 @@ func (s *State) deletePayloads(name string, versions []*api.SecretVersion) {
 	s.header.SecretBytes -= sumCiphertextBytes(versions)
 }
 
+// checkSecretsWritable keeps all but administrators from changing secrets while a manager set is staged. Each change
+// would make the replacement split the secrets again, so a deployer could keep a stolen manager in the set.
+func (s *State) checkSecretsWritable(signer signer, operation *api.Operation) error {
+	const message = "a manager replacement is splitting the secrets afresh: try again when it has completed or been cancelled"
+	if s.membership.Replacement.GetStagedManagers() == nil || signer.operator == nil || isAdministrator(signer.operator) {
+		return nil
+	}
+	switch operation.GetKind().(type) {
+	case *api.Operation_PutSecret:
+		// This code makes a client wait for the handover, and seal the secret for the next set.
+		return reject(api.ResultCode_RESULT_CODE_WRONG_EPOCH, message)
+	case *api.Operation_RemoveSecret:
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, message)
+	}
+	return nil
+}
+
 func (s *State) putSecret(commandID certificate.Hash, operation *api.PutSecret) error {
 	name := operation.GetName()
 	if err := fleet.ValidateName("secret", name); err != nil {
