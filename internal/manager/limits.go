@@ -6,7 +6,7 @@ const (
 	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
 	clockReportInterval = 250 * time.Millisecond
 	// factReportInterval is the shortest time between two reports.
-	factReportInterval = 20 * time.Millisecond
+	factReportInterval = 50 * time.Millisecond
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
 	// holds one needs no second verification.
 	recentReportCount = 8

@@ -21,7 +21,7 @@ const (
 	// maxStatusDelay is how long task facts are batched during a long sequence of driver calls.
 	maxStatusDelay = 5 * time.Millisecond
 	// markDelay coalesces the writes of the mark.
-	markDelay = time.Second
+	markDelay = 10 * time.Second
 
 	// secretReplyTimeout is the time after which an unanswered secret request is repeated.
 	secretReplyTimeout = 10 * time.Second
