@@ -27,8 +27,12 @@ const (
 	// maxSubscribers bounds the streams that wait for one command's receipt. The oldest is dropped.
 	maxSubscribers = 4
 
-	// forwardDelay is how long a session makes no progress before its commands are sent to the peers.
-	forwardDelay = 250 * time.Millisecond
+	// A session's commands are sent to the peers when it has made no progress for forwardBlockCount block intervals,
+	// but at least forwardDelay and at most maxForwardDelay. With a fixed delay, slow blocks make every manager forward
+	// every command, which slows the blocks further.
+	forwardBlockCount = 4
+	forwardDelay      = 250 * time.Millisecond
+	maxForwardDelay   = 2 * time.Second
 	// maxForwardBytes bounds one call of ListStalled, apart from its last command.
 	maxForwardBytes = 1 << 20
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.

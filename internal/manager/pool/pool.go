@@ -58,6 +58,10 @@ type Pool struct {
 	entries   map[certificate.Hash]*entry
 	byteCount int
 	receipts  map[state.SessionKey]*sessionReceipts
+	// progressAt is when the pool last stopped being empty or committed a command.
+	progressAt time.Time
+	// blockInterval is the moving average of the time from progressAt to the next block with a command.
+	blockInterval time.Duration
 }
 
 // New returns an empty pool, which drops all commands until the first call of Install.
@@ -148,6 +152,9 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	}
 	if pending.entries[command.Body.Sequence] != nil || !p.hasCapacity(signer, command, pending) {
 		return false
+	}
+	if len(p.entries) == 0 {
+		p.progressAt = now
 	}
 	inserted := &entry{command: command, arrival: now}
 	inserted.subscribe(subscriber)

@@ -138,6 +138,26 @@ func TestStalledSessionIsForwardedOncePerDelay(t *testing.T) {
 	}
 }
 
+func TestSlowBlocksDoNotCauseForwarding(t *testing.T) {
+	const blockInterval = 2 * forwardDelay
+	pool, chain := newPool(t)
+	now := time.Now()
+	commands := signCommands(chain, 0, listSequences(9)...)
+	pool.Add(commands, nil, now)
+	for index := range len(commands) - 1 {
+		now = now.Add(blockInterval)
+		if count := len(pool.ListStalled(now)); index > 1 && count > 0 {
+			t.Errorf("forwarded %d commands before block %d, expected none", count, index)
+		}
+		block := commands[index : index+1]
+		effects := chain.Execute(state.Block{Commands: block})
+		pool.Commit(Block{State: chain.State, Commands: block, Effects: effects, Proof: &api.CheckpointProof{}}, now)
+	}
+	if count := len(pool.ListStalled(now.Add(maxForwardDelay))); count != 1 {
+		t.Errorf("forwarded %d commands after %v without progress, expected 1", count, maxForwardDelay)
+	}
+}
+
 func TestSweepDropsOnlySessionsThatCannotProgress(t *testing.T) {
 	pool, chain := newPool(t)
 	start := time.Now()

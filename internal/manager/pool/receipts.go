@@ -39,6 +39,10 @@ func (p *Pool) Commit(block Block, now time.Time) {
 	resultIndex := 0
 	p.mutex.Lock()
 	p.committed = block.State
+	if len(results) > 0 && len(p.entries) > 0 {
+		p.blockInterval += (min(now.Sub(p.progressAt), maxForwardDelay) - p.blockInterval) / 4
+		p.progressAt = now
+	}
 	for _, command := range block.Commands {
 		// Results are in the order of the commands, some of which produce none.
 		if resultIndex == len(results) || certificate.Hash(results[resultIndex].CommandId) != command.ID {

@@ -98,16 +98,17 @@ func (p *Pool) GetOldestArrival(parent *state.State, excluded []certificate.Publ
 	return oldest, found
 }
 
-// ListStalled returns executable commands of sessions that have made no progress for forwardDelay, which the
-// other managers may never have received. It returns a session at most once in that time.
+// ListStalled returns executable commands of sessions that have made no progress for the forwarding delay, which
+// the other managers may never have received. It returns a session at most once in that time.
 func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	delay := min(max(forwardBlockCount*p.blockInterval, forwardDelay), maxForwardDelay)
 	var stalled []*api.SignedCommand
 	byteCount := 0
 	for _, signer := range p.backlogs {
 		for key, pending := range signer.sessions {
-			if now.Sub(pending.progressAt) < forwardDelay || now.Sub(pending.forwardedAt) < forwardDelay {
+			if now.Sub(pending.progressAt) < delay || now.Sub(pending.forwardedAt) < delay {
 				continue
 			}
 			for next := findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
