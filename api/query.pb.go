@@ -28,7 +28,7 @@ const (
 	QueryKind_QUERY_KIND_UNSPECIFIED QueryKind = 0
 	// QueryResult.cluster.
 	QueryKind_QUERY_KIND_CLUSTER QueryKind = 1
-	// QueryResult.services, optionally of Query.stack.
+	// QueryResult.services, optionally those of Query.stack or those that use Query.secret.
 	QueryKind_QUERY_KIND_SERVICES QueryKind = 2
 	// Query.service in QueryResult.services, with its revisions and, unless omit_tasks is set, its tasks.
 	QueryKind_QUERY_KIND_SERVICE QueryKind = 3
@@ -317,7 +317,9 @@ type Query struct {
 	Limit     uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	OmitTasks bool   `protobuf:"varint,9,opt,name=omit_tasks,json=omitTasks,proto3" json:"omit_tasks,omitempty"`
 	// QueryResult.next_page_token of the previous page.
-	PageToken     []byte `protobuf:"bytes,10,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,10,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Only the services whose names start with this, and their tasks and endpoints.
+	ServicePrefix string `protobuf:"bytes,11,opt,name=service_prefix,json=servicePrefix,proto3" json:"service_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *Query) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *Query) GetServicePrefix() string {
+	if x != nil {
+		return x.ServicePrefix
+	}
+	return ""
 }
 
 // QueryResult is one page of an answer. It depends only on the state, the query and the reader's rights,
@@ -1802,7 +1811,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\xa6\x02\n" +
+	"spec.proto\"\xcd\x02\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -1818,7 +1827,8 @@ const file_query_proto_rawDesc = "" +
 	"omit_tasks\x18\t \x01(\bR\tomitTasks\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\n" +
-	" \x01(\fR\tpageToken\"\xf9\x04\n" +
+	" \x01(\fR\tpageToken\x12%\n" +
+	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\"\xf9\x04\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +

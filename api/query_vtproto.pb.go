@@ -32,6 +32,7 @@ func (m *Query) CloneVT() *Query {
 	r.AfterEvent = m.AfterEvent
 	r.Limit = m.Limit
 	r.OmitTasks = m.OmitTasks
+	r.ServicePrefix = m.ServicePrefix
 	if rhs := m.CommandId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -529,6 +530,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		return false
 	}
 	if string(this.PageToken) != string(that.PageToken) {
+		return false
+	}
+	if this.ServicePrefix != that.ServicePrefix {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1294,6 +1298,13 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServicePrefix) > 0 {
+		i -= len(m.ServicePrefix)
+		copy(dAtA[i:], m.ServicePrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServicePrefix)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
@@ -2608,6 +2619,10 @@ func (m *Query) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ServicePrefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3444,6 +3459,38 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			if m.PageToken == nil {
 				m.PageToken = []byte{}
 			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServicePrefix", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServicePrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

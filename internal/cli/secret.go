@@ -98,18 +98,9 @@ func (a *app) newSecretWriteCommand(verb, summary string, mode api.WriteMode) *c
 
 // observeConsumers returns an observer of the next rollout of each service that uses the secret name.
 func (s *session) observeConsumers(ctx context.Context, name string) ([]observer, error) {
-	result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES})
+	result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Secret: name})
 	if err != nil {
 		return nil, err
 	}
-	var observers []observer
-	for _, service := range result.Services {
-		for _, reference := range service.GetSpec().GetTask().GetSecrets() {
-			if reference.Name == name {
-				observers = append(observers, s.observeDeploy(service.Spec.Name))
-				break
-			}
-		}
-	}
-	return observers, nil
+	return mapItems(result.Services, func(service *api.ServiceInfo) observer { return s.observeDeploy(service.GetSpec().GetName()) }), nil
 }

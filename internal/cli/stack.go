@@ -157,29 +157,21 @@ func (a *app) newStackRemoveCommand() *cobra.Command {
 	return command
 }
 
-// readServicesAndSecrets lists all services and secrets that the operator may see.
-func (s *session) readServicesAndSecrets(ctx context.Context) ([]*api.ServiceInfo, []*api.SecretInfo, error) {
-	services, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES})
-	if err != nil {
-		return nil, nil, err
-	}
-	secrets, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
-	return services.Services, secrets.GetSecrets(), err
-}
-
 func (s *session) listStackContents(ctx context.Context, stackNames []string) (serviceNames, secretNames []string, err error) {
-	services, secrets, err := s.readServicesAndSecrets(ctx)
+	secrets, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, stackName := range slices.Compact(slices.Sorted(slices.Values(stackNames))) {
 		countBefore := len(serviceNames) + len(secretNames)
-		for _, service := range services {
-			if service.GetSpec().GetStack() == stackName {
-				serviceNames = append(serviceNames, service.Spec.Name)
-			}
+		services, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: stackName})
+		if err != nil {
+			return nil, nil, err
 		}
-		for _, secret := range secrets {
+		for _, service := range services.Services {
+			serviceNames = append(serviceNames, service.GetSpec().GetName())
+		}
+		for _, secret := range secrets.Secrets {
 			if compose.GetOwningStack(secret) == stackName {
 				secretNames = append(secretNames, secret.Name)
 			}

@@ -5,9 +5,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/compose"
 )
 
@@ -69,8 +72,30 @@ func (a *app) loadStack(ctx context.Context, name string, paths []string) (*comp
 	return stack, nil
 }
 
+// readStackInputs returns the services that belong to a stack or have a name that it could take, and all secrets.
+func (s *session) readStackInputs(ctx context.Context, name string) ([]*api.ServiceInfo, []*api.SecretInfo, error) {
+	queries := [...]*api.Query{
+		{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: name},
+		{Kind: api.QueryKind_QUERY_KIND_SERVICES, ServicePrefix: name + "_"},
+		{Kind: api.QueryKind_QUERY_KIND_SECRETS},
+	}
+	var results [len(queries)]*api.QueryResult
+	var reads errgroup.Group
+	for index, query := range queries {
+		reads.Go(func() (err error) {
+			results[index], err = s.read(ctx, query)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, nil, err
+	}
+	others := slices.DeleteFunc(results[1].Services, func(service *api.ServiceInfo) bool { return service.GetSpec().GetStack() == name })
+	return append(results[0].Services, others...), results[2].Secrets, nil
+}
+
 func (s *session) deployStack(ctx context.Context, stack *compose.Stack, options *stackDeployOptions) error {
-	services, secrets, err := s.readServicesAndSecrets(ctx)
+	services, secrets, err := s.readStackInputs(ctx, stack.Name)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"strings"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -218,5 +219,31 @@ func TestGoldenHashes(t *testing.T) {
 		if test.actual.String() != test.expected {
 			t.Errorf("the hash of the %s is %s, expected %s", name, test.actual, test.expected)
 		}
+	}
+}
+
+func TestQuerySelectsServicesByPrefixAndSecret(t *testing.T) {
+	s := newRegionalSimulation(t, 2)
+	s.secretVersions["password"] = 1
+	for _, name := range []string{"blog_web", "shop_db", "shop_web", "shopping"} {
+		service := makeServiceSpec(name, "v1", 1)
+		if strings.HasSuffix(name, "web") {
+			service.Task.Secrets = []*api.SecretReference{{Name: "password"}}
+		}
+		s.deployService(service)
+	}
+	for _, test := range []struct{ readerPrefix, prefix, secret, expected string }{
+		{"", "shop_", "", "shop_db shop_web"},
+		{"", "", "password", "blog_web shop_web"},
+		{"shop", "", "password", "shop_web"},
+		{"shop_w", "shop_", "", "shop_web"},
+		{"blog", "shop_", "", ""},
+	} {
+		var names []string
+		query := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, ServicePrefix: test.prefix, Secret: test.secret}
+		for _, info := range s.fleet.Query(query, test.readerPrefix).GetServices() {
+			names = append(names, info.GetSpec().GetName())
+		}
+		s.require(strings.Join(names, " ") == test.expected, "%+v selects %q", test, names)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -115,15 +116,21 @@ func addItem[T api.Message](p *pageBuilder, items *[]T, item T) {
 	p.remainingBytes -= item.SizeVT()
 }
 
+func (p *pageBuilder) selectsName(name string) bool {
+	return strings.HasPrefix(name, p.servicePrefix) && strings.HasPrefix(name, p.query.GetServicePrefix()) && cmp.Or(p.query.GetService(), name) == name
+}
+
 func (p *pageBuilder) selects(s *service) bool {
-	name, stack := s.getName(), s.config.spec.GetStack()
-	return strings.HasPrefix(name, p.servicePrefix) && cmp.Or(p.query.GetService(), name) == name && cmp.Or(p.query.GetStack(), stack) == stack
+	stack, secret := s.config.spec.GetStack(), p.query.GetSecret()
+	isSecret := func(reference *api.SecretReference) bool { return reference.GetName() == secret }
+	return p.selectsName(s.getName()) && cmp.Or(p.query.GetStack(), stack) == stack &&
+		(secret == "" || slices.ContainsFunc(s.config.spec.GetTask().GetSecrets(), isSecret))
 }
 
 // visitServices calls visit for the selected services in name order, until it returns false for a full page.
 func (p *pageBuilder) visitServices(visit func(s *service, start pagePosition) bool) {
-	for name, index := range p.servicesByName.Ascend(max(p.start.name, p.servicePrefix, p.query.GetService())) {
-		if !strings.HasPrefix(name, p.servicePrefix) || cmp.Or(p.query.GetService(), name) != name {
+	for name, index := range p.servicesByName.Ascend(max(p.start.name, p.servicePrefix, p.query.GetServicePrefix(), p.query.GetService())) {
+		if !p.selectsName(name) {
 			return
 		}
 		start := pagePosition{name: name}
