@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -43,6 +44,8 @@ type Effects struct {
 	NextManagers *api.ManagerSet
 	// AccessRevoked is set if the key of an operator, a join token or a worker was removed.
 	AccessRevoked bool
+
+	secretRollCost int
 }
 
 var emptyResultsTree = certificate.NewMerkleTree(nil)
@@ -90,6 +93,10 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 	if admitted.class != Executable {
 		return
 	}
+	// A write costs as much as the secret has consumers. The command stays executable, and goes into a later block.
+	if effects.secretRollCost > maxSecretRollCost && slices.ContainsFunc(command.Body.Operations, isSecretWrite) {
+		return
+	}
 	s.sessions.acknowledgeResults(admitted.sessionKey, admitted.session, command.Body.AcknowledgedSequence)
 	request := &request{command: command, signer: admitted.signer}
 	result := &api.Result{
@@ -102,6 +109,7 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 		result.ServiceVersions, result.LogGrant = request.serviceVersions, request.logGrant
 		effects.AccessRevoked = effects.AccessRevoked || request.accessRevoked
 	}
+	effects.secretRollCost += request.secretRollCost
 	encoded := api.Encode(result)
 	effects.Results, effects.EncodedResults = append(effects.Results, result), append(effects.EncodedResults, encoded)
 	s.sessions.recordResult(admitted.sessionKey, admitted.session, command.Body, result)

@@ -15,6 +15,10 @@ const (
 	// MaxTotalSecretBytes is the largest size of all secret ciphertexts together.
 	MaxTotalSecretBytes = 256 << 20
 
+	// maxSecretRollCost is the cost, in the units of fleet.RollSecret, after which a command may write no further
+	// secret, and a block postpones further commands that write one.
+	maxSecretRollCost = 8192
+
 	maxMessageBytes = 512
 	maxTargetBytes  = 128
 	maxAddressBytes = 260

@@ -13,6 +13,8 @@ type request struct {
 	signer  signer
 	// operationIndex is the operation in execution, or the one that was rejected.
 	operationIndex int
+	// secretRollCost is the work of the command's secret writes, which counts even if it is rejected.
+	secretRollCost int
 
 	serviceVersions []uint64
 	logGrant        *api.LogGrant
@@ -146,7 +148,7 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	case *api.Operation_GrantLogAccess:
 		return s.grantLogAccess(request, kind.GrantLogAccess)
 	case *api.Operation_PutSecret:
-		return s.putSecret(commandID, kind.PutSecret)
+		return s.putSecret(request, kind.PutSecret)
 	case *api.Operation_RemoveSecret:
 		return s.removeSecret(kind.RemoveSecret.GetName())
 	case *api.Operation_ReshareSecret:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"slices"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -119,10 +120,32 @@ func TestSecretBytesAreLimited(t *testing.T) {
 	c.state = c.state.fork()
 	for index := range MaxTotalSecretBytes / secret.MaxCiphertextBytes {
 		put.Name = fmt.Sprint("secret-", index)
-		if err := c.state.putSecret(certificate.Hash{}, put); err != nil {
+		if err := c.state.putSecret(&request{command: &Command{}}, put); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.expectResult("root", codeQuota, "limit", c.buildPutSecret("extra", strings.Repeat("x", api.MaxSecretBytes)))
 	c.applyOperations(c.buildPutSecret("secret-0", strings.Repeat("y", api.MaxSecretBytes)))
+}
+
+func TestRollingOfConsumersIsBoundedInACommandAndABlock(t *testing.T) {
+	const consumerCount = 1024
+	c := newCluster(t)
+	setup := []*api.Operation{c.buildPutSecret("key", "one")}
+	for index := range consumerCount {
+		setup = append(setup, buildDeploy(fmt.Sprint("web", index), 0, "key"))
+	}
+	c.applyOperations(setup...)
+	allowedCount := maxSecretRollCost/consumerCount + 1
+	puts := slices.Repeat([]*api.Operation{c.buildPutSecret("key", "two")}, allowedCount+1)
+	c.expectResult("root", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "separate commands", puts...)
+
+	var commands []*Command
+	for _, put := range puts {
+		commands = append(commands, c.openSession("root").buildCommand(put))
+	}
+	unrelated := c.openSession("root").buildCommand(buildScale("web0", 1))
+	expectEqual(t, "result count", len(c.executeBlock(nil, append(commands, unrelated)...).Results), allowedCount+1)
+	expectEqual(t, "class of the postponed write", c.state.Classify(commands[allowedCount]), Executable)
+	expectEqual(t, "its code in the next block", c.executeBlock(nil, commands[allowedCount]).Results[0].Code, codeApplied)
 }

@@ -273,10 +273,12 @@ func (f *Fleet) RebalanceService(commandID certificate.Hash, operation *api.Reba
 }
 
 // RollSecret starts a rollout, to the given version, of every service whose current spec uses the secret.
-func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint64, digest []byte) {
+// It returns the cost: one for each service, and one for each whole KiB of its spec.
+func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint64, digest []byte) (cost int) {
 	cause := f.acceptCommand(commandID)
 	for _, consumer := range slices.Collect(f.listSecretConsumers(name)) {
 		current := f.findService(consumer.id).config.spec
+		cost += 1 + current.SizeVT()>>10
 		next := current.CloneVT()
 		for _, secret := range next.GetTask().GetSecrets() {
 			if secret.GetName() == name {
@@ -290,4 +292,5 @@ func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint
 			f.scheduleService(s, cause)
 		}
 	}
+	return cost
 }
