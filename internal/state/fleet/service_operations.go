@@ -278,7 +278,6 @@ func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint
 	cause := f.acceptCommand(commandID)
 	for _, consumer := range slices.Collect(f.listSecretConsumers(name)) {
 		current := f.findService(consumer.id).config.spec
-		cost += 1 + current.SizeVT()>>10
 		next := current.CloneVT()
 		for _, secret := range next.GetTask().GetSecrets() {
 			if secret.GetName() == name {
@@ -286,6 +285,7 @@ func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint
 			}
 		}
 		if !next.EqualVT(current) {
+			cost += 1 + next.SizeVT()>>10
 			s := f.editService(consumer.getIndex())
 			f.updateSpec(s, next, cause)
 			f.bumpVersion(s)
