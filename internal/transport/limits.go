@@ -7,6 +7,8 @@ const (
 	maxFirstMessageBytes = 4 << 10
 	// maxQueuedBytes limits the messages that Send has accepted and the connection has not.
 	maxQueuedBytes = 64 << 20
+	// maxKeyBytes limits the messages that all accepted streams of one key hold together.
+	maxKeyBytes = 256 << 20
 	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of api.MaxPayloadBytes.
 	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
@@ -30,6 +32,7 @@ type limits struct {
 
 	maxPendingConnections int
 	maxQueuedBytes        int
+	maxKeyBytes           int64
 }
 
 var defaultLimits = limits{
@@ -41,4 +44,5 @@ var defaultLimits = limits{
 	closeTimeout:          time.Second,
 	maxPendingConnections: maxPendingConnections,
 	maxQueuedBytes:        maxQueuedBytes,
+	maxKeyBytes:           maxKeyBytes,
 }

@@ -279,3 +279,51 @@ func TestInvalidTLSClientsNeverReachTheHandler(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsOfOneKeyShareABudget(t *testing.T) {
+	const messageSize = 1 << 20
+	runOnNetwork(t, func(t *testing.T, n *network) {
+		n.limits.maxKeyBytes = 5 * messageSize / 2
+		results := make(chan error)
+		// Each handler keeps one message, as if it were still working on it.
+		server := startServer(t, n, func(ctx context.Context, _ Channel, stream Stream) {
+			results <- errors.Join(stream.Receive(&api.MerkleProof{}), stream.Receive(&api.MerkleProof{}))
+			<-ctx.Done()
+		})
+		sendMessage := func(key *certificate.PrivateKey) error {
+			stream, err := n.Dial(t.Context(), server.address, ChannelClient, key)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(stream.Close)
+			stream.Send(newMessage(1, 1))
+			stream.Send(newMessage(2, messageSize))
+			return waitForValue(t, results)
+		}
+		key := certificate.GenerateKey()
+		for index, expected := range []error{nil, nil, ErrKeyBudget} {
+			if err := sendMessage(key); !errors.Is(err, expected) {
+				t.Errorf("stream %d: got error %v, expected %v", index, err, expected)
+			}
+		}
+		if err := sendMessage(certificate.GenerateKey()); err != nil {
+			t.Errorf("another key: %v", err)
+		}
+	})
+}
+
+func TestKeyBudgetCountsOnlyBytesInMemory(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
+		n.limits.maxKeyBytes = 4 << 20
+		stream := dialServer(t, n, startServer(t, n, echoMessages))
+		expectEcho(t, stream, 1)
+		for range 16 {
+			expectEcho(t, stream, 1<<20)
+		}
+		// The echo is queued while the message is still held.
+		stream.Send(newMessage(1, 3<<20))
+		if err := stream.Receive(&api.MerkleProof{}); err == nil {
+			t.Error("the server queued an answer beyond the key's budget")
+		}
+	})
+}

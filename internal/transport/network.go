@@ -54,7 +54,7 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 		_ = raw.Close()
 		return nil, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
 	}
-	return newStream(newWire(connection), peerKey, &n.limits, nil, nil), nil
+	return newStream(newWire(connection, nil), peerKey, &n.limits, nil, nil), nil
 }
 
 func runHandshake(ctx context.Context, connection *tls.Conn) (certificate.PublicKey, error) {
@@ -69,6 +69,7 @@ type server struct {
 	limits  *limits
 	config  *tls.Config
 	handler Handler
+	budgets budgetTable
 }
 
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
@@ -76,7 +77,10 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 	for _, channel := range allChannels {
 		protocols = append(protocols, getALPN(channel))
 	}
-	server := &server{&n.limits, newServerTLSConfig(protocols, getKey), handler}
+	server := &server{
+		limits: &n.limits, config: newServerTLSConfig(protocols, getKey), handler: handler,
+		budgets: budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
+	}
 	admission := newAdmission(&n.limits)
 
 	var group sync.WaitGroup
@@ -127,6 +131,8 @@ func (s *server) serveConnection(ctx context.Context, raw *socket, releaseSlot f
 	s.handler(ctx, channel, accepted)
 	accepted.Close()
 	<-accepted.done
+	accepted.wire.releaseLastMessage()
+	s.budgets.removeStream(accepted.peerKey)
 }
 
 // acceptStream returns nil if the handshake fails. The error is dropped, because anyone can cause one.
@@ -138,5 +144,6 @@ func (s *server) acceptStream(ctx context.Context, raw *socket, onFirstMessage, 
 		return nil, ""
 	}
 	channel := Channel(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix))
-	return newStream(newWire(connection), peerKey, s.limits, onFirstMessage, onFailure), channel
+	budget := s.budgets.addStream(peerKey, s.limits.maxKeyBytes)
+	return newStream(newWire(connection, budget), peerKey, s.limits, onFirstMessage, onFailure), channel
 }

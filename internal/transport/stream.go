@@ -105,12 +105,17 @@ func (s *stream) enqueueFrame(size int, encode func(body []byte) error) {
 		s.failLocked(fmt.Errorf("%w: limit %d bytes", ErrQueueFull, s.limits.maxQueuedBytes), 0)
 		return
 	}
+	if err := s.wire.budget.reserveBytes(frameHeaderSize + size); err != nil {
+		s.failLocked(fmt.Errorf("send: %w", err), 0)
+		return
+	}
 	if s.queue == nil {
 		s.queue = acquireBuffer()
 	}
 	frames := binary.BigEndian.AppendUint32(s.queue.data, uint32(size))
 	frames = append(frames, make([]byte, size)...)
 	if err := encode(frames[len(frames)-size:]); err != nil {
+		s.wire.budget.releaseBytes(frameHeaderSize + size)
 		s.failLocked(fmt.Errorf("encode message: %w", err), s.limits.closeTimeout)
 		return
 	}
@@ -137,6 +142,7 @@ func (s *stream) runWriter() {
 		_ = s.wire.writeFrames(frames)
 		s.mutex.Lock()
 		s.queuedBytes -= size
+		s.wire.budget.releaseBytes(size)
 	}
 	if s.failure == nil {
 		s.writerRunning = false

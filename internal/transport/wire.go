@@ -3,23 +3,28 @@ package transport
 import (
 	"crypto/tls"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // wire carries frames on a TLS connection. It reads only inside readMessage, so TCP flow control is the only receive buffer.
 type wire struct {
 	connection *tls.Conn
 	socket     *socket
+	budget     *keyBudget
+	// lastMessageBytes stays charged to budget until the next read, because the handler holds the decoded message.
+	lastMessageBytes atomic.Int64
 
 	readMutex  sync.Mutex
 	isDraining bool
 	header     [frameHeaderSize]byte
 }
 
-func newWire(connection *tls.Conn) *wire {
-	return &wire{connection: connection, socket: connection.NetConn().(*socket)}
+func newWire(connection *tls.Conn, budget *keyBudget) *wire {
+	return &wire{connection: connection, socket: connection.NetConn().(*socket), budget: budget}
 }
 
 // writeFrames sends whole frames, and takes ownership of the buffer.
@@ -36,6 +41,7 @@ func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 	if w.isDraining {
 		return nil, ErrClosed
 	}
+	w.releaseLastMessage()
 	if _, err := io.ReadFull(w.connection, w.header[:]); err != nil {
 		return nil, err
 	}
@@ -43,6 +49,10 @@ func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 	if err := checkMessageSize(uint64(size), maxBytes); err != nil {
 		return nil, err
 	}
+	if err := w.budget.reserveBytes(int(size)); err != nil {
+		return nil, fmt.Errorf("receive: %w", err)
+	}
+	w.lastMessageBytes.Store(int64(size))
 	message := acquireBuffer()
 	message.data = slices.Grow(message.data, int(size))[:size]
 	if _, err := io.ReadFull(w.connection, message.data); err != nil {
@@ -50,6 +60,8 @@ func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 	}
 	return message, nil
 }
+
+func (w *wire) releaseLastMessage() { w.budget.releaseBytes(int(w.lastMessageBytes.Swap(0))) }
 
 // interruptReads makes the current readMessage and all later ones fail.
 func (w *wire) interruptReads() { w.socket.interruptReads() }
