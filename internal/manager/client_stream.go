@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
@@ -19,24 +20,37 @@ import (
 type clientStream struct {
 	stream transport.Stream
 	epoch  uint64
+	// requestBytes is shared by all streams of the key.
+	requestBytes *semaphore.Weighted
+}
+
+// keyUsage is what the streams of one key hold together.
+type keyUsage struct {
+	streamCount  int
+	requestBytes *semaphore.Weighted
 }
 
 // clientRegistry holds the open client streams.
 type clientRegistry struct {
-	mutex        sync.Mutex
-	streams      map[*clientStream]struct{}
-	streamCounts map[certificate.PublicKey]int
+	mutex   sync.Mutex
+	streams map[*clientStream]struct{}
+	usage   map[certificate.PublicKey]keyUsage
 }
 
 func newClientRegistry() *clientRegistry {
-	return &clientRegistry{streams: map[*clientStream]struct{}{}, streamCounts: map[certificate.PublicKey]int{}}
+	return &clientRegistry{streams: map[*clientStream]struct{}{}, usage: map[certificate.PublicKey]keyUsage{}}
 }
 
 func (r *clientRegistry) add(client *clientStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.streams[client] = struct{}{}
-	r.streamCounts[client.stream.PeerKey()]++
+	key := client.stream.PeerKey()
+	usage := r.usage[key]
+	if usage.streamCount++; usage.streamCount == 1 {
+		usage.requestBytes = semaphore.NewWeighted(maxKeyRequestBytes)
+	}
+	r.usage[key], client.requestBytes = usage, usage.requestBytes
 }
 
 func (r *clientRegistry) remove(client *clientStream) {
@@ -44,8 +58,11 @@ func (r *clientRegistry) remove(client *clientStream) {
 	defer r.mutex.Unlock()
 	delete(r.streams, client)
 	key := client.stream.PeerKey()
-	if r.streamCounts[key]--; r.streamCounts[key] == 0 {
-		delete(r.streamCounts, key)
+	if usage := r.usage[key]; usage.streamCount > 1 {
+		usage.streamCount--
+		r.usage[key] = usage
+	} else {
+		delete(r.usage, key)
 	}
 }
 
@@ -58,7 +75,7 @@ func (r *clientRegistry) list() []*clientStream {
 func (r *clientRegistry) countStreams(key certificate.PublicKey) int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.streamCounts[key]
+	return r.usage[key].streamCount
 }
 
 func (m *Manager) sendReadiness(clients ...*clientStream) {
@@ -119,8 +136,25 @@ func (m *Manager) serveClient(ctx context.Context, stream transport.Stream) erro
 		if !needsAnswer(request) {
 			continue
 		}
-		if !requests.tryStart(func(ctx context.Context) { stream.Send(m.answerRequest(ctx, key, request)) }) {
-			stream.Send(&api.ClientResponse{Id: request.Id, Error: fmt.Sprintf("more than %d requests are in progress", maxClientRequests)})
+		if err := m.startRequest(client, requests, request); err != nil {
+			stream.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
 		}
 	}
+}
+
+// startRequest answers request in the background, unless the stream or its key has too much in progress.
+func (m *Manager) startRequest(client *clientStream, requests requestGroup, request *api.ClientRequest) error {
+	request.Commands = nil
+	size := int64(request.SizeVT() + requestOverheadBytes)
+	if !client.requestBytes.TryAcquire(size) {
+		return fmt.Errorf("the requests of this key that are in progress would exceed %d bytes", maxKeyRequestBytes)
+	}
+	if !requests.tryStart(func(ctx context.Context) {
+		defer client.requestBytes.Release(size)
+		client.stream.Send(m.answerRequest(ctx, client.stream.PeerKey(), request))
+	}) {
+		client.requestBytes.Release(size)
+		return fmt.Errorf("more than %d requests are in progress", maxClientRequests)
+	}
+	return nil
 }

@@ -43,6 +43,10 @@ const (
 	maxOperatorStreams = 1024
 	// maxClientRequests bounds the unanswered requests of one client stream, commands aside.
 	maxClientRequests = 256
+	// maxKeyRequestBytes bounds the unanswered requests of all streams of one key. Each is charged its size and
+	// requestOverheadBytes, for its goroutine.
+	maxKeyRequestBytes   = 64 << 20
+	requestOverheadBytes = 8 << 10
 	// maxConcurrentQueries leaves processors to consensus while large pages are built.
 	maxConcurrentQueries = 2
 	// A client stream is read no faster than this many commands and requests a second.
