@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"sync"
 
@@ -61,9 +62,20 @@ func (c *checkpointCache) verifyProof(trust *certificate.Trust, proof *api.Check
 	if c.entries == nil || len(c.entries) >= maxCachedCheckpoints {
 		c.entries = make(map[string]*verifiedCheckpoint, maxCachedCheckpoints)
 	}
-	verified := &verifiedCheckpoint{checkpoint: checkpoint, proof: proof}
+	verified := &verifiedCheckpoint{checkpoint: checkpoint, proof: trimProof(proof)}
 	c.entries[string(encoded)] = verified
 	return verified, nil
+}
+
+// trimProof returns a verified proof without padding, which would make a receipt too large to show to a worker.
+func trimProof(proof *api.CheckpointProof) *api.CheckpointProof {
+	commit := &api.CommitCertificate{Checkpoint: proof.Certificate.Checkpoint}
+	for _, vote := range proof.Certificate.Signatures {
+		if len(vote.GetSignature()) == ed25519.SignatureSize {
+			commit.Signatures = append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
+		}
+	}
+	return &api.CheckpointProof{Ancestors: proof.Ancestors, Certificate: commit}
 }
 
 // commandIDPrefix starts every encoded api.Result: field 1 with a length of 32 bytes. The encoding is canonical.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,6 +152,26 @@ func TestFloodingManagerIsThrottledAndDelaysNothing(t *testing.T) {
 		startedAt = time.Now()
 		if err := c.GetManagerStatuses(t.Context())[0].Err; err != nil || time.Since(startedAt) == 0 {
 			t.Errorf("the flood was not throttled, or the status failed with %v", err)
+		}
+	})
+}
+
+// A worker refuses a log request above 64 KiB, so a padded receipt would let a liar deny access to logs.
+func TestReceiptHoldsNoPadding(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		pending, id := holdCommand(t, f, f.dial())
+		batch := newReceiptBatch(f.epoch, &api.Result{CommandId: id, Code: api.ResultCode_RESULT_CODE_APPLIED}, 0, 1, 2)
+		honestSize, commit := batch.SizeVT(), batch.Checkpoint.Certificate
+		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: 3, Signature: make([]byte, 32<<10)})
+		for _, part := range []api.Message{batch.Checkpoint, commit, commit.Signatures[0]} {
+			if err := part.UnmarshalVT(bytes.Repeat([]byte{15 << 3, 0}, 16<<10)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.sendFrom(0, &api.ClientResponse{Receipts: batch})
+		receipt := waitFor(t, pending, time.Second).Receipt
+		if _, err := f.epoch.Trust.Current().VerifyReceipt(receipt); err != nil || receipt.SizeVT() > honestSize {
+			t.Errorf("the receipt has %d bytes and error %v, expected at most %d and none", receipt.SizeVT(), err, honestSize)
 		}
 	})
 }
