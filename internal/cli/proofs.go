@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -108,15 +109,49 @@ func verifyReceipt(trust *certificate.Trust, encoded []byte) (any, string, error
 
 // verifiedEvidence is misbehavior that a manager's own signatures prove.
 type verifiedEvidence struct {
-	Manager     string `json:"manager"`
-	Epoch       uint64 `json:"epoch"`
-	View        uint64 `json:"view"`
-	Description string `json:"description"`
+	Manager     string          `json:"manager"`
+	Epoch       uint64          `json:"epoch"`
+	View        uint64          `json:"view"`
+	Description string          `json:"description"`
+	Standing    culpritStanding `json:"standing"`
 	encoded     []byte
 }
 
+// culpritStanding says whether the signer of evidence is in the current manager set.
+type culpritStanding string
+
+const (
+	standingCurrent  culpritStanding = "current"
+	standingReplaced culpritStanding = "replaced"
+	// standingUnknown follows a handover whose newcomer took the name and the address of the manager that left.
+	// All four get new keys, so the handover does not show which one that was.
+	standingUnknown culpritStanding = "unknown"
+)
+
+var standingRemarks = map[culpritStanding]string{
+	standingReplaced: "; that manager has since been replaced",
+	standingUnknown:  "; a manager has since been replaced under its own name and address, which may have been this one",
+}
+
+// findStanding follows manager index of the first of sets, which are those of consecutive epochs, to the last.
+func findStanding(sets []*api.ManagerSet, index int) culpritStanding {
+	isSame := func(before, after *api.Manager) bool {
+		return before.Name == after.Name && before.Address == after.Address
+	}
+	standing := standingCurrent
+	for ; len(sets) > 1; sets = sets[1:] {
+		switch before, after := sets[0].Managers, sets[1].Managers; {
+		case !isSame(before[index], after[index]):
+			return standingReplaced
+		case slices.EqualFunc(before, after, isSame):
+			standing = standingUnknown
+		}
+	}
+	return standing
+}
+
 func (e verifiedEvidence) String() string {
-	return fmt.Sprintf("%s %s of epoch %d", e.Manager, e.Description, e.Epoch)
+	return fmt.Sprintf("%s %s of epoch %d%s", e.Manager, e.Description, e.Epoch, standingRemarks[e.Standing])
 }
 
 func (e verifiedEvidence) provesSame(other verifiedEvidence) bool {
@@ -133,7 +168,11 @@ func verifyEvidence(trust *certificate.Trust, encoded []byte) (verifiedEvidence,
 		return verifiedEvidence{}, err
 	}
 	name := managers.Set().Managers[misbehavior.Culprit].Name
-	return verifiedEvidence{name, misbehavior.Epoch, misbehavior.View, misbehavior.Description, encoded}, nil
+	sets := []*api.ManagerSet{managers.Set()}
+	for _, handover := range trust.ListHandoversSince(misbehavior.Epoch) {
+		sets = append(sets, handover.NextManagers)
+	}
+	return verifiedEvidence{name, misbehavior.Epoch, misbehavior.View, misbehavior.Description, findStanding(sets, misbehavior.Culprit), encoded}, nil
 }
 
 func saveEvidence(directory string, items []verifiedEvidence) error {
