@@ -13,7 +13,6 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // TemporarySuffix ends the name of a file that is still being written. A crash can leave one behind.
@@ -104,18 +103,30 @@ type pendingFile struct {
 }
 
 func createPendingFile(fs vfs.FS, path string) (*pendingFile, error) {
-	file, err := fs.Create(path+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	file, err := createPrivateFile(fs, path+TemporarySuffix)
 	if err != nil {
 		return nil, err
 	}
-	pending := &pendingFile{fs: fs, path: path, file: file}
-	if isOnDisk(file) {
-		if err := unix.Fchmod(int(file.Fd()), 0o600); err != nil {
-			pending.abort()
-			return nil, fmt.Errorf("chmod %s: %w", path, err)
-		}
+	return &pendingFile{fs: fs, path: path, file: file}, nil
+}
+
+// createPrivateFile replaces any file at path with an empty one. The Create of vfs.Default uses mode 0666, and a chmod
+// afterwards would not revoke a descriptor that another user had already opened.
+func createPrivateFile(fs vfs.FS, path string) (vfs.File, error) {
+	if vfs.Root(fs) != vfs.Default {
+		return fs.Create(path, vfs.WriteCategoryUnspecified)
 	}
-	return pending, nil
+	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	created, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := created.Close(); err != nil {
+		return nil, err
+	}
+	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 func isOnDisk(file vfs.File) bool { return file.Fd() != vfs.InvalidFd }

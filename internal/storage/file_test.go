@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -101,5 +103,29 @@ func TestSnapshotOnDiskIsPrivateAndReadableByOffset(t *testing.T) {
 	tail := make([]byte, 100)
 	if count, err := snapshot.ReadAt(tail, snapshot.Size()-10); !errors.Is(err, io.EOF) || !bytes.Equal(tail[:count], content[len(content)-10:]) {
 		t.Errorf("ReadAt returned %x and %v, expected the last 10 bytes and io.EOF", tail[:count], err)
+	}
+}
+
+// A descriptor that another user opens before a chmod would still read the key that is written after it.
+func TestFileIsPrivateFromItsCreation(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	var isDone, wasExposed atomic.Bool
+	var observer sync.WaitGroup
+	observer.Go(func() {
+		for !isDone.Load() {
+			if info, err := os.Stat(path + TemporarySuffix); err == nil && info.Mode().Perm() != 0o600 {
+				wasExposed.Store(true)
+			}
+		}
+	})
+	defer observer.Wait()
+	defer isDone.Store(true)
+	for range 2000 {
+		pending, err := createPendingFile(vfs.Default, path)
+		requireNoError(t, err)
+		pending.abort()
+	}
+	if wasExposed.Load() {
+		t.Error("the temporary file had a mode other than 0600")
 	}
 }
