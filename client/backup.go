@@ -83,7 +83,10 @@ func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page,
 	for range witnesses {
 		received := <-answers
 		if received.err == nil {
-			return info, files[received.index].CloseAtomicallyReplace()
+			if err := files[received.index].CloseAtomicallyReplace(); err != nil {
+				return nil, err
+			}
+			return info, syncParentDirectory(path)
 		}
 		problems[received.index] = received.err
 	}

@@ -76,7 +76,7 @@ func (c Config) validate() error {
 	return nil
 }
 
-// Save replaces the file at path atomically, with mode 0600. The file holds the private key.
+// Save replaces the file at path atomically and durably, with mode 0600. The file holds the private key.
 func (c Config) Save(path string) error {
 	if err := c.validate(); err != nil {
 		return fmt.Errorf("save client config %s: %w", path, err)
@@ -85,7 +85,19 @@ func (c Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, 0o600, renameio.WithStaticPermissions(0o600), renameio.IgnoreUmask())
+	if err := renameio.WriteFile(path, content, 0o600, renameio.WithStaticPermissions(0o600), renameio.IgnoreUmask()); err != nil {
+		return err
+	}
+	return syncParentDirectory(path)
+}
+
+// syncParentDirectory makes a rename to path durable. Package renameio syncs only the file's content.
+func syncParentDirectory(path string) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // saveTrust stores trust in the config file at path, unless the file now has a chain as long or another cluster's.

@@ -12,10 +12,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/storage"
 )
 
 // The files of an administrator's directory.
@@ -101,6 +104,7 @@ func saveAdminFiles(directory, adminName string, adminKey *certificate.PrivateKe
 		return err
 	}
 	config := client.Config{Name: adminName, Key: adminKey, Trust: trust}
+	// Save syncs the directory, which also makes the files written before it durable.
 	return config.Save(filepath.Join(directory, AdminConfigFile))
 }
 
@@ -114,5 +118,5 @@ func PrepareDirectory(directory string, fileNames ...string) error {
 			return err
 		}
 	}
-	return os.MkdirAll(directory, 0o700)
+	return storage.CreateDirectory(vfs.Default, directory)
 }

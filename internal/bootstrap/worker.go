@@ -48,7 +48,7 @@ func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSp
 	switch {
 	case isNew:
 		identity = worker.Identity{Name: spec.Name, Key: certificate.GenerateKey(), Trust: joiner.Trust}
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+		if err := storage.CreateDirectory(vfs.Default, directory); err != nil {
 			return err
 		}
 		if err := storage.WriteFile(vfs.Default, marker, nil); err != nil {
