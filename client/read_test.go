@@ -220,3 +220,31 @@ func TestReadRejectsCertificatesOfRetiredSet(t *testing.T) {
 		expectServices(t, f.dial(), "a", "b", "c")
 	})
 }
+
+func TestLiarAndLaggingManagerCannotAnswerARead(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.stopManagers(2, 3)
+		f.update(func() {
+			f.appendState("a")
+			f.appendState("b")
+			f.lag = [4]int{1, 1}
+		})
+		time.AfterFunc(2*time.Second, func() { f.startManagers(2) })
+		expectServices(t, f.dial(), "a", "b")
+	})
+}
+
+func TestForgedResultOfTheOnlyCurrentManagerIsRefused(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.stopManagers(3)
+		f.update(func() {
+			f.appendState("a")
+			f.appendState("b")
+			f.lag = [4]int{0, 1, 1}
+		})
+		f.setFilter(filterReads(func(request *api.ClientRequest, response *api.ClientResponse) {
+			setResult(request, response, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED})
+		}), 0)
+		expectServices(t, f.dial(), "a", "b")
+	})
+}

@@ -42,6 +42,7 @@ func TestWhichVotesEndAView(t *testing.T) {
 		{"two skips and the header lock", []vote{{2, '-'}, {3, '-'}}, true, false},
 		{"the leader's vote does not lock", []vote{{1, 'X'}, {2, 'X'}}, false, false},
 		{"the leader's skip does not lock", []vote{{1, '-'}, {2, 'X'}}, false, false},
+		{"two skips with the leader's are no certificate", []vote{{1, '-'}, {2, '-'}}, false, false},
 		{"a doubled vote is one vote", []vote{{2, 'X'}, {2, 'X'}, {2, '-'}, {1, 'X'}}, false, false},
 		{"doubled votes do not block a commit", []vote{{1, 'X'}, {1, 'X'}, {1, '-'}, {1, 'Y'}, {2, 'X'}, {3, 'X'}}, true, true},
 		{"a lock on a block that is not held is unusable", []vote{{2, 'Y'}, {3, 'Y'}}, false, false},

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -32,6 +33,13 @@ type testApplication struct {
 	*ledger.Ledger
 	cluster *testCluster
 	gossip  atomic.Pointer[string]
+
+	hasReadSnapshot atomic.Bool
+}
+
+func (a *testApplication) ReadSnapshot(reader io.Reader) (Execution, error) {
+	a.hasReadSnapshot.Store(true)
+	return a.Ledger.ReadSnapshot(reader)
 }
 
 func (a *testApplication) ReceiveGossip(from int, gossip []byte) {
@@ -51,6 +59,9 @@ type testManager struct {
 	identity            *api.Manager
 	fs                  vfs.FS
 	onCommit            func(*ledger.State)
+	// wrapConnection wraps each dialed and accepted connection.
+	wrapConnection func(net.Conn) net.Conn
+	lacksGenesis   bool
 
 	application *testApplication
 	replica     *Replica
@@ -67,6 +78,8 @@ type testCluster struct {
 	addresses sync.Map
 	observer  atomic.Pointer[certificate.PublicKey]
 	submitted uint64
+
+	snapshotBytes int
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -77,7 +90,7 @@ func requireNoError(t testing.TB, err error) {
 }
 
 func newTestCluster(t testing.TB) *testCluster {
-	cluster := &testCluster{t: t, tuning: node.DefaultTuning}
+	cluster := &testCluster{t: t, tuning: node.DefaultTuning, snapshotBytes: 10_000}
 	set := &api.ManagerSet{Epoch: 1}
 	for range certificate.ManagerCount {
 		set.Managers = append(set.Managers, cluster.addManager().identity)
@@ -95,6 +108,7 @@ func newTestCluster(t testing.TB) *testCluster {
 func (c *testCluster) addManager() *testManager {
 	directory, name := c.t.TempDir(), fmt.Sprintf("manager-%d", len(c.managers))
 	manager := &testManager{name: name, dataDirectory: filepath.Join(directory, "data"), stop: func() {}}
+	manager.wrapConnection = func(connection net.Conn) net.Conn { return connection }
 	var err error
 	manager.identity, err = keystore.Create(filepath.Join(directory, "keys"), name, name+":1")
 	requireNoError(c.t, err)
@@ -113,16 +127,37 @@ func (c *testCluster) dialManager(ctx context.Context, address string) (net.Conn
 	return (&net.Dialer{}).DialContext(ctx, "tcp", listening.(string))
 }
 
+type wrappingListener struct {
+	net.Listener
+	wrapConnection func(net.Conn) net.Conn
+}
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.wrapConnection(connection), nil
+}
+
 func (c *testCluster) startManagers(indexes ...int) {
 	for _, index := range indexes {
 		manager := c.managers[index]
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		requireNoError(c.t, err)
-		network, logger := transport.NewNetwork(c.dialManager), slog.New(slog.DiscardHandler)
+		listener = wrappingListener{listener, manager.wrapConnection}
+		network := transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := c.dialManager(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return manager.wrapConnection(connection), nil
+		})
+		logger := slog.New(slog.DiscardHandler)
 		if _, isTest := c.t.(*testing.T); isTest {
 			logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", manager.name)
 		}
-		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: 10_000, OnCommit: manager.onCommit}, cluster: c}
+		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: c.snapshotBytes, LacksGenesis: manager.lacksGenesis, OnCommit: manager.onCommit}, cluster: c}
 		manager.registry = prometheus.NewRegistry()
 		replica, err := New(Config{
 			Keys: manager.keys, DataDirectory: manager.dataDirectory, Network: network, Application: manager.application,

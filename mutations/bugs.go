@@ -1,0 +1,349 @@
+package main
+
+var plantedBugs = []plantedBug{
+	// Certificates.
+	{
+		name: "two signatures certify a commit", file: "certificate/managers.go",
+		original:    "signerCount == Quorum",
+		replacement: "signerCount == 2",
+		test:        "certificate TestCommitNeedsThreeDistinctSigners",
+	},
+	{
+		name: "a repeated signer counts", file: "certificate/managers.go",
+		original:    " || signed[signer] {",
+		replacement: " {",
+		test:        "certificate TestCommitNeedsThreeDistinctSigners",
+	},
+	{
+		name: "a handover may name any manager set", file: "certificate/managers.go",
+		original:    "hash != checkpoint.NextManagersHash",
+		replacement: "hash != checkpoint.NextManagersHash && false",
+		test:        "certificate TestEveryMutationOfACertificateIsRejected",
+	},
+	{
+		name: "a checkpoint's ancestors are not checked", file: "certificate/receipt.go",
+		original:    "parent.Hash() != checkpoint.ParentHash",
+		replacement: "false",
+		test:        "certificate TestEveryMutationOfACertificateIsRejected",
+	},
+
+	// Consensus.
+	{
+		name: "two block votes form a commit", file: "internal/consensus/round.go",
+		original:    "len(signatures) == certificate.Quorum",
+		replacement: "len(signatures) == 2",
+		test:        "internal/simulation TestRandomSchedules",
+	},
+	{
+		name: "two skip votes form a skip certificate", file: "internal/consensus/round.go",
+		original:    "len(votes) >= certificate.Quorum {\n\t\treturn &api.SkipCertificate{Votes: votes[:certificate.Quorum]}",
+		replacement: "len(votes) >= 2 {\n\t\treturn &api.SkipCertificate{Votes: votes}",
+		test:        "internal/consensus TestWhichVotesEndAView",
+	},
+	{
+		name: "the leader counts in a formed lock", file: "internal/consensus/round.go",
+		original:    "vote != nil && signer != certificate.GetLeader(target.view)",
+		replacement: "vote != nil",
+		test:        "internal/consensus TestWhichVotesEndAView",
+	},
+	{
+		name: "the leader counts in a received lock", file: "internal/consensus/verify.go",
+		original:    "err == nil && includesLeader(votes)",
+		replacement: "false",
+		test:        "internal/consensus TestJustificationsThatFallShortAreRefused",
+	},
+	{
+		name: "three different blocks form no skip certificate", file: "internal/consensus/round.go",
+		original:    "\treturn &api.SkipCertificate{Votes: votes}\n}",
+		replacement: "\treturn nil\n}",
+		test:        "internal/consensus TestWhichVotesEndAView",
+	},
+	{
+		name: "a block needs no skip certificates", file: "internal/consensus/receive.go",
+		original:    " || c.findNextView(parent.view) < header.View",
+		replacement: "",
+		test:        "internal/consensus TestProposalWithoutSkipCertificateGetsNoVote",
+	},
+	{
+		name: "a later skip certificate alone enters a view", file: "internal/consensus/core.go",
+		original:    "if later.view != view || later.skipCertificate == nil {\n\t\t\tbreak\n\t\t}\n\t\tview++",
+		replacement: "if later.skipCertificate != nil {\n\t\t\tview = later.view + 1\n\t\t}",
+		test:        "internal/consensus TestEarlySkipOfTheNextViewLeavesThisOneResolvable",
+	},
+	{
+		name: "entering a view is not announced", file: "internal/consensus/core.go",
+		original:    "if !c.mustAnnounce || !c.isVoting {",
+		replacement: "if true {",
+		test:        "internal/consensus TestCertificateCompletedAtOneManagerReachesTheOthers",
+	},
+	{
+		name: "a manager votes twice in a view", file: "internal/consensus/vote.go",
+		original:    "return c.maySignIn(view) && !c.hasProposed(view) }",
+		replacement: "return (c.maySignIn(view) || c.isVoting && view == c.view && c.findRound(view) != nil && c.findRound(view).skipVotes[c.self] == nil) && !c.hasProposed(view) }",
+		test:        "internal/simulation TestRandomSchedules",
+	},
+
+	// Restart and disk loss.
+	{
+		name: "no fsync before a vote", file: "internal/replica/node/log.go",
+		original:    "\treturn l.records.Sync()",
+		replacement: "\treturn nil",
+		test:        "internal/simulation TestPowerLossAtEveryWriteNeverCausesConflictingSignatures",
+	},
+	{
+		name: "no fsync of a directory", file: "internal/storage/file.go",
+		original:    "errors.Join(file.Sync(), file.Close())",
+		replacement: "file.Close()",
+		test:        "internal/storage TestFilesAreOldOrNewAfterPowerLossAtEveryWrite",
+	},
+	{
+		name: "no high-water mark", file: "internal/replica/node/replay.go",
+		original:    "mark.sequence > last.Sequence",
+		replacement: "false",
+		test:        "internal/simulation TestManagerThatLostAVoteDoesNotVoteInThatViewAgain",
+	},
+	{
+		name: "votes are not restored from the log", file: "internal/consensus/restart.go",
+		original:    "range record.Votes",
+		replacement: "range record.Votes[:0]",
+		test:        "internal/simulation TestPowerLossAtEveryWriteNeverCausesConflictingSignatures",
+	},
+	{
+		name: "a wiped manager votes without rejoining", file: "internal/replica/node/open.go",
+		original:    "return n.beginRejoin(max(signedEpoch, mark.epoch), cause.Error())",
+		replacement: "return n.writeSummary()",
+		test:        "internal/simulation TestManagerThatLostAVoteDoesNotVoteInThatViewAgain",
+	},
+	{
+		name: "a peer's proof of a stale log is ignored", file: "internal/replica/node/rejoin.go",
+		original:    "!n.mustRejoin() && consensus.ProvesStaleLog",
+		replacement: "false && consensus.ProvesStaleLog",
+		test:        "internal/simulation TestPeerExposesARollbackOfBothDirectories",
+	},
+	{
+		name: "no voting floor after a rejoin", file: "internal/replica/node/rejoin.go",
+		original:    "\t\tn.core.SetFloor()\n",
+		replacement: "",
+		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewAfterItsFloor",
+	},
+	{
+		name: "no forced skip after the floor", file: "internal/consensus/vote.go",
+		original:    "return c.history.Floor != 0 && view == c.history.Floor+1",
+		replacement: "return false",
+		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewAfterItsFloor",
+	},
+	{
+		name: "a commit in a start-up reply is dropped", file: "internal/replica/node/rejoin.go",
+		original:    "check.commit != nil && n.isCoreCurrent()",
+		replacement: "false",
+		test:        "internal/simulation TestCommitShownOnlyInAStartupReplyIsApplied",
+	},
+	{
+		name: "one peer vouches for a snapshot", file: "internal/replica/node/download.go",
+		original:    "voucherCount >= certificate.Witnesses",
+		replacement: "voucherCount >= 1",
+		test:        "internal/simulation TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts",
+	},
+
+	// Reads and leases at a manager.
+	{
+		name: "the read barrier ignores the last vote", file: "internal/replica/node/status.go",
+		original:    "Position{history.Epoch, history.LastBlockVoteView}",
+		replacement: "Position{history.Epoch, 0}",
+		test:        "internal/simulation TestRandomSchedules",
+	},
+	{
+		name: "no read wait", file: "internal/manager/freshness.go",
+		original:    "m.replica.WaitForReadBarrier(ctx)",
+		replacement: "ctx.Err()",
+		test:        "internal/manager TestReadWaitsForTheCommitOfTheLastVote",
+	},
+	{
+		name: "no read wait for an assignment", file: "internal/manager/worker_stream.go",
+		original:    "_, err := m.waitForRead(ctx); err != nil",
+		replacement: "err := ctx.Err(); err != nil",
+		test:        "internal/manager TestAssignmentReadWaitsForTheCommitOfTheLastVote",
+	},
+	{
+		name: "no read wait for a share", file: "internal/manager/worker_stream.go",
+		original:    "committed, err := m.waitForRead(ctx)",
+		replacement: "committed, err := m.history.getLatest(), ctx.Err()",
+		test:        "internal/manager TestShareWaitsForTheCommitOfTheLastVote",
+	},
+	{
+		name: "a lease needs no recent read wait", file: "internal/manager/freshness.go",
+		original:    " || time.Since(*freshAt) > maxLeaseStaleness",
+		replacement: "",
+		test:        "internal/manager TestLeaseNeedsARecentReadWait",
+	},
+	{
+		name: "a lease is confirmed while the epoch ends", file: "internal/manager/freshness.go",
+		original:    " || status.EpochEnding",
+		replacement: "",
+		test:        "internal/manager TestVoteForAHandoverEndsLeasesAtOnce",
+	},
+	{
+		name: "a vote for a handover does not end the epoch", file: "internal/replica/node/status.go",
+		original:    "history.LastEndingVoteView > n.core.CommittedView()",
+		replacement: "false",
+		test:        "internal/simulation TestOldEpochCannotAnswerAReadOrGrantALease",
+	},
+
+	// Client.
+	{
+		name: "a receipt's Merkle path is not checked", file: "certificate/receipt.go",
+		original:    "receipt.GetPath()); err != nil",
+		replacement: "receipt.GetPath()); err != nil && false",
+		test:        "client TestForgedReceiptsResolveNothing",
+	},
+	{
+		name: "a receipt's signatures are not checked", file: "client/receipts.go",
+		original:    "checkpoint, err := managers.VerifyCheckpointProof(proof)",
+		replacement: "_, checkpoint := managers, claimed",
+		test:        "client TestForgedReceiptsResolveNothing",
+	},
+	{
+		name: "two replies fix the height of a read", file: "client/page.go",
+		original:    "countTrue(replied) >= certificate.Quorum",
+		replacement: "countTrue(replied) >= 2",
+		test:        "client TestReadWithTwoManagersIsRefused",
+	},
+	{
+		name: "two equal digests of any height answer a read", file: "client/page.go",
+		original:    "countTrue(equal) >= certificate.Quorum",
+		replacement: "countTrue(equal) >= 2",
+		test:        "client TestLiarAndLaggingManagerCannotAnswerARead",
+	},
+	{
+		name: "one digest answers a read", file: "client/page.go",
+		original:    "range r.digests[:index] {",
+		replacement: "range r.digests[:index+1] {",
+		test:        "client TestForgedResultOfTheOnlyCurrentManagerIsRefused",
+	},
+
+	// Worker.
+	{
+		name: "no lease", file: "internal/worker/guard.go",
+		original:    "case !hasRecentQuorum(g.confirmedAt, now):",
+		replacement: "case false:",
+		test:        "internal/worker TestCutOffWorkerKeepsItsTasksAndRefusesOrders",
+	},
+	{
+		name: "two managers grant a lease", file: "internal/worker/guard.go",
+		original:    "recentCount >= certificate.Quorum",
+		replacement: "recentCount >= 2",
+		test:        "internal/worker TestOrderWaitsForLease",
+	},
+	{
+		name: "no read after a lapsed lease", file: "internal/worker/guard.go",
+		original:    "\t\tg.hasRead = false\n",
+		replacement: "",
+		test:        "internal/worker TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved",
+	},
+	{
+		name: "no height check", file: "internal/worker/guard.go",
+		original:    "isOlder := orderPosition.isBefore(g.mark)",
+		replacement: "isOlder := false",
+		test:        "internal/worker TestRestartedAgentNeverActsOnOlderState",
+	},
+	{
+		name: "an order's signatures are not checked", file: "internal/worker/guard.go",
+		original:    "g.managers.VerifyCommit(order.Certificate); err != nil",
+		replacement: "g.managers.VerifyCommit(order.Certificate); err != nil && false",
+		test:        "internal/worker TestWorkerRefusesForgedOrders",
+	},
+	{
+		name: "an order's Merkle path is not checked", file: "internal/worker/guard.go",
+		original:    "order.Path); err != nil",
+		replacement: "order.Path); err != nil && false",
+		test:        "internal/worker TestWorkerRefusesForgedOrders",
+	},
+	{
+		name: "another worker's assignment is accepted", file: "internal/worker/guard.go",
+		original:    "!bytes.Equal(assignment.WorkerKey, g.workerKey[:])",
+		replacement: "!bytes.Equal(assignment.WorkerKey, assignment.WorkerKey)",
+		test:        "internal/worker TestWorkerRefusesForgedOrders",
+	},
+
+	// Commands.
+	{
+		name: "a command's signature is not checked", file: "internal/manager/payload.go",
+		original:    "m.verifyCommands(unverified)",
+		replacement: "m.verifyCommands(unverified[:0])",
+		test:        "internal/manager TestPayloadValidityDoesNotDependOnThePool",
+	},
+	{
+		name: "a sequence gap executes", file: "internal/state/session.go",
+		original:    " || body.Sequence != session.GetExecutedSequence()+1",
+		replacement: "",
+		test:        "internal/state TestLeaderCannotReorderOrRepeatCommands",
+	},
+	{
+		name: "a failed command applies in part", file: "internal/state/execute.go",
+		original:    "trial := s.fork()",
+		replacement: "trial := s",
+		test:        "internal/state TestOperationsOfACommandApplyAtomically",
+	},
+	{
+		name: "a snapshot restores no results index", file: "internal/state/session.go",
+		original:    "\t\ts.indexResult(key, result)\n\t}\n\treturn nil",
+		replacement: "\t\t_ = result\n\t}\n\treturn nil",
+		test:        "internal/state TestStateFromASnapshotContinuesIdentically",
+	},
+
+	// Reports, secrets and membership.
+	{
+		name: "one witness confirms a start", file: "internal/state/facts.go",
+		original:    "startedCount >= certificate.Witnesses",
+		replacement: "startedCount >= 1",
+		test:        "internal/state TestFactNeedsTwoWitnesses",
+	},
+	{
+		name: "one witness confirms an exit", file: "internal/state/facts.go",
+		original:    "range claims[index+1:]",
+		replacement: "range claims[index:]",
+		test:        "internal/state TestFactNeedsTwoWitnesses",
+	},
+	{
+		name: "the highest clock is the cluster time", file: "internal/state/witness.go",
+		original:    "min(highest, reporter.ClockMs)",
+		replacement: "reporter.ClockMs",
+		test:        "internal/state TestOneManagerCannotMoveClusterTime",
+	},
+	{
+		name: "two claims make a worker silent", file: "internal/state/witness.go",
+		original:    "listClaimedWorkers(silentLists, certificate.Quorum)",
+		replacement: "listClaimedWorkers(silentLists, 2)",
+		test:        "internal/state TestSilenceNeedsThreeRenewedClaims",
+	},
+	{
+		name: "two renewed claims evict a worker", file: "internal/state/witness.go",
+		original:    "renewalCount >= certificate.Quorum",
+		replacement: "renewalCount >= 2",
+		test:        "internal/state TestSilenceNeedsThreeRenewedClaims",
+	},
+	{
+		name: "a replayed report counts", file: "internal/state/witness.go",
+		original:    " || body.GetSequence() <= s.GetReportSequence(report.Signer)",
+		replacement: "",
+		test:        "internal/state TestReportWithAnOldSequenceNumberIsIgnored",
+	},
+	{
+		name: "no grace period after a manager's outage", file: "internal/manager/witness/liveness.go",
+		original:    "isPastGrace := now.Sub(w.graceStartedAt) >= api.SilenceTimeout",
+		replacement: "isPastGrace := true",
+		test:        "internal/manager TestManagerOutagesMarkNoWorkerDownAndMoveNoTask",
+	},
+	{
+		name: "a share is opened without a task", file: "internal/state/secrets.go",
+		original:    " || !s.fleet.WorkerUsesSecret(workerIndex, name, version)",
+		replacement: "",
+		test:        "internal/manager TestShareIsRefusedOnceTheTaskIsRemoved",
+	},
+	{
+		name: "a key offer needs no signature", file: "internal/state/membership.go",
+		original:    "offers[0]); err != nil",
+		replacement: "offers[0]); err != nil && false",
+		test:        "internal/state TestSubstitutedNextKeysAreRefused",
+	},
+}
