@@ -21,7 +21,7 @@ type socket struct {
 }
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
-	return &socket{Conn: connection, idleTimeout: idleTimeout, closed: make(chan struct{})}
+	return &socket{Conn: useRawSyscalls(connection), idleTimeout: idleTimeout, closed: make(chan struct{})}
 }
 
 func (s *socket) Close() error {
