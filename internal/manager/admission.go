@@ -29,18 +29,33 @@ func (c *verifierCache) getVerifier(key certificate.PublicKey) (*certificate.Ver
 	return verifier, err
 }
 
+// findForgedCommand returns a command whose signature is invalid, or nil if there is none.
+func (c *verifierCache) findForgedCommand(scope certificate.Scope, commands []*state.Command) *state.Command {
+	var batch certificate.Batch
+	for _, command := range commands {
+		verifier, err := c.getVerifier(command.Signer)
+		switch {
+		case err != nil:
+			return command
+		case len(commands) >= minBatchSignatures:
+			batch.Add(verifier, scope, command.Signed.Command, command.Signed.Signature)
+		case !verifier.Verify(scope, command.Signed.Command, command.Signed.Signature):
+			return command
+		}
+	}
+	if index := slices.Index(batch.Verify(), false); index >= 0 {
+		return commands[index]
+	}
+	return nil
+}
+
 // verifyCommands returns an error if any signature is invalid.
 func (m *Manager) verifyCommands(commands []*state.Command) error {
 	m.metrics.commandVerifications.Add(float64(len(commands)))
-	scope := certificate.CommandScope(m.clusterID)
 	var invalid atomic.Pointer[state.Command]
 	processChunks(commands, func(chunk []*state.Command) {
-		for _, command := range chunk {
-			verifier, err := m.verifiers.getVerifier(command.Signer)
-			if err != nil || !verifier.Verify(scope, command.Signed.Command, command.Signed.Signature) {
-				invalid.Store(command)
-				return
-			}
+		if command := m.verifiers.findForgedCommand(certificate.CommandScope(m.clusterID), chunk); command != nil {
+			invalid.Store(command)
 		}
 	})
 	if command := invalid.Load(); command != nil {

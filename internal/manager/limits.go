@@ -62,6 +62,8 @@ const (
 	maxRelayRequestBytes = 256 << 10
 	maxRelayReplyBytes   = 2 << 20
 
+	// minBatchSignatures is the number of signatures from which batch verification is faster than single verification.
+	minBatchSignatures = 3
 	// parallelThreshold is the number of signatures or orders from which they are spread over all processors.
 	parallelThreshold = 32
 
