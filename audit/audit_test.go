@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"github.com/quorate/quorate/client"
 )
 
-const shortFilter = `^(equivocate|forge-orders|stale-read|kill-two|wipe|restart-everything|replace\+.*)$`
+const shortFilter = `^(wipe\+equivocate|forge-orders|stale-read|kill-two|restart-everything|replace\+.*)$`
 
 // TestPromisesHoldAndEachCheckDetectsCorruption records a short run, which must pass. It then corrupts copies of the record.
 func TestPromisesHoldAndEachCheckDetectsCorruption(t *testing.T) {
@@ -36,25 +37,45 @@ func TestPromisesHoldAndEachCheckDetectsCorruption(t *testing.T) {
 	if err := observed.save(path); err != nil {
 		t.Fatal(err)
 	}
-	checkCopy := func(t *testing.T, corrupt func(*record)) map[string][]string {
-		loaded, err := loadRecord(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		corrupt(loaded)
-		return checkRecord(loaded)
+	loaded, err := loadRecord(path)
+	if err != nil {
+		t.Fatal(err)
 	}
-	if violations := checkCopy(t, func(*record) {}); len(violations) > 0 {
+	if violations := checkRecord(cloneRecord(loaded)); len(violations) > 0 {
 		t.Fatalf("the saved record has violations: %v", violations)
 	}
 	for _, test := range corruptions {
 		t.Run(test.name, func(t *testing.T) {
-			violations := checkCopy(t, test.corrupt)[test.check]
+			corrupted := cloneRecord(loaded)
+			test.corrupt(corrupted)
+			selected := findLast(checks, func(candidate check) bool { return candidate.name == test.check })
+			violations := selected.listViolations(corrupted, replayCommands(corrupted.Commands))
 			if !slices.ContainsFunc(violations, func(message string) bool { return strings.Contains(message, test.expected) }) {
 				t.Errorf("check %q reported %.300q, expected a message with %q", test.check, violations, test.expected)
 			}
 		})
 	}
+}
+
+func cloneEach[T any](items []*T) []*T {
+	clones := make([]*T, len(items))
+	for index, item := range items {
+		clones[index] = new(*item)
+	}
+	return clones
+}
+
+// cloneRecord copies all that a corruption changes.
+func cloneRecord(original *record) *record {
+	r := new(*original)
+	r.Commands, r.Reads, r.Processes = cloneEach(r.Commands), cloneEach(r.Reads), cloneEach(r.Processes)
+	r.Clocks, r.Faults, r.Events = slices.Clone(r.Clocks), slices.Clone(r.Faults), slices.Clone(r.Events)
+	for _, sent := range r.Commands {
+		sent.Result, sent.Receipt = sent.Result.CloneVT(), sent.Receipt.CloneVT()
+	}
+	final := findFinalRead(r)
+	final.Services = maps.Clone(final.Services)
+	return r
 }
 
 func TestEachCheckHasCorruption(t *testing.T) {
@@ -77,7 +98,7 @@ func findLast[T any](items []T, matches func(T) bool) T {
 			return item
 		}
 	}
-	panic("the record has no item for this corruption")
+	panic("no item matches")
 }
 
 func findApplied(r *record, clientName string) *command {

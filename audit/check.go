@@ -19,11 +19,19 @@ func (c *checker) reportf(format string, arguments ...any) {
 	c.violations = append(c.violations, fmt.Sprintf(format, arguments...))
 }
 
-// checks lists each check under the name by which README.md describes it.
-var checks = []struct {
+// check has the name by which README.md describes it.
+type check struct {
 	name string
 	run  func(*checker)
-}{
+}
+
+func (k check) listViolations(observed *record, executions []execution) []string {
+	c := &checker{record: observed, executions: executions}
+	k.run(c)
+	return c.violations
+}
+
+var checks = []check{
 	{"P1 receipts", (*checker).checkReceipts},
 	{"P1 durability", (*checker).checkDurability},
 	{"P1 quorum", (*checker).checkQuorum},
@@ -48,10 +56,8 @@ func checkRecord(observed *record) map[string][]string {
 	violations := map[string][]string{}
 	executions := replayCommands(observed.Commands)
 	for _, check := range checks {
-		c := &checker{record: observed, executions: executions}
-		check.run(c)
-		if len(c.violations) > 0 {
-			violations[check.name] = c.violations
+		if messages := check.listViolations(observed, executions); len(messages) > 0 {
+			violations[check.name] = messages
 		}
 	}
 	return violations

@@ -135,7 +135,7 @@ func (i *injector) injectFault(ctx context.Context) error {
 	case "kill-all":
 		return i.killManagers(order, wait)
 	case "kill-repeatedly":
-		return i.killRepeatedly(ctx, 8)
+		return i.killRepeatedly(ctx, order, 8)
 	case "pause-one":
 		return i.pauseManagers(order[:1], wait)
 	case "pause-two":
@@ -146,7 +146,11 @@ func (i *injector) injectFault(ctx context.Context) error {
 		if err := i.wipe(order[0]); err != nil {
 			return err
 		}
-		return i.killRepeatedly(ctx, 3)
+		if i.step.behavior != "" {
+			// A liar signs outside its log, so its restart can make it rejoin too. Two rejoins at once need a restore.
+			order = order[:len(order)-1]
+		}
+		return i.killRepeatedly(ctx, order, 3)
 	case "reset-connections":
 		return i.resetConnections(ctx)
 	case faultLongOutage:
@@ -185,11 +189,11 @@ func (i *injector) killManagers(indexes []int, whileDown func() error) error {
 	return err
 }
 
-// killRepeatedly kills random sets of managers at short intervals, so that some die while they start.
-func (i *injector) killRepeatedly(ctx context.Context, count int) error {
+// killRepeatedly kills random subsets of candidates at short intervals, so that some die while they start.
+func (i *injector) killRepeatedly(ctx context.Context, candidates []int, count int) error {
 	for range count {
-		indexes := i.random.Perm(certificate.ManagerCount)[:1+i.random.IntN(certificate.ManagerCount)]
-		if err := i.killManagers(indexes, func() error { return nil }); err != nil {
+		i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+		if err := i.killManagers(candidates[:1+i.random.IntN(len(candidates))], func() error { return nil }); err != nil {
 			return err
 		}
 		sleepFor(ctx, time.Duration(i.random.Int64N(int64(400*time.Millisecond))))
@@ -268,7 +272,7 @@ func (i *injector) replaceLiar(ctx context.Context) error {
 	replaced := make(chan error)
 	go func() { replaced <- c.replaceManager(ctx, old, newcomer) }()
 	sleepFor(ctx, time.Duration(i.random.Int64N(int64(outageDuration))))
-	err := errors.Join(i.killRepeatedly(ctx, 3), <-replaced)
+	err := errors.Join(i.killRepeatedly(ctx, i.random.Perm(certificate.ManagerCount), 3), <-replaced)
 	i.endFault(replacement)
 	i.liarIndex = (i.liarIndex + 1 + i.random.IntN(certificate.ManagerCount-1)) % certificate.ManagerCount
 	return err

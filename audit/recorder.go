@@ -114,12 +114,14 @@ func (r *recorder) runOneShotClients(ctx context.Context, config client.Config, 
 	return nil
 }
 
-// lookUpAbandoned resolves the commands of closed clients. It must not run concurrently with a client.
+// lookUpAbandoned resolves the commands of closed clients. Calls must not be concurrent.
 func (r *recorder) lookUpAbandoned(ctx context.Context, reader *client.Client) {
-	for _, sent := range r.record.Commands {
-		if sent.IsAbandoned {
-			r.storeOutcome(sent, reader.LookUpOutcome(ctx, sent.ID))
-		}
+	var unresolved []*command
+	r.updateRecord(func(record *record) {
+		unresolved = slices.DeleteFunc(slices.Clone(record.Commands), func(c *command) bool { return !c.IsAbandoned || c.Result != nil })
+	})
+	for _, sent := range unresolved {
+		r.storeOutcome(sent, reader.LookUpOutcome(ctx, sent.ID))
 	}
 }
 

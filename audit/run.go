@@ -186,6 +186,11 @@ func (r *run) runLoad(ctx context.Context) error {
 	oneShotRandom := newRandom()
 	load.Go(func() { err = r.recorder.runOneShotClients(loadContext, r.config, oneShotRandom) })
 	load.Go(func() { r.recorder.runMonitor(loadContext, r.admin) })
+	load.Go(func() {
+		for sleepFor(loadContext, 100*time.Millisecond) {
+			r.recorder.lookUpAbandoned(loadContext, r.admin)
+		}
+	})
 	r.runSchedule(ctx, newRandom())
 	r.recorder.record.LoadEnd = r.recorder.getTime()
 	stopLoad()

@@ -1,0 +1,60 @@
+# An audit from outside
+
+## Problem
+
+The lab's checker was written with the implementation, and takes two managers' word for the content of blocks. An assumption
+that is wrong in both would pass. The audit in `audit/` was written by a model that read the documents, `api`, `certificate` and
+the client's exported interface, and nothing under `internal/`.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Linearizability | A search (porcupine), or the order that results state | The stated order. It is checked against a sequential model, send order and real time, and each read then needs only a prefix. No search and no segments. |
+| Exactly once | Count events, or make each command visible | Both. Each deploy has a unique label, so it raises the service's version by one, and every later result of that service depends on it. |
+| Which processes run | The driver's records, or `/proc` | `/proc`. As a subreaper the audit keeps the tasks of a killed agent among its descendants. |
+| What explains a process | The cause that the cluster records, or the commands | The commands: each applied one allows a number of starts and stops for 8 s. The cluster's own account would be circular. Only 4% of the commands can change tasks, to keep unused allowances rare. |
+| The liar | A whole lab run, or `quorate-lab manager` among product binaries | The latter: it lies without a replay. Its counters show that 15 of the 16 behaviors acted. |
+
+## What it found
+
+**One equivocation during one rejoin stopped the cluster for good.** The third full run hit it, in `rollback+equivocate`. Three
+minutes after the liar had been restarted as an honest manager, all four stood at height 1994 in the liar's view 2367, three
+voting and one rejoining. Restarting all four changed nothing. The tied view needed the rejoining manager's vote, and that
+manager needed a commit. A replacement and a backup need commits too, so only the restore of an older backup was left. The
+simulator checks only safety when a manager loses data beside a liar, so it could not see this.
+
+`go run ./audit --seed N --filter '^wipe\+equivocate$' --duration 8s --max-round-trip 0`, for seeds 1 to 16, stalled in 12 runs
+before commit 9e639fd and in none after it. The short run of `go test ./audit` includes that step.
+
+**Two rejoins at once also stop it for good**, as the documents say. `wipe-then-kill+frame-peers` killed the liar while an honest
+manager was rejoining. The liar had signed outside its log, so it rejoined too. The step asked for more than is promised, and now
+kills only honest managers. The limit itself remains: a liar that stays away while another manager rejoins can be neither outvoted
+nor replaced.
+
+No run showed a wrong answer, a lost or repeated command, or an unexplained process.
+
+## The lab's latencies
+
+`go run ./audit --latency`, seeds 1 to 3, on a 32-core virtual machine with a load average of 45 to 90. Medians in ms:
+
+| | lab | audit |
+| --- | --- | --- |
+| effect | 82.9, 76.9, 76.4 | 86.1, 80.3, 79.1 |
+| ack | 79.7, 74.6, 74.8 | 79.3, 75.5, 73.8 |
+| read | 45.1, 44.5, 44.7 | 48.0, 45.0, 46.4 |
+
+The audit's effect is 3 ms later. It includes the wait for the next poll of `/proc`, which was not measured apart.
+
+## Wrong guesses and failures
+
+- The first version ran on bare loopback, where no honest manager lags. A proxy now gives each connection a random delay.
+- Two of 12 short runs reported unexplained starts after a handover. That was the checker: it computed the end of the 8 s wrongly
+  near the end of a record. The function has a test now, and both records pass.
+- Commands of closed clients were first looked up only after the load. When the cluster stalled, they stayed unknown, the model
+  lacked them, and one stall showed as hundreds of false stale reads. They are now looked up throughout. Read `completeness` first:
+  after a stall the last few such commands can still fail other checks.
+- `censor` takes a victim that only the lab's own clients can be. Neither `admin` nor an operator named like one of the lab's was
+  censored, so in the audit that behavior only withholds its help.
+- Decoding the record and running all checks for each of 38 corruptions took the test to 257 s under `-race` on two cores. It now
+  copies the record in memory and runs one check.
