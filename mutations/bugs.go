@@ -133,6 +133,18 @@ var plantedBugs = []plantedBug{
 		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewAfterItsFloor",
 	},
 	{
+		name: "a rejoining manager skips a view it may have signed", file: "internal/consensus/vote.go",
+		original:    "c.view < c.firstUnsignedView || ",
+		replacement: "",
+		test:        "internal/simulation TestRejoiningManagerLeavesATieInWhichItMayHaveVoted",
+	},
+	{
+		name: "a rejoining manager breaks no tie", file: "internal/consensus/vote.go",
+		original:    "c.view < c.firstUnsignedView || ",
+		replacement: "true || ",
+		test:        "internal/simulation TestRejoiningManagerEndsAViewInWhichTheLeaderEquivocated",
+	},
+	{
 		name: "a commit in a start-up reply is dropped", file: "internal/replica/node/rejoin.go",
 		original:    "check.commit != nil && n.isCoreCurrent()",
 		replacement: "false",
