@@ -52,3 +52,35 @@ func TestRejoiningManagerLeavesATieInWhichItMayHaveVoted(t *testing.T) {
 		t.Fatal("A has skipped the view in which it voted for X")
 	}
 }
+
+// Both directories of A go back to before its vote for X. B exposes that, and is unreachable after A's next restart.
+func TestExposedMarkStaysUnusableAfterARestart(t *testing.T) {
+	s := newScenario(t, 0)
+	x, rival := s.captureRivalBlocks()
+	victim := s.machines[managerA].disk
+	oldKeys, oldData := victim.copyDirectory(keyDirectoryPath), victim.copyDirectory(dataDirectoryPath)
+	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+		return from.id == managerZ || message.Ping != nil || message.StartupReply != nil || from.id == managerA && to.id == managerB
+	}
+	s.sendFromLiar(managerA, &api.PeerMessage{Block: x})
+	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
+	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 && s.findSentVote(managerC, 1) != nil })
+	s.runFor(100 * time.Millisecond)
+	s.replaceDataOfA(oldData)
+	victim.replaceDirectory(keyDirectoryPath, oldKeys)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseRejoining)
+
+	s.cutPower(managerA)
+	s.setCut(true, managerB, managerA)
+	s.startAll()
+	for range 20 {
+		s.runFor(100 * time.Millisecond)
+		s.sendFromLiar(managerA, &api.PeerMessage{Vote: s.findSentVote(managerB, 1)})
+		s.sendFromLiar(managerA, &api.PeerMessage{Vote: s.findSentVote(managerC, 1)})
+	}
+	if s.requireNoViolation(); len(s.findSentVote(managerA, 1).Checkpoint) == 0 {
+		t.Fatal("A has skipped the view in which it voted for X")
+	}
+}

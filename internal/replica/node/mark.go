@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/quorate/quorate/api"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	markVersion = 1
 	markSize    = 1 + 3*8
+	// unknownView is the view of a mark that a peer has contradicted.
+	unknownView = math.MaxUint64
 )
 
 // highWaterMark describes the signatures that may have left the process. It lives in the key directory, so it exposes
@@ -52,5 +55,12 @@ func (l *blockLog) raiseMark(record *api.SigningRecord) error {
 		l.marked.view = max(l.marked.view, history.LastProposalView, history.LastBlockVoteView, history.LastSkipVoteView)
 	}
 	l.marked.sequence = record.Sequence
+	return l.mark.Store(l.marked.encode())
+}
+
+// voidMarkView durably records that the mark's view is no bound. The peer that has shown this may be unreachable after
+// a restart.
+func (l *blockLog) voidMarkView() error {
+	l.marked.view = unknownView
 	return l.mark.Store(l.marked.encode())
 }

@@ -35,8 +35,6 @@ type startupCheck struct {
 	// has it: the check waits for its block, and the liar may have shown it to nobody else.
 	commit     *api.CommitCertificate
 	commitView uint64
-	// isMarkStale is set if a reply holds a signature beyond the high-water mark.
-	isMarkStale bool
 }
 
 func (n *Node) mustRejoin() bool { return n.recovery.rejoinEpoch >= n.trust.Current().Epoch() }
@@ -52,7 +50,7 @@ func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 	}
 	view := n.log.marked.view
 	if consensus.ProvesStaleLog(&n.signer, &api.SigningHistory{LastProposalView: view, LastBlockVoteView: view, LastSkipVoteView: view}, reply) {
-		check.isMarkStale = true
+		n.stopOnError(n.log.voidMarkView())
 	}
 	var history *api.SigningHistory
 	if n.isCoreCurrent() {
@@ -86,7 +84,7 @@ func (n *Node) advanceRecovery() {
 // getFirstUnsignedView returns, during a rejoin, the view from which the high-water mark shows that the manager has
 // signed nothing. It returns 0 in any other phase, and if the mark is lost or a peer has contradicted it.
 func (n *Node) getFirstUnsignedView() uint64 {
-	if n.getPhase() != PhaseRejoining || !n.recovery.isChecked || n.recovery.check.isMarkStale || !n.isCoreCurrent() ||
+	if n.getPhase() != PhaseRejoining || !n.recovery.isChecked || n.log.marked.view == unknownView || !n.isCoreCurrent() ||
 		n.log.marked.epoch != n.trust.Current().Epoch() {
 		return 0
 	}
@@ -113,6 +111,10 @@ func (n *Node) renewNonce() error {
 func (n *Node) finishRejoin(committedNonces []certificate.Hash) {
 	if n.isCoreCurrent() && n.recovery.rejoinEpoch == n.trust.Current().Epoch() && slices.Contains(committedNonces, n.recovery.nonce) {
 		n.core.SetFloor()
+		if n.log.marked.view == unknownView {
+			// The next signature stores this bound on the lost ones.
+			n.log.marked.view = n.core.CommittedView() + 1
+		}
 		n.recovery.rejoinEpoch, n.recovery.isChecked = 0, true
 		n.stopOnError(n.renewNonce())
 		n.stopOnError(n.writeSummary())
