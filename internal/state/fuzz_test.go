@@ -57,7 +57,8 @@ func FuzzExecute(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, selector uint8, encodedCommand, encodedReport, encodedQuery []byte) {
 		body, report, query := &api.Command{}, &api.Report{}, &api.Query{}
-		err := errors.Join(body.UnmarshalVT(encodedCommand), report.UnmarshalVT(encodedReport), query.UnmarshalVT(encodedQuery))
+		_, err := api.DecodeCounted(encodedCommand, body)
+		err = errors.Join(err, report.UnmarshalVT(encodedReport), query.UnmarshalVT(encodedQuery))
 		if err != nil || len(encodedCommand) > api.MaxMessageFields {
 			return
 		}

@@ -3,8 +3,8 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorate/quorate/api"
