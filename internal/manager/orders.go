@@ -52,6 +52,9 @@ func (m *Manager) runOrderLoop(ctx context.Context) {
 }
 
 // pushOrder sends the latest assignment, unless the stream has already carried it.
+//
+// At most two pushed orders are unacknowledged. Each is a complete assignment, so on a saturated link the changes
+// coalesce here. Without that bound they queue in the network, and the heartbeat replies behind them miss the lease.
 func (m *Manager) pushOrder(worker *workerStream) {
 	worker.orderMutex.Lock()
 	defer worker.orderMutex.Unlock()
@@ -62,8 +65,21 @@ func (m *Manager) pushOrder(worker *workerStream) {
 	if worker.sentSpecs != nil && committed.state.Fleet().GetChangeCounter(worker.index) == worker.sentChangeCounter {
 		return
 	}
+	if worker.isOrderHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isOrderHeld {
+		return
+	}
 	worker.stream.Send(&api.WorkerResponse{Order: worker.buildOrder(committed)})
 	m.metrics.orders.Inc()
+}
+
+// acknowledgeOrder records that the worker has acted on changeCounter, and reports whether a push was held.
+func (w *workerStream) acknowledgeOrder(changeCounter uint64) bool {
+	w.orderMutex.Lock()
+	defer w.orderMutex.Unlock()
+	w.acknowledgedChangeCounter = max(w.acknowledgedChangeCounter, changeCounter)
+	wasHeld := w.isOrderHeld
+	w.isOrderHeld = false
+	return wasHeld
 }
 
 // canReceiveOrder reports whether committed is of the stream's epoch and still has the worker at its index.
@@ -89,6 +105,9 @@ func (w *workerStream) buildOrder(committed *committedState) *api.Order {
 		if _, isSent := slices.BinarySearchFunc(w.sentSpecs, specs[index], compareHashes); !isSent {
 			order.Specs = append(order.Specs, committed.state.Fleet().GetTaskSpec(specs[index][:]))
 		}
+	}
+	if assignment.ChangeCounter != w.sentChangeCounter {
+		w.previousChangeCounter = w.sentChangeCounter
 	}
 	w.sentSpecs, w.sentChangeCounter = specs, assignment.ChangeCounter
 	return order

@@ -27,8 +27,12 @@ type workerStream struct {
 
 	orderMutex sync.Mutex
 	// sentSpecs holds the sorted spec hashes of the last order. It is nil before the first.
-	sentSpecs         []certificate.Hash
-	sentChangeCounter uint64
+	sentSpecs []certificate.Hash
+	// sentChangeCounter is that of the last order, previousChangeCounter that of the assignment sent before it, and
+	// acknowledgedChangeCounter the highest in the worker's statuses.
+	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
+	// isOrderHeld is set while a push waits for an acknowledgement.
+	isOrderHeld bool
 }
 
 // workerRegistry holds the newest stream of each worker.
@@ -131,6 +135,9 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 			return err
 		}
 		m.reportSignal.notify()
+		if worker.acknowledgeOrder(request.Status.ChangeCounter) {
+			m.pushOrder(worker)
+		}
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		m.metrics.heartbeats.Inc()
