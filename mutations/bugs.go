@@ -297,6 +297,12 @@ var plantedBugs = []plantedBug{
 		test:        "internal/state TestOperationsOfACommandApplyAtomically",
 	},
 	{
+		name: "map iteration order reaches the state", file: "internal/state/execute.go",
+		original:    "next.header.Height = block.Height",
+		replacement: "next.header.Height = block.Height\n\tfor offset := range map[int64]bool{0: true, 1: true} {\n\t\tnext.header.TimeMs += offset\n\t\tbreak\n\t}",
+		test:        "internal/manager TestStateMachineUnderRandomSchedules",
+	},
+	{
 		name: "a snapshot restores no results index", file: "internal/state/session.go",
 		original:    "\t\ts.indexResult(key, result)\n\t}\n\treturn nil",
 		replacement: "\t\t_ = result\n\t}\n\treturn nil",
