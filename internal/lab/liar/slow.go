@@ -90,7 +90,7 @@ func (l *unsuspectedLeader) computeToleratedDelay(proposalCount int) time.Durati
 		delay += suspicionThreshold - thresholdSafetyMargin
 	}
 	if time.Now().After(l.excusedAt) {
-		// A peer excuses at most twice its median round trip, of which the true round trip uses a part.
+		// An estimate of what the peers excuse, which depends on round trips that the liar cannot measure.
 		farthest := time.Duration(0)
 		for _, index := range l.epoch.listPeers() {
 			farthest = max(farthest, l.epoch.getPeer(index).minRoundTrip)
