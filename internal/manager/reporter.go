@@ -16,6 +16,7 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var sequence uint64
+	lastFactCount := 0
 	for {
 		isDue := false
 		select {
@@ -30,10 +31,15 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		if !status.Ready || status.Index < 0 || committed == nil {
 			continue
 		}
+		if !isDue && lastFactCount > largeReportFacts && committed.state.GetReportSequence(status.Index) < sequence {
+			// A new report would mostly repeat the last. Its commit signals this loop.
+			continue
+		}
 		if facts, hasNewFact := m.witness.CollectFacts(committed.state, status.Index); isDue || hasNewFact {
 			// The clock keeps the sequence above uncommitted reports that were signed before a restart.
 			sequence = max(sequence+1, committed.state.GetReportSequence(status.Index)+1, uint64(max(0, m.config.Now().UnixMicro())))
 			m.publishReport(status, &api.Report{Sequence: sequence, Facts: facts, Height: committed.checkpoint.Height})
+			lastFactCount = len(facts)
 			timer.Reset(clockReportInterval)
 		}
 		select {
