@@ -73,6 +73,18 @@ func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALargeDeploy(t *testing.T) 
 	s.require(countDirectChanges(changes, largeID) == 100_000, "%d deferred starts kept their cause", countDirectChanges(changes, largeID))
 }
 
+func TestCommandsDoNotLiftTheBacklogOfALargeDeployIntoTheForeground(t *testing.T) {
+	s := newLargeSimulation(t)
+	s.deployService(makeServiceSpec("large", "v1", 100_000))
+	for name, submit := range map[string]func(*Fleet){
+		"drain": func(f *Fleet) { s.submitAvailability(f, "worker-1", drain) },
+		"scale": func(f *Fleet) { s.submitScale(f, "large", 100_001) },
+	} {
+		changeCount := len(s.runBlock(submit).TaskChanges)
+		s.require(changeCount <= 500, "a block with one %s made %d changes", name, changeCount)
+	}
+}
+
 func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALostRegion(t *testing.T) {
 	s := newLargeSimulation(t)
 	s.deployService(makeServiceSpec("large", "v1", 40_000))

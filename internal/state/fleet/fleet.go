@@ -78,13 +78,15 @@ type block struct {
 	height       uint64
 	commandCount int
 	budget       *budget
+	// initialQueueSequence is Fleet.queueSequence at the start of the block.
+	initialQueueSequence uint64
 	// spent is the work done so far, and limit the value at which the current step must return.
 	spent, limit int
 	// searchCost is charged to the block after a service's turn, so that it never keeps the turn from progressing.
 	searchCost int
 
 	dirtyServices      []uint32
-	foregroundServices []uint32
+	foregroundServices []foregroundService
 	foregroundWorkers  []uint32
 	freedWorkers       []uint32
 	effects            Effects
@@ -154,7 +156,7 @@ func (f *Fleet) Fork() *Fleet {
 
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
 func (f *Fleet) BeginBlock(height uint64, clusterTimeMs int64) {
-	f.block.height = height
+	f.block.height, f.block.initialQueueSequence = height, f.queueSequence
 	if clusterTimeMs > f.timeMs {
 		stepMs := min(clusterTimeMs-f.timeMs, maxClockStepMs)
 		f.timeMs, f.clockMs = clusterTimeMs, f.clockMs+stepMs

@@ -6,6 +6,13 @@ import "github.com/quorate/quorate/api"
 // budget. What they leave undone joins the backlog, a persistent round-robin queue with a budget of its own, as do
 // the services that facts, timers and evictions changed.
 
+// foregroundService is a service that a command of this block changed.
+type foregroundService struct {
+	index uint32
+	// isBehind is set if an earlier block left the service in the backlog.
+	isBehind bool
+}
+
 func (f *Fleet) hasBudget() bool { return f.block.spent < f.block.limit }
 
 // scheduleService has a service reconciled: in the foreground if cause is a command, or else from the backlog.
@@ -14,7 +21,8 @@ func (f *Fleet) scheduleService(s *service, cause *api.Cause) {
 		f.enqueueService(s)
 	} else if !s.foreground {
 		s.foreground = true
-		f.block.foregroundServices = append(f.block.foregroundServices, s.getIndex())
+		isBehind := s.queuePosition != 0 && s.queuePosition <= f.block.initialQueueSequence
+		f.block.foregroundServices = append(f.block.foregroundServices, foregroundService{s.getIndex(), isBehind})
 	}
 }
 
@@ -53,16 +61,17 @@ func (f *Fleet) reconcileServices() {
 }
 
 // reconcileForeground gives the foreground services turns in rounds, with a quantum that doubles, so that small
-// commands finish first whatever their position in the block.
+// commands finish first whatever their position in the block. A service that is behind gets only the short turns:
+// otherwise each drain of one of its workers would spend the whole foreground budget on its earlier work.
 func (f *Fleet) reconcileForeground(limit int) {
 	remaining := f.block.foregroundServices
 	for quantum := f.block.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
-		for _, index := range remaining {
-			if s := f.editService(index); f.block.spent >= limit {
+		for _, changed := range remaining {
+			if s := f.editService(changed.index); f.block.spent >= limit || changed.isBehind && quantum > f.block.budget.backlogQuantum {
 				f.enqueueService(s)
 			} else if !f.reconcileService(s, min(f.block.spent+quantum, limit)) {
-				unfinished = append(unfinished, index)
+				unfinished = append(unfinished, changed)
 			}
 		}
 		remaining = unfinished
