@@ -53,6 +53,9 @@ const (
 
 	// busyBlockCount is the number of blocks, from one with a command on, in which the backlog gets the smaller budget.
 	busyBlockCount = 8
+	// busyRoundCount is the most turns that a service gets from the backlog of such a block. A slow block collects more
+	// commands and so more budget, which one large service must not turn into a still slower block.
+	busyRoundCount = 3
 )
 
 // budget is the work that a block may do, in cost units.

@@ -1,6 +1,10 @@
 package fleet
 
-import "github.com/quorate/quorate/api"
+import (
+	"math"
+
+	"github.com/quorate/quorate/api"
+)
 
 // Reconciliation has two classes. The services that a block's commands changed are its foreground, and share one
 // budget. What they leave undone joins the backlog, a persistent round-robin queue with a budget of its own, as do
@@ -49,15 +53,15 @@ func (f *Fleet) reconcileServices() {
 	allowance := fullShares*available.perCommand + (f.block.commandCount-fullShares)*available.perFurtherCommand
 	f.reconcileForeground(available.foreground + allowance)
 
-	limit := available.idleBacklog
+	limit, roundCount := available.idleBacklog, math.MaxInt
 	if f.block.commandCount > 0 {
 		f.busyBlocks = busyBlockCount
 	}
 	if f.busyBlocks > 0 {
 		f.busyBlocks--
-		limit = min(limit, available.busyBacklog+allowance)
+		limit, roundCount = min(limit, available.busyBacklog+allowance), busyRoundCount
 	}
-	f.reconcileBacklog(max(limit, f.block.spent+available.busyBacklog))
+	f.reconcileBacklog(max(limit, f.block.spent+available.busyBacklog), roundCount)
 }
 
 // reconcileForeground gives the foreground services turns in rounds, with a quantum that doubles, so that small
@@ -78,8 +82,10 @@ func (f *Fleet) reconcileForeground(limit int) {
 	}
 }
 
-func (f *Fleet) reconcileBacklog(limit int) {
-	for f.wakeWaiters(); f.backlog.Len() > 0 && f.block.spent < limit; f.wakeWaiters() {
+// reconcileBacklog gives each queued service at most roundCount turns.
+func (f *Fleet) reconcileBacklog(limit, roundCount int) {
+	for f.wakeWaiters(); f.backlog.Len() > 0 && f.block.spent < limit && roundCount > 0; f.wakeWaiters() {
+		roundCount--
 		for count := f.backlog.Len(); count > 0 && f.block.spent < limit; count-- {
 			_, index, _ := f.backlog.Min()
 			if s := f.editService(index); !f.reconcileService(s, f.block.spent+f.block.budget.backlogQuantum) {
