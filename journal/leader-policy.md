@@ -17,8 +17,8 @@ better still, but the floor of a rejoin covers only one.
 **An unavailable peer is not a suspect.** A closed stream or a ping that says "not voting" skips its views at once, and leaves
 no record. A restart costs no timeout and no probation.
 
-**Distance is the minimum round trip, capped at twice the median.** With a smoothed value, a liar delays its pings and buys the
-same delay for its proposals.
+**Distance is the minimum round trip, capped near the median.** With a smoothed value, a liar delays its pings and buys the
+same delay for its proposals. The cap is measured below.
 
 **Delay accumulates.** A plain threshold lets the liar sit just under it in every view. Here only the slack is free in every view,
 and a 60 ms burst takes 30 timely views to earn back.
@@ -43,6 +43,33 @@ The first version suspected at 30 ms of accumulated delay, for 10 s, 40 s and th
 
 Both schedules give a silent liar one timeout and two probations in its first minute. The second is cheaper for a mistake.
 `TestSuspicionExpiresWithBackoffAndATighterDeadline` checks the three gaps.
+
+## The cap on distance
+
+The lab's `slow` liar met the 170 ms target (159.5 ms over 60 s), but it is caught at once. To find the worst lie I swept the
+delay from 0 to 120 ms in each position, with and without round trips inflated from the start, on four real cores in virtual time
+(`go test ./internal/simulation -run ProtocolLatency -latency-seed 11 -v`). Real runs are about 12 to 20 ms above these figures.
+
+| rule | worst effect p99, ms | worst case |
+| --- | ---: | --- |
+| no liar | 110 | |
+| true round trips | 153 | manager 1, 70 ms |
+| inflated, cap at twice the median | 197 | manager 2, 80 ms, never suspected |
+| inflated, cap at the median plus 20 ms (kept) | 158 | manager 2, 40 ms, never suspected |
+| the same, and the delay counted from this manager's vote on the parent (commit 5d657ab) | 158 | the same |
+
+An inflated round trip also raises the median to the larger honest value, so "twice the median" was 100 to 120 ms. I expected the
+last row to gain about 13 ms, because a leader can enter its view long before a distant follower does. It gained nothing: the
+omission measure already catches the same delays. It was dropped.
+
+I rejected a cap of the sum of the other two round trips on paper. A liar can also deflate its round trip, since the echo in a ping is
+its own claim, and would then have two managers suspect the most distant honest one. The kept rule equals the old one at medians up
+to 20 ms, which is where that attack applies on the reference network. Its cost: an honest manager that is much farther away than
+the other two is suspected sooner. Skipping its views is then faster than waiting, but `quorate status` shows the suspicion.
+
+Under overload, honest leaders are still suspected: on separate machines at five times the fleet, 127 of 512 views were skipped with
+no liar. The slack follows the other leaders' mean excess, and not its variance. Following the peak instead would let one honest
+stall excuse a liar for seconds, so I left it.
 
 ## What a liar can still do
 
