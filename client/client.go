@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Client is a connection to the managers of one cluster. It is safe for concurrent use.
@@ -34,7 +35,7 @@ type Client struct {
 	// preferredManager is the index of the manager that reads ask for large results.
 	preferredManager atomic.Int32
 	// dispatchSignal and lookupSignal wake runDispatcher and runLookups.
-	dispatchSignal, lookupSignal chan struct{}
+	dispatchSignal, lookupSignal wait.Signal
 
 	// mutex guards the fields below, and the mutable fields of every epoch, connection and Pending.
 	mutex sync.Mutex
@@ -59,8 +60,8 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		settings:       settings,
 		key:            config.Key,
 		configPath:     config.Path,
-		dispatchSignal: make(chan struct{}, 1),
-		lookupSignal:   make(chan struct{}, 1),
+		dispatchSignal: wait.NewSignal(),
+		lookupSignal:   wait.NewSignal(),
 		changed:        make(chan struct{}),
 		outbox:         outbox{inFlight: map[certificate.Hash]*Pending{}},
 	}
@@ -142,12 +143,5 @@ func (c *Client) waitUntil(ctx context.Context, condition func() bool) error {
 		case <-c.ctx.Done():
 			return ErrClosed
 		}
-	}
-}
-
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }

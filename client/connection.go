@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // connection is an open stream to one manager.
@@ -181,19 +182,9 @@ func askManager[T any](ctx context.Context, index int, answers chan<- answer[T],
 			case <-ctx.Done():
 				return
 			}
-			if err == nil || sleep(ctx, delay) != nil {
+			if err == nil || wait.Sleep(ctx, delay) != nil {
 				return
 			}
 		}
 	}()
-}
-
-// sleep waits for duration, and returns an error if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

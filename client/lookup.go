@@ -23,7 +23,7 @@ func (c *Client) recordExecutedClaims(index int, ids [][]byte) {
 		}
 		if pending := c.outbox.inFlight[certificate.Hash(id)]; pending != nil {
 			if pending.executedClaims |= 1 << index; pending.isWitnessedAsExecuted() {
-				sendSignal(c.lookupSignal)
+				c.lookupSignal.Notify()
 			}
 		}
 	}

@@ -72,7 +72,7 @@ func (c *Client) broadcastCommands(commands []*api.SignedCommand) {
 
 func (c *Client) wakeDispatcher() {
 	if len(c.outbox.queue) > 0 {
-		sendSignal(c.dispatchSignal)
+		c.dispatchSignal.Notify()
 	}
 }
 
@@ -228,7 +228,7 @@ func (c *Client) resendStalled(now time.Time) {
 	}
 	o.progressAt, o.resendDelay = now, min(2*o.resendDelay, maxResendDelay)
 	c.broadcastCommands(o.listUnresolved())
-	sendSignal(c.lookupSignal)
+	c.lookupSignal.Notify()
 }
 
 // resolveSent gives a command of the window its result, unless it has one.

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // ReplaceOptions describes the replacement of one manager.
@@ -65,7 +66,7 @@ func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) err
 		return fmt.Errorf("the handover has committed, but the new manager set does not answer: %w", err)
 	}
 	r.Progress(fmt.Sprintf("epoch %d has begun; waiting %s for the old managers' leases to end", c.Trust().Current().Epoch(), api.LeaseDuration))
-	return sleep(ctx, api.LeaseDuration)
+	return wait.Sleep(ctx, api.LeaseDuration)
 }
 
 // isComplete reports whether the newest handover is this replacement.
@@ -114,7 +115,7 @@ func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) er
 func retryConflict(ctx context.Context, step func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := step()
-		if GetResultCode(err) != api.ResultCode_RESULT_CODE_CONFLICT || attemptCount == maxAttempts || sleep(ctx, conflictDelay) != nil {
+		if GetResultCode(err) != api.ResultCode_RESULT_CODE_CONFLICT || attemptCount == maxAttempts || wait.Sleep(ctx, conflictDelay) != nil {
 			return err
 		}
 	}
@@ -193,7 +194,7 @@ func (r *replacement) waitForNewcomer(ctx context.Context) error {
 			lastProblem = problem
 			r.Progress("the newcomer is not ready" + problem)
 		}
-		if err := sleep(ctx, catchUpInterval); err != nil {
+		if err := wait.Sleep(ctx, catchUpInterval); err != nil {
 			return fmt.Errorf("wait for the newcomer%s: %w", lastProblem, err)
 		}
 	}
@@ -223,7 +224,7 @@ func (r *replacement) waitForNewcomerHeight(ctx context.Context, height uint64) 
 			return nil
 		}
 		problem = errors.New("it lags, in phase " + link.QuoteRemoteText(response.Status.GetPhase()))
-		_ = sleep(ctx, catchUpInterval) // The loop's condition checks ctx.
+		_ = wait.Sleep(ctx, catchUpInterval) // The loop's condition checks ctx.
 	}
 	return problem
 }

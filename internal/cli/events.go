@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/apijson"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 func (a *app) newEventsCommand() *cobra.Command {
@@ -33,7 +34,7 @@ func (a *app) newEventsCommand() *cobra.Command {
 			query.Limit = math.MaxUint32
 		}
 		err := s.printEvents(ctx, query)
-		for query.Limit = math.MaxUint32; err == nil && *follow && sleep(ctx, maxPollInterval) == nil; {
+		for query.Limit = math.MaxUint32; err == nil && *follow && wait.Sleep(ctx, maxPollInterval) == nil; {
 			if err = s.printEvents(ctx, query); ctx.Err() != nil {
 				return nil
 			} else if errors.Is(err, client.ErrRefused) {

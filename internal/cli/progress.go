@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // waitOptions are the flags of a command that waits for its tasks.
@@ -145,8 +146,8 @@ func followGoals(ctx context.Context, observers []observer, display *progressDis
 				return first.err
 			}
 			if !first.isReached {
-				if err := sleep(ctx, interval); err != nil {
-					return err
+				if wait.Sleep(ctx, interval) != nil {
+					return ctx.Err()
 				}
 				interval = min(2*interval, maxPollInterval)
 				break

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // The programs that scripts run as tasks, as health checks and as users of a service.
@@ -80,7 +82,7 @@ func runTestProbe() { mustSucceed(fetchFromTask(getAddressPath())) }
 func runTestWatch() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	for previous := ""; sleep(ctx, 10*time.Millisecond) == nil; {
+	for previous := ""; wait.Sleep(ctx, 10*time.Millisecond) == nil; {
 		if answer := mustSucceed(fetchFromOldestHealthyTask(os.Args[1])); answer != previous {
 			fmt.Println(answer)
 			previous = answer

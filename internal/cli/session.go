@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -224,14 +223,4 @@ func mapItems[T, U any](items []T, convert func(T) U) []U {
 		converted[index] = convert(item)
 	}
 	return converted
-}
-
-// sleep waits for duration, or returns the error of ctx.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -181,16 +180,4 @@ func (c *Cluster) Stop() error {
 		}
 	}
 	return errors.Join(c.stopLeftoverTasks(), c.lock.Close())
-}
-
-// waitUntil polls isDone until it holds or ctx ends.
-func waitUntil(ctx context.Context, isDone func() bool) error {
-	for !isDone() {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
-		}
-	}
-	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/wait"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/process"
 )
@@ -75,7 +76,7 @@ func (c *Cluster) startWorkers(ctx context.Context, abort context.CancelCauseFun
 		}
 		c.Workers++
 	}
-	if err := waitUntil(ctx, func() bool { return c.areWorkersConnected(ctx) }); err != nil {
+	if err := wait.Until(ctx, pollInterval, func() bool { return c.areWorkersConnected(ctx) }); err != nil {
 		return fmt.Errorf("the workers in %s did not connect: %w", c.config.Directory, err)
 	}
 	return nil

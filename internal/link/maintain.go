@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Config configures Maintain. The callbacks of different manager indexes run concurrently.
@@ -109,9 +110,5 @@ func saveTrust(ctx context.Context, config *Config, trust *certificate.Trust) bo
 
 // sleepWithJitter sleeps between half of limit and limit, and reports whether ctx is still live.
 func sleepWithJitter(ctx context.Context, limit time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(limit/2 + rand.N(limit/2)):
-	}
-	return ctx.Err() == nil
+	return wait.Sleep(ctx, limit/2+rand.N(limit/2)) == nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Run runs the replica until ctx ends. It fails only if the data directory cannot be opened at first. After a later
@@ -35,10 +36,8 @@ func (r *Replica) Run(ctx context.Context) error {
 			delay = minReopenDelay
 		}
 		r.config.Logger.Error("the replica has stopped voting", "error", failure, "retry_after", delay)
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return nil
-		case <-time.After(delay):
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // mesh holds the streams to the manager set of one epoch. Every manager dials every other, which is how it learns of
@@ -73,10 +74,8 @@ func (m *mesh) maintainStream(target *route) {
 				delay = minRedialDelay
 			}
 		}
-		select {
-		case <-m.ctx.Done():
+		if wait.Sleep(m.ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // The types that an Application exchanges with the replica.
@@ -86,7 +87,7 @@ type Replica struct {
 	status      atomic.Pointer[Status]
 	description atomic.Pointer[description]
 	// wake has room for one signal that the event loop has something to do.
-	wake chan struct{}
+	wake wait.Signal
 
 	mutex      sync.Mutex
 	nodeStatus node.Status
@@ -110,7 +111,7 @@ func New(config Config) (*Replica, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Tuning = cmp.Or(config.Tuning, node.DefaultTuning)
-	replica := &Replica{config: config, wake: make(chan struct{}, 1)}
+	replica := &Replica{config: config, wake: wait.NewSignal()}
 	replica.metrics = newMetrics(replica.description.Load)
 	replica.signatures = newSignatureCache(replica.metrics)
 	index, _ := keyDirectory{config.Keys}.FindSigningKey(trust.Current().Set())
@@ -121,10 +122,7 @@ func New(config Config) (*Replica, error) {
 
 // NotifyWork tells the replica that the pool has something new. It never blocks.
 func (r *Replica) NotifyWork() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
+	r.wake.Notify()
 }
 
 // Gossip sends gossip to the connected peers.

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // admission bounds the pending connections: those that have not yet delivered their first message.
@@ -15,7 +17,7 @@ import (
 // lock everyone out.
 type admission struct {
 	limits   *limits
-	released chan struct{}
+	released wait.Signal
 
 	mutex sync.Mutex
 	// pending holds *pendingConnection, oldest first.
@@ -28,7 +30,7 @@ type pendingConnection struct {
 }
 
 func newAdmission(limits *limits) *admission {
-	return &admission{limits: limits, released: make(chan struct{}, 1)}
+	return &admission{limits: limits, released: wait.NewSignal()}
 }
 
 // admitConnection waits for a slot, and closes connection unless release is called within handshakeTimeout.
@@ -50,10 +52,7 @@ func (a *admission) admitConnection(ctx context.Context, connection net.Conn) (r
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.pending.Remove(element)
-		select {
-		case a.released <- struct{}{}:
-		default:
-		}
+		a.released.Notify()
 	}
 }
 

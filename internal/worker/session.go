@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // session is one stream to one manager. Nothing in it is trusted. Agent.mutex guards its mutable fields.
@@ -60,10 +61,8 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		case err != nil:
 			a.recordInvalidOrder(s, err)
 			// Not reading the stream makes a flood cost its sender, through flow control, and not this worker.
-			select {
-			case <-ctx.Done():
+			if wait.Sleep(ctx, invalidOrderPenalty) != nil {
 				return
-			case <-time.After(invalidOrderPenalty):
 			}
 		}
 	}

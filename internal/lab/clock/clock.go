@@ -3,7 +3,6 @@
 package clock
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"os"
@@ -45,15 +44,6 @@ func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Micros
 
 // Sub returns t minus earlier.
 func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) * time.Microsecond }
-
-// Sleep waits for duration, with the accuracy of Go's timers, or until ctx ends.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}
 
 // Timer sleeps on a timerfd. Go's own timers fire up to 1 ms late in an idle process, because the timeout of
 // epoll_wait counts milliseconds. One goroutine at a time may sleep.

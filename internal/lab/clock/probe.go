@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"time"
+
+	"github.com/quorate/quorate/internal/wait"
 )
 
 const (
@@ -75,7 +77,7 @@ func Probe(ctx context.Context, address string, onSample func(Sample), onRunStar
 	go func() {
 		for ctx.Err() == nil {
 			_, _ = connection.Write(packet{Version: probeVersion, SentAt: Now()}.encode()) // The reference may not be up yet.
-			_ = Sleep(ctx, probeInterval)
+			_ = wait.Sleep(ctx, probeInterval)
 		}
 		_ = connection.Close()
 	}()

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -44,7 +45,7 @@ type batch struct {
 // application orders payloads and hashes them. It does not filter duplicates, so that the final check detects them.
 type application struct {
 	// committedSignal receives a value after each commit.
-	committedSignal chan struct{}
+	committedSignal wait.Signal
 	notifyWork      func()
 
 	mutex     sync.Mutex
@@ -150,10 +151,7 @@ func (a *application) setCommitted(committed state, blockCount int) {
 	for origin, pool := range a.pool {
 		a.pool[origin] = slices.DeleteFunc(pool, func(b batch) bool { return b.firstSequence < committed.Streams[origin].Count })
 	}
-	select {
-	case a.committedSignal <- struct{}{}:
-	default:
-	}
+	a.committedSignal.Notify()
 }
 
 func (*application) WriteSnapshot(written replica.State, writer io.Writer) error {

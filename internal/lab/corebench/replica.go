@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"runtime/pprof"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // listenerDescriptor is the file descriptor of the first entry of exec.Cmd.ExtraFiles.
@@ -62,7 +62,7 @@ func RunReplica(ctx context.Context) error {
 	if err := errors.Join(listenerError, keysError); err != nil {
 		return err
 	}
-	application, network := &application{committedSignal: make(chan struct{}, 1)}, transport.NewNetwork(nil)
+	application, network := &application{committedSignal: wait.NewSignal()}, transport.NewNetwork(nil)
 	member, err := replica.New(replica.Config{
 		Keys: keys, DataDirectory: config.DataDirectory, Network: network, Application: application,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
@@ -82,7 +82,7 @@ func RunReplica(ctx context.Context) error {
 
 func serveRequests(ctx context.Context, config replicaConfig, decoder *gob.Decoder, member *replica.Replica, application *application) error {
 	encoder := gob.NewEncoder(os.Stdout)
-	if err := waitUntil(ctx, func() bool { return member.GetStatus().Ready }); err != nil {
+	if err := wait.Until(ctx, pollInterval, func() bool { return member.GetStatus().Ready }); err != nil {
 		return err
 	}
 	var load Load
@@ -110,7 +110,7 @@ func serveRequests(ctx context.Context, config replicaConfig, decoder *gob.Decod
 		return err
 	}
 	var final finalResult
-	err = waitUntil(ctx, func() bool {
+	err = wait.Until(ctx, pollInterval, func() bool {
 		final.State, final.BlockCount = application.getCommitted()
 		return countPayloads(final.State.Streams) >= countPayloads(submitted)
 	})
@@ -118,15 +118,4 @@ func serveRequests(ctx context.Context, config replicaConfig, decoder *gob.Decod
 		return err
 	}
 	return encoder.Encode(final)
-}
-
-func waitUntil(ctx context.Context, condition func() bool) error {
-	for !condition() {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pollInterval):
-		}
-	}
-	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/memory"
 )
@@ -224,10 +224,8 @@ func waitUntil(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, commandInterval) != nil {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
-		case <-time.After(commandInterval):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/clock"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ type Writer struct {
 	mutex   sync.Mutex
 	pending []Record
 	// wake holds a token while pending needs a flush.
-	wake     chan struct{}
+	wake     wait.Signal
 	isClosed bool
 
 	// flushMutex guards the remaining fields.
@@ -57,7 +58,7 @@ func Create(directory string, clusterID certificate.Hash, kind Kind, name string
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{wake: make(chan struct{}, 1)}
+	w := &Writer{wake: wait.NewSignal()}
 	for number := 0; w.file == nil; number++ {
 		w.Path = filepath.Join(directory, fmt.Sprintf("%s.%d%s", name, number, fileExtension))
 		if _, err := os.Stat(w.Path + ".gz"); err == nil {
@@ -93,10 +94,7 @@ func (w *Writer) Append(record Record) {
 		record.Time = clock.Now()
 	}
 	w.pending = append(w.pending, record)
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	w.wake.Notify()
 }
 
 // Flush hands the queued records to the kernel, where they survive SIGKILL. Close reports any failure.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/internal/lab/clock"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Emulator holds the delay queues that the links of a process share. The zero value is ready to use.
@@ -89,7 +89,7 @@ func (l *Link) SetBlocked(blocked bool) {
 
 // Dial connects to address over the link. It takes one round trip, as the TCP handshake would.
 func (l *Link) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if err := clock.Sleep(ctx, l.roundTrip); err != nil {
+	if err := wait.Sleep(ctx, l.roundTrip); err != nil {
 		return nil, err
 	}
 	l.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Conditions is the state of the run. A supervisor sends all of it, as one line of JSON, after every change.
@@ -182,13 +183,13 @@ func (p *Process) applyOwnFault(ctx context.Context, id int, event trace.Event) 
 	if event.DurationMs != 0 {
 		end = start.Add(event.Duration())
 	}
-	if clock.Sleep(ctx, start.Sub(clock.Now())) != nil || end < clock.Now() {
+	if wait.Sleep(ctx, start.Sub(clock.Now())) != nil || end < clock.Now() {
 		return
 	}
 	fault := history.Fault{ID: id, Fault: event.Fault}
 	p.History.Append(history.Record{Fault: &fault})
 	p.update(func(c *Conditions) { c.Faults = append(c.Faults, fault) })
-	if clock.Sleep(ctx, end.Sub(clock.Now())) == nil {
+	if wait.Sleep(ctx, end.Sub(clock.Now())) == nil {
 		p.update(func(c *Conditions) { c.RemoveFault(id) })
 		p.History.Append(history.Record{Fault: &history.Fault{ID: id, IsEnd: true}})
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/trace"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 const (
@@ -164,7 +165,7 @@ func (m *managerPart) recordCommit(commit manager.Commit) {
 // recordSamples records a sample periodically, and whenever readiness or the number of connected workers changes.
 func (m *managerPart) recordSamples(ctx context.Context) {
 	previous, periodicCount := &history.Sample{}, 0
-	for dueAt := clock.Now(); clock.Sleep(ctx, statusPollInterval) == nil; {
+	for dueAt := clock.Now(); wait.Sleep(ctx, statusPollInterval) == nil; {
 		status, isReady := m.manager.GetStatus(), m.manager.CheckReady() == nil
 		isDue := clock.Now() >= dueAt
 		if !isDue && isReady == previous.IsReady && status.ConnectedWorkers == previous.ConnectedWorkers {

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/netem"
 	"github.com/quorate/quorate/internal/lab/plan"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 const (
@@ -119,7 +120,7 @@ func Run(ctx context.Context, options Options, identity Identity, body func(cont
 			debug.SetGCPercent(sharedHeapGCPercent)
 		}
 		background.Go(func() {
-			for ok := true; ok; ok = clock.Sleep(ctx, sampleInterval) == nil {
+			for ok := true; ok; ok = wait.Sleep(ctx, sampleInterval) == nil {
 				p.History.Append(history.Record{Sample: sampleResources()})
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // readWithRetries reads everything of kind.
@@ -61,7 +62,7 @@ func (r *replay) waitUntilSettled(ctx context.Context, isSetup bool) error {
 			}
 			previous, checkedAt = services, time.Now()
 		}
-		if err := clock.Sleep(ctx, retryInterval); err != nil {
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return err
 		}
 	}

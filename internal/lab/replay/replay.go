@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/part"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Load holds the choices about the load and its record.
@@ -205,7 +206,7 @@ func (r *replay) runPhase(ctx context.Context, closedLoop []*session) error {
 			for clock.Now() < end && ctx.Err() == nil && len(looped) > 0 {
 				index := looped[(sentCount.Add(1)-1)%int64(len(looped))]
 				if s.sendAndWait(index) == history.StatusRefused {
-					_ = clock.Sleep(ctx, retryInterval)
+					_ = wait.Sleep(ctx, retryInterval)
 				}
 			}
 		})
@@ -231,7 +232,7 @@ func (r *replay) runPhase(ctx context.Context, closedLoop []*session) error {
 func (r *replay) finish(ctx context.Context) error {
 	if !r.IsSupervised {
 		// The other replay parts may still have commands in flight.
-		if err := clock.Sleep(ctx, startDelay); err != nil {
+		if err := wait.Sleep(ctx, startDelay); err != nil {
 			return err
 		}
 	}
@@ -248,7 +249,7 @@ func (r *replay) finish(ctx context.Context) error {
 	if settleError != nil || r.options.IdleDuration == 0 {
 		return settleError
 	}
-	if err := clock.Sleep(ctx, r.options.IdleDuration); err != nil {
+	if err := wait.Sleep(ctx, r.options.IdleDuration); err != nil {
 		return err
 	}
 	r.reachStage(history.StageIdle, clock.Now())

@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // retryUntil calls attempt until it succeeds. After timeout it returns the last error.
@@ -26,7 +27,7 @@ func retryUntil(ctx context.Context, timeout time.Duration, attempt func(context
 		if err == nil {
 			return nil
 		}
-		if clock.Sleep(deadlineContext, retryInterval) != nil {
+		if wait.Sleep(deadlineContext, retryInterval) != nil {
 			return cmp.Or(ctx.Err(), fmt.Errorf("after %v: %w", timeout, err))
 		}
 	}

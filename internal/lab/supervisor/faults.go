@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // injector starts and ends the faults of the trace.
@@ -65,7 +66,7 @@ func (i *injector) startPhase(phase string) error {
 				continue
 			}
 			if phase == trace.PhaseRun {
-				if err := clock.Sleep(i.ctx, start.Add(event.At()).Sub(clock.Now())); err != nil {
+				if err := wait.Sleep(i.ctx, start.Add(event.At()).Sub(clock.Now())); err != nil {
 					return err
 				}
 			}
@@ -109,7 +110,7 @@ func (i *injector) startFault(fault history.Fault) (err error) {
 		})
 	case fault.DurationMs > 0 || damagesData || fault.Action == trace.ActionCrashTasks:
 		i.runInBackground(func() error {
-			if err := clock.Sleep(i.ctx, start.Add(fault.Duration()).Sub(clock.Now())); err != nil {
+			if err := wait.Sleep(i.ctx, start.Add(fault.Duration()).Sub(clock.Now())); err != nil {
 				return err
 			}
 			return i.update(func() error {
@@ -137,7 +138,7 @@ func (i *injector) endFaults(isSelected func(history.Fault) bool) {
 func (i *injector) finish() error {
 	i.unfinished.Wait()
 	if len(i.events) > 0 {
-		if err := clock.Sleep(i.ctx, faultTail); err != nil {
+		if err := wait.Sleep(i.ctx, faultTail); err != nil {
 			return err
 		}
 	}

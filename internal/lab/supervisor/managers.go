@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/part"
 	"github.com/quorate/quorate/internal/lab/plan"
 	"github.com/quorate/quorate/internal/lab/replay"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // managerHost stands for the machine of one manager.
@@ -164,7 +164,7 @@ func (s *supervisor) waitForManagers(ctx context.Context) error {
 		if err != nil || len(statuses) == askedCount && !slices.ContainsFunc(statuses, func(status managerStatus) bool { return !status.IsReady }) {
 			return err
 		}
-		if err := clock.Sleep(ctx, statusTimeout); err != nil {
+		if err := wait.Sleep(ctx, statusTimeout); err != nil {
 			return err
 		}
 	}

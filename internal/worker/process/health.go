@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // runHealthCheck probes a task until ctx ends, and then returns nil, or until the task is unhealthy, and then returns
@@ -31,10 +32,8 @@ func runHealthCheck(ctx context.Context, spec *api.TaskSpec, environment []strin
 		if !isCounted {
 			delay, startupInterval = startupInterval, min(2*startupInterval, maxStartupProbeInterval)
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return nil
-		case <-time.After(delay):
 		}
 		isInStartPeriod := !isHealthy && time.Now().Before(startPeriodEnd)
 		err := probeTask(ctx, spec, environment, timeout)
