@@ -45,7 +45,7 @@ type Effects struct {
 	// AccessRevoked is set if the key of an operator, a join token or a worker was removed.
 	AccessRevoked bool
 
-	secretRollCost int
+	revisionCost int
 }
 
 var emptyResultsTree = certificate.NewMerkleTree(nil)
@@ -93,8 +93,8 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 	if admitted.class != Executable {
 		return
 	}
-	// A write costs as much as the secret has consumers. The command stays executable, and goes into a later block.
-	if effects.secretRollCost > maxSecretRollCost && slices.ContainsFunc(command.Body.Operations, isSecretWrite) {
+	// The command stays executable, and goes into a later block.
+	if effects.revisionCost > maxRevisionCost && slices.ContainsFunc(command.Body.Operations, revisesStoredSpecs) {
 		return
 	}
 	s.sessions.acknowledgeResults(admitted.sessionKey, admitted.session, command.Body.AcknowledgedSequence)
@@ -109,7 +109,7 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 		result.ServiceVersions, result.LogGrant = request.serviceVersions, request.logGrant
 		effects.AccessRevoked = effects.AccessRevoked || request.accessRevoked
 	}
-	effects.secretRollCost += request.secretRollCost
+	effects.revisionCost += request.revisionCost
 	encoded := api.Encode(result)
 	effects.Results, effects.EncodedResults = append(effects.Results, result), append(effects.EncodedResults, encoded)
 	s.sessions.recordResult(admitted.sessionKey, admitted.session, command.Body, result)

@@ -15,9 +15,9 @@ const (
 	// MaxTotalSecretBytes is the largest size of all secret ciphertexts together.
 	MaxTotalSecretBytes = 256 << 20
 
-	// maxSecretRollCost is the cost, in the units of fleet.RollSecret, after which a command may write no further
-	// secret, and a block postpones further commands that write one.
-	maxSecretRollCost = 8192
+	// maxRevisionCost is the cost, in the units of fleet.GetRevisionCost, after which a command may hold no further
+	// secret write or rollback, and a block postpones further commands that hold one.
+	maxRevisionCost = 8192
 
 	maxMessageBytes = 512
 	maxTargetBytes  = 128

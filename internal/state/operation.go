@@ -13,8 +13,8 @@ type request struct {
 	signer  signer
 	// operationIndex is the operation in execution, or the one that was rejected.
 	operationIndex int
-	// secretRollCost is the work of the command's secret writes, which counts even if it is rejected.
-	secretRollCost int
+	// revisionCost is the work of the command's secret writes and rollbacks, which counts even if it is rejected.
+	revisionCost int
 
 	serviceVersions []uint64
 	logGrant        *api.LogGrant
@@ -133,6 +133,10 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	if err := s.checkSecretsWritable(request.signer, operation); err != nil {
 		return err
 	}
+	if request.revisionCost > maxRevisionCost && revisesStoredSpecs(operation) {
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
+	}
 	commandID := request.command.ID
 	switch kind := operation.GetKind().(type) {
 	case *api.Operation_ScaleService:
@@ -140,7 +144,9 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	case *api.Operation_DeployService:
 		return request.recordVersion(s.fleet.DeployService(commandID, kind.DeployService, s.resolveSecret))
 	case *api.Operation_RollbackService:
-		return request.recordVersion(s.fleet.RollbackService(commandID, kind.RollbackService, s.resolveSecret))
+		version, err := s.fleet.RollbackService(commandID, kind.RollbackService, s.resolveSecret)
+		request.revisionCost += s.fleet.GetRevisionCost(kind.RollbackService.GetName())
+		return request.recordVersion(version, err)
 	case *api.Operation_RemoveService:
 		return s.fleet.RemoveService(commandID, kind.RemoveService)
 	case *api.Operation_RebalanceService:
@@ -185,6 +191,11 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	default:
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
 	}
+}
+
+// revisesStoredSpecs reports whether the cost of operation depends on the size of stored specs, and not on its own.
+func revisesStoredSpecs(operation *api.Operation) bool {
+	return operation.GetPutSecret() != nil || operation.GetRollbackService() != nil
 }
 
 func (r *request) recordVersion(version uint64, err error) error {

@@ -122,8 +122,6 @@ func (s *State) deletePayloads(name string, versions []*api.SecretVersion) {
 	s.header.SecretBytes -= sumCiphertextBytes(versions)
 }
 
-func isSecretWrite(operation *api.Operation) bool { return operation.GetPutSecret() != nil }
-
 // checkSecretsWritable keeps all but administrators from changing secrets while a manager set is staged. Each change
 // would make the replacement split the secrets again, so a deployer could keep a stolen manager in the set.
 func (s *State) checkSecretsWritable(signer signer, operation *api.Operation) error {
@@ -142,10 +140,6 @@ func (s *State) checkSecretsWritable(signer signer, operation *api.Operation) er
 }
 
 func (s *State) putSecret(request *request, operation *api.PutSecret) error {
-	if request.secretRollCost > maxSecretRollCost {
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
-			"the command's earlier secrets have rolled more than %d services or KiB of specs: write the others in separate commands", maxSecretRollCost)
-	}
 	name := operation.GetName()
 	if err := fleet.ValidateName("secret", name); err != nil {
 		return err
@@ -197,7 +191,7 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 	s.payloads.Set(encodePayloadKey(name, version.Version), payload)
 	s.header.SecretBytes = totalBytes
 	s.secrets.Set(name, stored)
-	request.secretRollCost += s.fleet.RollSecret(request.command.ID, name, version.Version, version.Digest)
+	request.revisionCost += s.fleet.RollSecret(request.command.ID, name, version.Version, version.Digest)
 	return nil
 }
 

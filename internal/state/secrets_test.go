@@ -136,7 +136,7 @@ func TestRollingOfConsumersIsBoundedInACommandAndABlock(t *testing.T) {
 		setup = append(setup, buildDeploy(fmt.Sprint("web", index), 0, "key"))
 	}
 	c.applyOperations(setup...)
-	allowedCount := maxSecretRollCost/consumerCount + 1
+	allowedCount := maxRevisionCost/consumerCount + 1
 	puts := slices.Repeat([]*api.Operation{c.buildPutSecret("key", "two")}, allowedCount+1)
 	c.expectResult("root", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "separate commands", puts...)
 
@@ -148,4 +148,21 @@ func TestRollingOfConsumersIsBoundedInACommandAndABlock(t *testing.T) {
 	expectEqual(t, "result count", len(c.executeBlock(nil, append(commands, unrelated)...).Results), allowedCount+1)
 	expectEqual(t, "class of the postponed write", c.state.Classify(commands[allowedCount]), Executable)
 	expectEqual(t, "its code in the next block", c.executeBlock(nil, commands[allowedCount]).Results[0].Code, codeApplied)
+}
+
+func TestRollbacksOfLargeSpecsAreBoundedInACommandAndABlock(t *testing.T) {
+	const specKiB = 100
+	c := newCluster(t)
+	for _, letter := range []string{"a", "b"} {
+		deploy := buildDeploy("web", 0)
+		deploy.GetDeployService().Spec.Task.Env = []string{"A=" + strings.Repeat(letter, specKiB<<10)}
+		c.applyOperations(deploy)
+	}
+	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "web"}}}
+	allowed := slices.Repeat([]*api.Operation{rollback}, maxRevisionCost/(specKiB+1)+1)
+	c.expectResult("root", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "separate commands", append(allowed, rollback)...)
+	results := c.executeBlock(nil, c.openSession("root").buildCommand(allowed...), c.openSession("root").buildCommand(rollback)).Results
+	if len(results) != 1 || results[0].Code != codeApplied {
+		t.Fatalf("results are %v, expected only the first command to apply", results)
+	}
 }

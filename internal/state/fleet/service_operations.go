@@ -21,12 +21,6 @@ func NormalizeLabels(labels []*api.Label) ([]*api.Label, error) {
 	return sorted, rejectInvalid(err)
 }
 
-// ValidateServiceSpec returns the *Rejection with which DeployService would refuse service as invalid.
-func ValidateServiceSpec(service *api.ServiceSpec) error {
-	_, err := spec.NormalizeService(service)
-	return rejectInvalid(err)
-}
-
 // DeployService creates a service or replaces its spec, and returns its spec version.
 func (f *Fleet) DeployService(commandID certificate.Hash, operation *api.DeployService, secrets SecretResolver) (version uint64, err error) {
 	next, err := spec.NormalizeService(operation.GetSpec())
@@ -272,8 +266,20 @@ func (f *Fleet) RebalanceService(commandID certificate.Hash, operation *api.Reba
 	return nil
 }
 
+// GetRevisionCost returns the cost of having stored the current spec of a service: one, and one for each whole KiB.
+// It is 0 for an unknown service.
+func (f *Fleet) GetRevisionCost(name string) int {
+	s, err := f.findServiceByName(name)
+	if err != nil {
+		return 0
+	}
+	return measureRevisionCost(s.config.spec)
+}
+
+func measureRevisionCost(stored *api.ServiceSpec) int { return 1 + stored.SizeVT()>>10 }
+
 // RollSecret starts a rollout, to the given version, of every service whose current spec uses the secret.
-// It returns the cost: one for each service, and one for each whole KiB of its spec.
+// It returns the sum of their GetRevisionCost.
 func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint64, digest []byte) (cost int) {
 	cause := f.acceptCommand(commandID)
 	for _, consumer := range slices.Collect(f.listSecretConsumers(name)) {
@@ -285,7 +291,7 @@ func (f *Fleet) RollSecret(commandID certificate.Hash, name string, version uint
 			}
 		}
 		if !next.EqualVT(current) {
-			cost += 1 + next.SizeVT()>>10
+			cost += measureRevisionCost(next)
 			s := f.editService(consumer.getIndex())
 			f.updateSpec(s, next, cause)
 			f.bumpVersion(s)
