@@ -715,10 +715,11 @@ func (x *PeerStatus) GetSuspicion() string {
 
 // BackupRequest asks for part of the state snapshot at a recent height. Administrators only.
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	DigestOnly    bool                   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 asks only for BackupReply.certificate, which needs no quorum.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	DigestOnly    bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,9 +779,11 @@ func (x *BackupRequest) GetDigestOnly() bool {
 type BackupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 and size of the whole snapshot.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Chunk         []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Size   uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Chunk  []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The certificate of the manager's latest state, without the read wait.
+	Certificate   *CommitCertificate `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +835,13 @@ func (x *BackupReply) GetSize() uint64 {
 func (x *BackupReply) GetChunk() []byte {
 	if x != nil {
 		return x.Chunk
+	}
+	return nil
+}
+
+func (x *BackupReply) GetCertificate() *CommitCertificate {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -908,11 +918,12 @@ const file_client_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vdigest_only\x18\x03 \x01(\bR\n" +
-	"digestOnly\"O\n" +
+	"digestOnly\"\x90\x01\n" +
 	"\vBackupReply\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +
-	"\x05chunk\x18\x03 \x01(\fR\x05chunkB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x05chunk\x18\x03 \x01(\fR\x05chunk\x12?\n" +
+	"\vcertificate\x18\x04 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificateB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -961,11 +972,12 @@ var file_client_proto_depIdxs = []int32{
 	14, // 12: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
 	15, // 13: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
 	7,  // 14: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 15: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

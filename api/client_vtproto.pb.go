@@ -265,6 +265,7 @@ func (m *BackupReply) CloneVT() *BackupReply {
 	}
 	r := new(BackupReply)
 	r.Size = m.Size
+	r.Certificate = m.Certificate.CloneVT()
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -647,6 +648,9 @@ func (this *BackupReply) EqualVT(that *BackupReply) bool {
 		return false
 	}
 	if string(this.Chunk) != string(that.Chunk) {
+		return false
+	}
+	if !this.Certificate.EqualVT(that.Certificate) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1373,6 +1377,16 @@ func (m *BackupReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Certificate != nil {
+		size, err := m.Certificate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Chunk) > 0 {
 		i -= len(m.Chunk)
 		copy(dAtA[i:], m.Chunk)
@@ -1686,6 +1700,10 @@ func (m *BackupReply) SizeVT() (n int) {
 	}
 	l = len(m.Chunk)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Certificate != nil {
+		l = m.Certificate.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3619,6 +3637,42 @@ func (m *BackupReply) UnmarshalVT(dAtA []byte) error {
 			m.Chunk = append(m.Chunk[:0], dAtA[iNdEx:postIndex]...)
 			if m.Chunk == nil {
 				m.Chunk = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Certificate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Certificate == nil {
+				m.Certificate = &CommitCertificate{}
+			}
+			if err := m.Certificate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

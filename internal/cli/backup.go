@@ -24,10 +24,16 @@ func (a *app) newBackupCommand() *cobra.Command {
 func (a *app) newBackupCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create FILE", Short: "Write a verified backup while the cluster runs", Args: cobra.ExactArgs(1)}
 	waitTimeout := addWaitTimeoutFlag(command, "the download")
+	withoutQuorum := command.Flags().Bool("without-quorum", false,
+		"for a cluster that can no longer commit: take the newest state that two managers hold, which may lack the last commands")
 	command.RunE = a.withSession(func(ctx context.Context, s *session, paths []string) error {
 		ctx, cancel := context.WithTimeout(ctx, *waitTimeout)
 		defer cancel()
-		info, err := s.client.CreateBackup(ctx, paths[0])
+		writeBackup := s.client.CreateBackup
+		if *withoutQuorum {
+			writeBackup = s.client.SalvageBackup
+		}
+		info, err := writeBackup(ctx, paths[0])
 		if err != nil {
 			return err
 		}

@@ -59,6 +59,9 @@ func (b *backupFile) write(directory string, height uint64, source *state.State)
 }
 
 func (m *Manager) answerBackup(ctx context.Context, request *api.BackupRequest) (*api.BackupReply, error) {
+	if request.Height == 0 {
+		return &api.BackupReply{Certificate: m.history.getLatest().certificate}, nil
+	}
 	backup := &m.backup
 	backup.mutex.Lock()
 	defer backup.mutex.Unlock()
