@@ -25,41 +25,42 @@ const refusalWindow = 500 * time.Millisecond
 // voteFilter drops block votes between the managers. To a voter that looks the same as a liar that completes the
 // commit certificate and shows it only to a client or a worker.
 type voteFilter struct {
-	mutex      sync.Mutex
-	shouldDrop func(certificate.Checkpoint) bool
-	// deliveredView is the highest view of a delivered block vote, so no later view has a commit.
+	mutex sync.Mutex
+	// isTrigger selects the first vote to drop. The votes of all later views are dropped with it.
+	isTrigger func(certificate.Checkpoint) bool
+	// deliveredView is the highest view of a delivered block vote, so no later view has a commit. A view is delivered
+	// whole or not at all: the cluster could stall in one whose votes are partly delivered, and never cast the trigger.
 	deliveredView uint64
-	droppedViews  map[int]uint64
+	// trigger is nil until a vote is dropped.
+	trigger *api.Vote
 }
 
-func (f *voteFilter) setRule(shouldDrop func(certificate.Checkpoint) bool) {
+// setRule with nil delivers all votes again.
+func (f *voteFilter) setRule(isTrigger func(certificate.Checkpoint) bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.shouldDrop, f.droppedViews = shouldDrop, map[int]uint64{}
+	f.isTrigger, f.trigger = isTrigger, nil
 }
 
-func (f *voteFilter) wrapNetwork(index int, network transport.Network) transport.Network {
-	return hookedNetwork{network, func(stream transport.Stream) transport.Stream {
-		return &filteredStream{stream, func(message api.Message) bool { return f.shouldSend(index, message) }}
-	}}
+func (f *voteFilter) wrapNetwork(_ int, network transport.Network) transport.Network {
+	return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &filteredStream{stream, f.shouldSend} }}
 }
 
-func (f *voteFilter) shouldSend(sender int, message api.Message) bool {
+func (f *voteFilter) shouldSend(message api.Message) bool {
 	peerMessage, _ := message.(*api.PeerMessage)
 	checkpoint, err := certificate.DecodeCheckpoint(peerMessage.GetVote().GetCheckpoint())
-	if err != nil {
-		return true
-	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.shouldDrop == nil || !f.shouldDrop(checkpoint) {
-		f.deliveredView = max(f.deliveredView, checkpoint.View)
+	if err != nil || checkpoint.View <= f.deliveredView {
 		return true
 	}
-	if int(peerMessage.Vote.Signer) == sender {
-		f.droppedViews[sender] = max(f.droppedViews[sender], checkpoint.View)
+	if f.trigger == nil && f.isTrigger != nil && f.isTrigger(checkpoint) {
+		f.trigger = peerMessage.Vote
 	}
-	return false
+	if f.trigger == nil {
+		f.deliveredView = checkpoint.View
+	}
+	return f.trigger == nil
 }
 
 // waitForVoter returns the index of a manager whose block vote cannot commit while the rule is set.
@@ -67,13 +68,11 @@ func (f *voteFilter) waitForVoter(cluster *testcluster.Cluster) (voter int) {
 	cluster.WaitUntil(func(context.Context) error {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		for index, view := range f.droppedViews {
-			if view > f.deliveredView {
-				voter = index
-				return nil
-			}
+		if f.trigger == nil {
+			return fmt.Errorf("no block vote above view %d was dropped", f.deliveredView)
 		}
-		return fmt.Errorf("no block vote above view %d was dropped", f.deliveredView)
+		voter = int(f.trigger.Signer)
+		return nil
 	})
 	return voter
 }
