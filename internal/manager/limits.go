@@ -57,6 +57,10 @@ const (
 
 	// A worker stream is read no faster than this many messages a second.
 	workerMessagesPerSecond = 500
+	// Pushes wait while 1/orderWindowDivisor of the workers, and at least minOrderWindow, have an unacknowledged order.
+	// That bounds the queue on the manager's link, and a lost region, a quarter of the fleet, does not fill the window.
+	orderWindowDivisor = 3
+	minOrderWindow     = 2048
 	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.
 	maxWorkerRequests = 64
 	// maxWorkerRelays bounds the relayed requests that one worker has not answered.

@@ -76,6 +76,7 @@ type Manager struct {
 
 	commits        commitQueue
 	changedWorkers workerSet
+	orderWindow    orderWindow
 	// Each signal wakes one of the loops that Run starts.
 	receiptSignal, orderSignal, reportSignal, statusSignal signal
 }
@@ -117,6 +118,7 @@ func New(config Config) (*Manager, error) {
 		workers:       newWorkerRegistry(),
 		receiptSignal: newSignal(),
 		orderSignal:   newSignal(),
+		orderWindow:   orderWindow{released: newSignal()},
 		reportSignal:  newSignal(),
 		statusSignal:  newSignal(),
 	}

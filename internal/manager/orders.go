@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -35,19 +36,63 @@ func (s *workerSet) drain() []uint32 {
 	return slices.Collect(maps.Keys(indexes))
 }
 
-// runOrderLoop pushes changed assignments. If it falls behind, a worker gets only its newest one.
+// orderWindow counts the streams whose last order is unacknowledged.
+type orderWindow struct {
+	streamCount atomic.Int64
+	released    signal
+}
+
+// update counts or releases worker. The caller holds its orderMutex.
+func (o *orderWindow) update(worker *workerStream) {
+	wasInWindow := worker.isInWindow
+	worker.isInWindow = !worker.isClosed && worker.acknowledgedChangeCounter < worker.sentChangeCounter
+	switch {
+	case worker.isInWindow && !wasInWindow:
+		o.streamCount.Add(1)
+	case wasInWindow && !worker.isInWindow:
+		o.streamCount.Add(-1)
+		o.released.notify()
+	}
+}
+
+// remove releases a stream that has ended.
+func (o *orderWindow) remove(worker *workerStream) {
+	worker.orderMutex.Lock()
+	defer worker.orderMutex.Unlock()
+	worker.isClosed = true
+	o.update(worker)
+}
+
+// waitForCapacity returns how many more streams fit the window of a fleet of workerCount, or 0 if ctx ends first.
+func (o *orderWindow) waitForCapacity(ctx context.Context, workerCount int) int {
+	for {
+		if free := max(minOrderWindow, workerCount/orderWindowDivisor) - int(o.streamCount.Load()); free > 0 {
+			return free
+		}
+		if !o.released.wait(ctx) {
+			return 0
+		}
+	}
+}
+
+// runOrderLoop pushes changed assignments, as fast as the workers acknowledge them. If it falls behind, a worker gets
+// only its newest one.
 func (m *Manager) runOrderLoop(ctx context.Context) {
 	for m.orderSignal.wait(ctx) {
 		if !m.history.getLatest().isAnswerable() {
 			continue
 		}
-		processChunks(m.changedWorkers.drain(), func(indexes []uint32) {
-			for _, index := range indexes {
-				if worker := m.workers.find(index); worker != nil {
-					m.pushOrder(worker)
+		for pending := m.changedWorkers.drain(); len(pending) > 0 && ctx.Err() == nil; {
+			count := min(len(pending), m.orderWindow.waitForCapacity(ctx, m.workers.count()))
+			processChunks(pending[:count], func(indexes []uint32) {
+				for _, index := range indexes {
+					if worker := m.workers.find(index); worker != nil {
+						m.pushOrder(worker)
+					}
 				}
-			}
-		})
+			})
+			pending = pending[count:]
+		}
 	}
 }
 
@@ -69,17 +114,21 @@ func (m *Manager) pushOrder(worker *workerStream) {
 		return
 	}
 	worker.stream.Send(&api.WorkerResponse{Order: worker.buildOrder(committed)})
+	m.orderWindow.update(worker)
 	m.metrics.orders.Inc()
 }
 
-// acknowledgeOrder records that the worker has acted on changeCounter, and reports whether a push was held.
-func (w *workerStream) acknowledgeOrder(changeCounter uint64) bool {
-	w.orderMutex.Lock()
-	defer w.orderMutex.Unlock()
-	w.acknowledgedChangeCounter = max(w.acknowledgedChangeCounter, changeCounter)
-	wasHeld := w.isOrderHeld
-	w.isOrderHeld = false
-	return wasHeld
+// acknowledgeOrder records that worker has acted on changeCounter, and queues a push that was held.
+func (m *Manager) acknowledgeOrder(worker *workerStream, changeCounter uint64) {
+	worker.orderMutex.Lock()
+	defer worker.orderMutex.Unlock()
+	worker.acknowledgedChangeCounter = max(worker.acknowledgedChangeCounter, changeCounter)
+	m.orderWindow.update(worker)
+	if worker.isOrderHeld {
+		worker.isOrderHeld = false
+		m.changedWorkers.add(worker.index)
+		m.orderSignal.notify()
+	}
 }
 
 // canReceiveOrder reports whether committed is of the stream's epoch and still has the worker at its index.

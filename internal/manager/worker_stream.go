@@ -33,6 +33,8 @@ type workerStream struct {
 	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
 	// isOrderHeld is set while a push waits for an acknowledgement.
 	isOrderHeld bool
+	// isInWindow and isClosed belong to orderWindow.
+	isInWindow, isClosed bool
 }
 
 // workerRegistry holds the newest stream of each worker.
@@ -100,6 +102,7 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 	}
 	m.workers.add(worker)
 	defer m.workers.remove(worker)
+	defer m.orderWindow.remove(worker)
 	// closeInvalidStreams may have run between the authorization and the registration.
 	if _, err := m.findWorker(key); err != nil || m.replica.GetStatus().Trust.Current().Epoch() != worker.epoch {
 		return errStreamOutdated
@@ -135,9 +138,7 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 			return err
 		}
 		m.reportSignal.notify()
-		if worker.acknowledgeOrder(request.Status.ChangeCounter) {
-			m.pushOrder(worker)
-		}
+		m.acknowledgeOrder(worker, request.Status.ChangeCounter)
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		m.metrics.heartbeats.Inc()
@@ -169,6 +170,7 @@ func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream
 	if reply := m.confirmLease(worker, heartbeat); reply != nil && worker.canReceiveOrder(committed) {
 		worker.sentSpecs = nil
 		worker.stream.Send(&api.WorkerResponse{Heartbeat: reply, Order: worker.buildOrder(committed)})
+		m.orderWindow.update(worker)
 	}
 }
 

@@ -1,0 +1,34 @@
+package manager
+
+import (
+	"context"
+	"testing"
+)
+
+func TestOrderWindowBoundsUnacknowledgedStreams(t *testing.T) {
+	const workerCount = 2 * minOrderWindow * orderWindowDivisor
+	m := &Manager{orderWindow: orderWindow{released: newSignal()}}
+	endedContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	expectCapacity := func(expected int) {
+		t.Helper()
+		if capacity := m.orderWindow.waitForCapacity(endedContext, workerCount); capacity != expected {
+			t.Fatalf("the capacity is %d, expected %d", capacity, expected)
+		}
+	}
+	streams := make([]workerStream, 2*minOrderWindow)
+	for index := range streams {
+		streams[index].sentChangeCounter = 2
+		m.orderWindow.update(&streams[index])
+	}
+	expectCapacity(0)
+	m.acknowledgeOrder(&streams[0], 1)
+	expectCapacity(0)
+	m.acknowledgeOrder(&streams[0], 2)
+	m.orderWindow.remove(&streams[0])
+	expectCapacity(1)
+	// A push may race with the end of its stream.
+	m.orderWindow.remove(&streams[1])
+	m.orderWindow.update(&streams[1])
+	expectCapacity(2)
+}
