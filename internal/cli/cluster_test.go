@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,32 +20,6 @@ import (
 
 // These tests need managers that misbehave, so they run in this process instead of in a script.
 
-// editingNetwork lets a test change what a manager sends to clients.
-type editingNetwork struct {
-	transport.Network
-	edit func(*api.ClientResponse)
-}
-
-func (n editingNetwork) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler transport.Handler) error {
-	return n.Network.Serve(ctx, listener, getKey, func(ctx context.Context, channel transport.Channel, stream transport.Stream) {
-		handler(ctx, channel, &editingStream{stream, n.edit})
-	})
-}
-
-type editingStream struct {
-	transport.Stream
-	edit func(*api.ClientResponse)
-}
-
-func (s editingStream) Send(message api.Message) {
-	if response, isResponse := message.(*api.ClientResponse); isResponse {
-		response = response.CloneVT()
-		s.edit(response)
-		message = response
-	}
-	s.Stream.Send(message)
-}
-
 // runCommand runs a command line as the administrator, requires its exit code, and returns its standard output.
 func runCommand(t *testing.T, cluster *testcluster.Cluster, expectedCode int, arguments ...string) string {
 	t.Helper()
@@ -61,7 +34,7 @@ func runCommand(t *testing.T, cluster *testcluster.Cluster, expectedCode int, ar
 func TestUnknownOutcomeIsResolvedByCommandStatus(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(_ int, network transport.Network) transport.Network {
-		return editingNetwork{network, func(response *api.ClientResponse) { response.Receipts, response.ExecutedCommands = nil, nil }}
+		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) { response.Receipts, response.ExecutedCommands = nil, nil })
 	}})
 	output := runCommand(t, cluster, exitUnknown, "--format", "json", "--timeout", "5s", "service", "create", "--name", "web", "nginx")
 	var document struct {
@@ -99,11 +72,11 @@ func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {
 	t.Parallel()
 	var claims atomic.Pointer[api.ManagerStatus]
 	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
-		return editingNetwork{network, func(response *api.ClientResponse) {
+		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
 			if index == 3 && response.Status != nil {
 				response.Status = claims.Load()
 			}
-		}}
+		})
 	}})
 	genuine, forged := signConflictingVotes(t, cluster, 3, 3), signConflictingVotes(t, cluster, 3, 0)
 	claims.Store(&api.ManagerStatus{

@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/worker"
@@ -37,7 +38,7 @@ func readDesiredState(t *testing.T, reader *client.Client) *api.QueryResult {
 	t.Helper()
 	read := func(kind api.QueryKind) *api.QueryResult {
 		result, _, err := reader.Read(t.Context(), &api.Query{Kind: kind})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return result
 	}
 	state := &api.QueryResult{Operators: read(api.QueryKind_QUERY_KIND_OPERATORS).Operators}
@@ -61,15 +62,15 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 1, ProcessDriver: true, AllowCommands: true})
 	directory := filepath.Dir(cluster.AdminConfigPath)
-	requireNoError(t, cluster.Client.PutSecret(t.Context(), "password", []byte(secretValue), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, cluster.Client.PutSecret(t.Context(), "password", []byte(secretValue), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	replaced := cluster.Managers[3]
-	requireNoError(t, cluster.Client.ReplaceManager(t.Context(), client.ReplaceOptions{
+	require.NoError(t, cluster.Client.ReplaceManager(t.Context(), client.ReplaceOptions{
 		OldName: replaced.Identity.Name, Newcomer: cluster.AddNewcomer().Identity, RecoveryKey: recoveryKey,
 	}))
 	replaced.Stop()
-	requireNoError(t, os.RemoveAll(filepath.Dir(replaced.KeyDirectory)))
+	require.NoError(t, os.RemoveAll(filepath.Dir(replaced.KeyDirectory)))
 
 	// Over 1 MiB of blocks causes a snapshot. The padding compresses well.
 	for revision := range 12 {
@@ -85,8 +86,8 @@ func TestGenerateFixture(t *testing.T) {
 	runQuorate(t, "--config", cluster.AdminConfigPath, "--receipt-dir", directory, "service", "scale", "padded=0")
 	runQuorate(t, "--config", cluster.AdminConfigPath, "backup", "create", filepath.Join(directory, backupFile))
 	expected, err := protojson.Marshal(readDesiredState(t, cluster.Client))
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, expectedFile), expected, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, expectedFile), expected, 0o600))
 
 	cluster.Workers[0].Stop()
 	for _, member := range cluster.Managers {
@@ -121,9 +122,9 @@ func checkFixture(t *testing.T, directory string) {
 	runQuorate(t, "--config", configPath, "backup", "verify", filepath.Join(directory, backupFile))
 	runQuorate(t, "--config", configPath, "receipt", "verify", findPaths(t, directory, "*.receipt")[0])
 	config, err := client.LoadConfig(configPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = bootstrap.LoadRecoveryKey(filepath.Join(directory, bootstrap.RecoveryKeyFile), config.Trust)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	log := createLog(t)
 	t.Cleanup(func() {
@@ -134,22 +135,22 @@ func checkFixture(t *testing.T, directory string) {
 	logger := slog.New(slog.NewTextHandler(log, nil))
 	managers, dial := startRecordedManagers(t, directory, config, logger)
 	admin, err := client.Dial(t.Context(), config, client.WithDialer(dial), client.WithReadyTimeout(testcluster.Timeout))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer admin.Close()
 	for _, instance := range managers {
 		waitUntil(t, instance.CheckReady)
 	}
 	content, err := os.ReadFile(filepath.Join(directory, expectedFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := &api.QueryResult{}
-	requireNoError(t, protojson.Unmarshal(content, expected))
+	require.NoError(t, protojson.Unmarshal(content, expected))
 	if actual := readDesiredState(t, admin); !actual.EqualVT(expected) {
 		t.Fatalf("the state is %.2000s, expected %.2000s", actual, expected)
 	}
 
 	// The recorded task has died. Its replacement needs the ledger, a commit, and the managers' shares of the secret.
 	recordedTasks, err := admin.ListTasks(t.Context(), "reader")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	startRecordedWorker(t, findPaths(t, directory, "workers", "*")[0], dial, logger)
 	waitUntil(t, func() error {
 		err := errors.New("no new task has printed the secret")
@@ -169,7 +170,7 @@ func startRecordedManagers(t *testing.T, directory string, config client.Config,
 	listeners := map[string]net.Listener{}
 	for _, member := range members {
 		listener, err := bootstrap.ListenOnLoopback()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		listeners[member.Address] = listener
 	}
@@ -185,7 +186,7 @@ func startRecordedManagers(t *testing.T, directory string, config client.Config,
 			KeyDirectory: filepath.Join(directory, member.Name, "keys"), DataDirectory: filepath.Join(directory, member.Name, "data"),
 			Listener: listeners[member.Address], Network: transport.NewNetwork(dial), Logger: logger.With("manager", member.Name),
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		runInBackground(t, instance.Run)
 		managers = append(managers, instance)
 	}
@@ -194,19 +195,19 @@ func startRecordedManagers(t *testing.T, directory string, config client.Config,
 
 func startRecordedWorker(t *testing.T, directory string, dial transport.DialFunc, logger *slog.Logger) {
 	secretsDirectory, err := os.MkdirTemp("/dev/shm", "quorate-test-")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tasks, err := process.Open(process.Config{
 		Directory: bootstrap.GetTaskDirectory(directory), AllowCommands: true, SecretsDirectory: secretsDirectory, Logger: logger,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
-		requireNoError(t, errors.Join(tasks.StopAll(context.Background()), tasks.Close(), os.RemoveAll(secretsDirectory)))
+		require.NoError(t, errors.Join(tasks.StopAll(context.Background()), tasks.Close(), os.RemoveAll(secretsDirectory)))
 	})
 	identity, err := bootstrap.LoadWorker(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	agent, err := worker.New(worker.Config{
 		Key: identity.Key, Trust: identity.Trust, DataDirectory: directory, Driver: tasks, Network: transport.NewNetwork(dial), Logger: logger,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	runInBackground(t, agent.Run)
 }

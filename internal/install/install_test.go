@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quorate/quorate/internal/require"
 )
 
 // The two tests build with the same flags and run in sequence, so that the second finds the build cache filled.
@@ -27,7 +29,7 @@ func TestPackageRunsMainJob(t *testing.T) {
 	binaryPath := filepath.Join(root, "usr/bin/quorate")
 
 	binary, err := elf.Open(binaryPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer binary.Close()
 	if slices.ContainsFunc(binary.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_INTERP }) {
 		t.Error("the binary is linked dynamically")
@@ -49,14 +51,14 @@ func TestPackageRunsMainJob(t *testing.T) {
 // checkUnit requires that the binary accepts the unit's flags and that systemd, if it is installed, accepts the unit.
 func checkUnit(s shell, unitPath, binaryPath string) {
 	unit, err := os.ReadFile(unitPath)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	match := regexp.MustCompile(`(?m)^ExecStart=/usr/bin/quorate (.*) \$\w+$`).FindSubmatch(unit)
 	if match == nil {
 		s.t.Fatalf("%s does not start /usr/bin/quorate", unitPath)
 	}
 	s.runProgram(binaryPath, append(strings.Fields(string(match[1])), "--help")...)
 	if _, err := exec.LookPath("systemd-analyze"); err == nil {
-		requireNoError(s.t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(string(unit), "/usr/bin/quorate", binaryPath)), 0o644))
+		require.NoError(s.t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(string(unit), "/usr/bin/quorate", binaryPath)), 0o644))
 		if output := s.runProgram("systemd-analyze", "verify", "--man=no", unitPath); strings.Contains(output, filepath.Base(unitPath)) {
 			s.t.Errorf("systemd-analyze warns: %s", output)
 		}
@@ -65,7 +67,7 @@ func checkUnit(s shell, unitPath, binaryPath string) {
 
 func TestCloneRunsMainJob(t *testing.T) {
 	root, err := filepath.Abs(repositoryRoot)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
 		t.Skip("the source is not a git checkout")
 	}
@@ -73,7 +75,7 @@ func TestCloneRunsMainJob(t *testing.T) {
 	shell{t: t, directory: directory}.runProgram("git", "clone", "--quiet", "--depth=1", "file://"+root, "clone")
 	clone := shell{t, filepath.Join(directory, "clone"), []string{"CGO_ENABLED=0", "GOBIN=" + directory}}
 	clone.runProgram("go", "install", "-trimpath", "./cmd/quorate")
-	requireNoError(t, os.RemoveAll(clone.directory))
+	require.NoError(t, os.RemoveAll(clone.directory))
 	runMainJob(t, filepath.Join(directory, "quorate"))
 }
 
@@ -106,14 +108,14 @@ var sleepingProcessPattern = regexp.MustCompile(`^\d+ \(sleep\) [^ZX] (\d+) `)
 func listSleepingChildren(t *testing.T, pidPattern string) []string {
 	isParent := map[string]bool{}
 	pidPaths, err := filepath.Glob(pidPattern)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range pidPaths {
 		pid, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isParent[strings.TrimSpace(string(pid))] = true
 	}
 	statPaths, err := filepath.Glob("/proc/[0-9]*/stat")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return slices.DeleteFunc(statPaths, func(path string) bool {
 		stat, _ := os.ReadFile(path) // The process may have exited.
 		match := sleepingProcessPattern.FindSubmatch(stat)

@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 )
 
@@ -23,9 +24,9 @@ type alertRule struct{ Alert, Expr string }
 
 func loadAlertRules(t *testing.T) (rules []alertRule) {
 	content, err := os.ReadFile(filepath.Join(rulesDirectory, "alerts.yml"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var file struct{ Groups []struct{ Rules []alertRule } }
-	requireNoError(t, yaml.Unmarshal(content, &file))
+	require.NoError(t, yaml.Unmarshal(content, &file))
 	for _, group := range file.Groups {
 		rules = append(rules, group.Rules...)
 	}
@@ -63,16 +64,16 @@ func TestPrometheusScrapesEveryMetricOfTheRules(t *testing.T) {
 	workerAddress := startDaemon("worker", "--driver", "memory", "--data-dir", cluster.Workers[0].DataDirectory)
 
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), fmt.Appendf(nil, `
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), fmt.Appendf(nil, `
 global: {scrape_interval: 2s}
 scrape_configs:
   - {job_name: quorate-managers, static_configs: [targets: ["%s"]]}
   - {job_name: quorate-workers, static_configs: [targets: [%q]]}
 `, strings.Join(managerAddresses, `", "`), workerAddress), 0o600))
 	listener, err := bootstrap.ListenOnLoopback()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	address := listener.Addr().String()
-	requireNoError(t, listener.Close())
+	require.NoError(t, listener.Close())
 	shell{t: t, directory: directory}.startProgram("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 
 	waitForSeries := func(expression string, isExpected bool) {

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/worker"
 )
@@ -72,14 +73,14 @@ func startStableService(t *testing.T, cluster *testcluster.Cluster) []*api.TaskI
 	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "stable", Replicas: new(uint32(stableReplicas)), Task: &api.TaskSpec{Image: "nginx"}}))
 	cluster.WaitForService("stable", stableReplicas)
 	tasks, err := cluster.Client.ListTasks(t.Context(), "stable")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return tasks
 }
 
 func requireStableTasks(t *testing.T, cluster *testcluster.Cluster, reader *client.Client, expected []*api.TaskInfo) {
 	t.Helper()
 	tasks, err := reader.ListTasks(t.Context(), "stable")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.EqualFunc(tasks, expected, (*api.TaskInfo).EqualVT) {
 		t.Errorf("the tasks are %v, expected %v", tasks, expected)
 	}
@@ -109,7 +110,7 @@ func TestRollingRestartUnderLoadRefusesNoCommand(t *testing.T) {
 	load.waitForProgress(t)
 	load.stop()
 	services, err := cluster.Client.ListServices(t.Context(), "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expectedCount := int(load.appliedCount.Load()) + 1; len(services) != expectedCount {
 		t.Errorf("the cluster has %d services, expected %d", len(services), expectedCount)
 	}
@@ -120,7 +121,7 @@ func TestBackupUnderLoadRestoresWhole(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 3})
 	stableTasks := startStableService(t, cluster)
-	requireNoError(t, cluster.Client.PutSecret(t.Context(), "password", []byte(secretValue), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, cluster.Client.PutSecret(t.Context(), "password", []byte(secretValue), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 	load := startLoad(t, cluster)
 	load.waitForProgress(t)
 	acknowledgedCount := int(load.appliedCount.Load())
@@ -149,7 +150,7 @@ func TestBackupUnderLoadRestoresWhole(t *testing.T) {
 
 	for _, member := range cluster.Workers {
 		member.Stop()
-		requireNoError(t, worker.SaveTrust(member.DataDirectory, config.Trust))
+		require.NoError(t, worker.SaveTrust(member.DataDirectory, config.Trust))
 		member.Start()
 		waitUntil(t, member.CheckReady)
 	}
@@ -166,12 +167,12 @@ func restoreBackup(t *testing.T, cluster *testcluster.Cluster, backupPath string
 	var directoryFlags [certificate.ManagerCount][]string
 	for index := range directoryFlags {
 		listener, err := bootstrap.ListenOnLoopback()
-		requireNoError(t, err)
-		requireNoError(t, listener.Close())
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
 		name := fmt.Sprint("restored", index)
 		prefix := filepath.Join(directory, name)
 		identity := runQuorate(t, "manager", "keygen", "--key-dir", prefix+"-keys", "--name", name, "--address", listener.Addr().String())
-		requireNoError(t, os.WriteFile(prefix+".identity", identity, 0o600))
+		require.NoError(t, os.WriteFile(prefix+".identity", identity, 0o600))
 		identityPaths = append(identityPaths, prefix+".identity")
 		directoryFlags[index] = []string{"--key-dir", prefix + "-keys", "--data-dir", prefix + "-data"}
 	}
@@ -184,6 +185,6 @@ func restoreBackup(t *testing.T, cluster *testcluster.Cluster, backupPath string
 	}
 	runQuorate(t, restore...)
 	config, err := client.LoadConfig(filepath.Join(directory, bootstrap.AdminConfigFile))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return config
 }

@@ -15,17 +15,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cli"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 )
 
 const repositoryRoot = "../.."
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func skipWithoutPrograms(t *testing.T, names ...string) {
 	t.Helper()
@@ -77,7 +71,7 @@ func (s shell) startProgram(name string, arguments ...string) (log *logFile, sto
 	log = createLog(s.t)
 	command := s.newCommand(name, arguments...)
 	command.Stdout, command.Stderr = log.File, log.File
-	requireNoError(s.t, command.Start())
+	require.NoError(s.t, command.Start())
 	stop = sync.OnceFunc(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit.
 		if err := command.Wait(); err != nil {
@@ -95,14 +89,14 @@ type logFile struct {
 
 func createLog(t *testing.T) *logFile {
 	file, err := os.Create(filepath.Join(t.TempDir(), "output.log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = file.Close() })
 	return &logFile{file, t}
 }
 
 func (l *logFile) readText() string {
 	content, err := os.ReadFile(l.Name())
-	requireNoError(l.t, err)
+	require.NoError(l.t, err)
 	return string(content)
 }
 

@@ -15,22 +15,16 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func createStore(t *testing.T, fs vfs.FS, seed byte) *Store {
 	t.Helper()
 	_, err := CreateFS(fs, "keys", "m1", "127.0.0.1:1", rand.NewChaCha8([32]byte{seed}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := OpenFS(fs, "keys")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -45,7 +39,7 @@ func TestCreatedKeysArePrivateAndUsable(t *testing.T) {
 		t.Errorf("Open returned %v, expected os.ErrNotExist", err)
 	}
 	identity, err := Create(directory, "m1", "127.0.0.1:1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := Create(directory, "m2", "127.0.0.1:2"); !errors.Is(err, os.ErrExist) {
 		t.Errorf("the second Create returned %v, expected os.ErrExist", err)
 	}
@@ -55,15 +49,15 @@ func TestCreatedKeysArePrivateAndUsable(t *testing.T) {
 		}
 	}
 	store, err := Open(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keys, scope := store.GetOldestKeys(), certificate.Scope{Domain: certificate.DomainReport}
 	if !keys.Identity.EqualVT(identity) || !certificate.PublicKey(identity.SigningKey).Verify(scope, nil, keys.Signing.Sign(scope, nil)) {
 		t.Errorf("the opened keys do not match identity %v", identity)
 	}
 	sealingKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(identity.SealingKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sealed, err := hpke.Seal(sealingKey, hpke.HKDFSHA256(), hpke.AES256GCM(), nil, []byte("share"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if opened, err := hpke.Open(keys.Sealing, hpke.HKDFSHA256(), hpke.AES256GCM(), nil, sealed); string(opened) != "share" {
 		t.Errorf("hpke.Open returned %q and %v", opened, err)
 	}
@@ -75,7 +69,7 @@ func TestKeyRotationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 	checkImages := func() {
 		for _, percent := range []int{0, 50, 100} {
 			store, err := OpenFS(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), "keys")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, keys := range required {
 				if !hasKeys(store, keys) {
 					t.Fatalf("the keys generated in epoch %d are lost", keys.stored.GeneratedInEpoch)
@@ -95,18 +89,18 @@ func TestKeyRotationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 	}))
 	for epoch := uint64(1); epoch <= 3; epoch++ {
 		store, err := OpenFS(fs, "keys")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		previous := store.GetOldestKeys()
 		next, err := store.GetNextKeys(epoch)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		required = append(required, next)
 		store, err = OpenFS(fs, "keys")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if again, err := store.GetNextKeys(epoch); err != nil || !again.Identity.EqualVT(next.Identity) || again.Identity.EqualVT(previous.Identity) {
 			t.Fatalf("GetNextKeys(%d) after a restart returned other keys, or error %v", epoch, err)
 		}
 		required = []*Keys{next}
-		requireNoError(t, store.EraseKeysBefore(next))
+		require.NoError(t, store.EraseKeysBefore(next))
 		erased = append(erased, previous)
 		checkImages()
 		if _, err := store.GetNextKeys(epoch - 1); err == nil || store.EraseKeysBefore(previous) == nil {
@@ -119,7 +113,7 @@ func TestDamagedKeyFileNeverYieldsOtherKeys(t *testing.T) {
 	fs := vfs.NewMem()
 	expected := createStore(t, fs, 1).GetOldestKeys().Identity
 	content, err := storage.ReadFile(fs, "keys/"+keyFileName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range content {
 		damaged := bytes.Clone(content)
 		damaged[index] ^= 1
@@ -139,11 +133,11 @@ func TestTrustIsSavedAndLoaded(t *testing.T) {
 		set.Managers = append(set.Managers, store.GetOldestKeys().Identity)
 	}
 	trust, err := certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := store.LoadTrust(); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("LoadTrust returned %v, expected os.ErrNotExist", err)
 	}
-	requireNoError(t, store.SaveTrust(trust))
+	require.NoError(t, store.SaveTrust(trust))
 	if loaded, err := store.LoadTrust(); err != nil || loaded.ClusterID() != trust.ClusterID() {
 		t.Errorf("LoadTrust returned another cluster, or error %v", err)
 	}

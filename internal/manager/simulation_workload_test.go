@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/simulation"
 	"github.com/quorate/quorate/internal/state"
 )
@@ -47,20 +48,13 @@ type stateWorkload struct {
 	counts          map[string]int
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // initialize starts from a state with a running clock, so that every command is executable when its turn comes.
 func (w *stateWorkload) initialize(trust *certificate.Trust, random *rand.Rand) simulation.Workload {
 	var block state.Block
 	for signer := range certificate.ManagerCount {
 		block.Reports = append(block.Reports, state.Report{Signer: signer, Body: &api.Report{Sequence: genesisReportSequence, ClockMs: simulatedStart.UnixMilli()}})
 	}
-	genesis, _ := requireValue(state.New(trust)).Execute(block)
+	genesis, _ := require.Value(state.New(trust)).Execute(block)
 	*w = stateWorkload{
 		random: random, genesis: genesis, newest: genesis, snapshotDigests: map[[2]uint64][sha256.Size]byte{}, counts: map[string]int{},
 		session: state.SessionKey{Signer: simulation.GetAdministratorKey().Public(), ExpiresAtMs: simulatedStart.Add(time.Hour / 2).UnixMilli()},
@@ -75,7 +69,7 @@ func (w *stateWorkload) CreateCommand(now time.Time) simulation.Command {
 	} else if w.random.IntN(4) == 0 {
 		operations = append(operations, w.drawOperation())
 	}
-	managers := requireValue(certificate.NewManagers(w.genesis.ClusterID(), w.newest.Managers()))
+	managers := require.Value(certificate.NewManagers(w.genesis.ClusterID(), w.newest.Managers()))
 	return w.signSubmission(managers, operations, func() *api.Report { return w.drawReport(now) })
 }
 
@@ -98,7 +92,7 @@ func (w *stateWorkload) CreateHandover(now time.Time, current *certificate.Manag
 func (w *stateWorkload) signSubmission(managers *certificate.Managers, operations []*api.Operation, buildReport func() *api.Report) *submission {
 	clusterID, sequence := managers.ClusterID(), uint64(len(w.commandIDs)+1)
 	executedSequence := uint64(len(w.results))
-	signed := &submission{epoch: managers.Epoch(), command: requireValue(state.DecodeCommand(clusterID, certificate.SignCommand(simulation.GetAdministratorKey(), &api.Command{
+	signed := &submission{epoch: managers.Epoch(), command: require.Value(state.DecodeCommand(clusterID, certificate.SignCommand(simulation.GetAdministratorKey(), &api.Command{
 		ClusterId: clusterID[:], SignerKey: w.session.Signer[:], SessionId: w.session.ID[:], SessionExpiresAtMs: w.session.ExpiresAtMs,
 		Sequence: sequence, AcknowledgedSequence: executedSequence, Operations: operations,
 	})))}

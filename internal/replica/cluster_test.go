@@ -20,6 +20,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/simulation/ledger"
 	"github.com/quorate/quorate/internal/transport"
 )
@@ -82,13 +83,6 @@ type testCluster struct {
 	snapshotBytes int
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestCluster(t testing.TB) *testCluster {
 	cluster := &testCluster{t: t, tuning: node.DefaultTuning, snapshotBytes: 10_000}
 	set := &api.ManagerSet{Epoch: 1}
@@ -97,10 +91,10 @@ func newTestCluster(t testing.TB) *testCluster {
 	}
 	var err error
 	cluster.trust, err = certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, manager := range cluster.managers {
-		requireNoError(t, manager.keys.SaveTrust(cluster.trust))
-		requireNoError(t, Init(manager.keys, manager.dataDirectory))
+		require.NoError(t, manager.keys.SaveTrust(cluster.trust))
+		require.NoError(t, Init(manager.keys, manager.dataDirectory))
 	}
 	return cluster
 }
@@ -111,9 +105,9 @@ func (c *testCluster) addManager() *testManager {
 	manager.wrapConnection = func(connection net.Conn) net.Conn { return connection }
 	var err error
 	manager.identity, err = keystore.Create(filepath.Join(directory, "keys"), name, name+":1")
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	manager.keys, err = keystore.Open(filepath.Join(directory, "keys"))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { manager.stop() })
 	c.managers = append(c.managers, manager)
 	return manager
@@ -144,7 +138,7 @@ func (c *testCluster) startManagers(indexes ...int) {
 	for _, index := range indexes {
 		manager := c.managers[index]
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		listener = wrappingListener{listener, manager.wrapConnection}
 		network := transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := c.dialManager(ctx, address)
@@ -163,7 +157,7 @@ func (c *testCluster) startManagers(indexes ...int) {
 			Keys: manager.keys, DataDirectory: manager.dataDirectory, Network: network, Application: manager.application,
 			Logger: logger, Metrics: manager.registry, FS: manager.fs, Tuning: c.tuning,
 		})
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		c.addresses.Store(manager.identity.Address, listener.Addr().String())
 		ctx, cancel := context.WithCancel(context.Background())
 		var group sync.WaitGroup

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -34,7 +35,7 @@ func TestOversizedStatementsAreNeitherHashedNorCached(t *testing.T) {
 		{Checkpoint: make([]byte, 1<<20), Signatures: buildForgedSignatures(4)},
 		{Checkpoint: new(certificate.Checkpoint).Encode(), Signatures: []*api.Signature{{Signature: make([]byte, 1<<20)}}},
 	} {
-		requireNoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &api.PeerMessage{Commit: commit}))
+		require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &api.PeerMessage{Commit: commit}))
 	}
 	if count := len(target.loop.replica.signatures.current); count != 0 {
 		t.Errorf("the cache has %d verdicts, expected none", count)
@@ -57,7 +58,7 @@ func TestSignaturesAreChargedAsTheyAreVerified(t *testing.T) {
 func TestEvidenceIsChargedToItsSender(t *testing.T) {
 	target := newIdleMesh(t)
 	statement := &api.SignedStatement{Domain: string(certificate.DomainSkipVote), Message: certificate.EncodeSkip(1), Signature: make([]byte, 64)}
-	requireNoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &api.PeerMessage{Evidence: &api.Evidence{First: statement}}))
+	require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &api.PeerMessage{Evidence: &api.Evidence{First: statement}}))
 	if count := len(target.loop.replica.signatures.current); count != 1 {
 		t.Errorf("verified %d signatures before the event loop, expected 1", count)
 	}

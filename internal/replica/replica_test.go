@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/simulation/ledger"
 )
 
@@ -22,7 +23,7 @@ func TestFourReplicasCommitGossipAndCount(t *testing.T) {
 	cluster.waitUntilReady(0, 1, 2, 3)
 	cluster.commitCommands(20, 0, 1, 2, 3)
 	first := cluster.managers[0]
-	requireNoError(t, first.replica.WaitForReadBarrier(t.Context()))
+	require.NoError(t, first.replica.WaitForReadBarrier(t.Context()))
 	cluster.waitUntil("gossip arrives", func() bool {
 		first.replica.Gossip([]byte("report"))
 		received := cluster.managers[2].application.gossip.Load()
@@ -30,7 +31,7 @@ func TestFourReplicasCommitGossipAndCount(t *testing.T) {
 	})
 	cluster.waitUntil("the metrics count the commits", func() bool {
 		families, err := first.registry.Gather()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, family := range families {
 			if family.GetName() == "quorate_consensus_committed_blocks_total" {
 				return family.Metric[0].Counter.GetValue() >= 20
@@ -77,7 +78,7 @@ func TestWipedReplicaRejoinsFromSnapshotAndIsNeeded(t *testing.T) {
 	cluster.startManagers(0, 1, 2, 3)
 	cluster.commitCommands(60, 0, 1, 2, 3)
 	cluster.managers[1].stop()
-	requireNoError(t, os.RemoveAll(cluster.managers[1].dataDirectory))
+	require.NoError(t, os.RemoveAll(cluster.managers[1].dataDirectory))
 	cluster.startManagers(1)
 	cluster.waitUntilReady(1)
 	cluster.managers[2].stop()
@@ -127,7 +128,7 @@ func TestHandoverToNewcomerErasesOldKeys(t *testing.T) {
 	cluster.startManagers(0, 1, 2, 3)
 	cluster.commitCommands(5, 0, 1, 2, 3)
 	newcomer := cluster.addManager()
-	requireNoError(t, newcomer.keys.SaveTrust(cluster.trust))
+	require.NoError(t, newcomer.keys.SaveTrust(cluster.trust))
 	cluster.observer.Store(new(newcomer.keys.GetOldestKeys().Signing.Public()))
 	cluster.startManagers(4)
 	cluster.waitUntilApplied(4)
@@ -135,7 +136,7 @@ func TestHandoverToNewcomerErasesOldKeys(t *testing.T) {
 	next := &api.ManagerSet{Epoch: 2}
 	for _, survivor := range cluster.managers[:3] {
 		keys, err := survivor.keys.GetNextKeys(1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		next.Managers = append(next.Managers, keys.Identity)
 	}
 	next.Managers = append(next.Managers, newcomer.identity)

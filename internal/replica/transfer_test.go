@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/internal/require"
 )
 
 var snapshotMiB = flag.Int("snapshot-mib", 8, "the snapshot size of TestLargeSnapshotCrossesASlowLinkWhileCommitsContinue")
@@ -38,7 +40,7 @@ func TestLargeSnapshotCrossesASlowLinkWhileCommitsContinue(t *testing.T) {
 
 	wiped, limiter := cluster.managers[1], rate.NewLimiter(rate.Limit(cluster.snapshotBytes/transferSeconds), linkBurstBytes)
 	wiped.stop()
-	requireNoError(t, os.RemoveAll(wiped.dataDirectory))
+	require.NoError(t, os.RemoveAll(wiped.dataDirectory))
 	// Without the genesis state it needs the snapshot, although its peers still have their whole logs.
 	wiped.lacksGenesis = true
 	wiped.wrapConnection = func(connection net.Conn) net.Conn { return slowConnection{connection, limiter} }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/internal/require"
 )
 
 // newRecordSource returns incompressible records with log-normal sizes of median 2 KiB and at most 4 MiB.
@@ -30,13 +32,13 @@ func newRecordSource(sigma float64) func() []byte {
 func measureOperation(b *testing.B, operation func()) {
 	var before, after unix.Rusage
 	var latencies []time.Duration
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
 	for b.Loop() {
 		start := time.Now()
 		operation()
 		latencies = append(latencies, time.Since(start))
 	}
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")
 	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
@@ -49,20 +51,20 @@ func BenchmarkAppendAndSync(b *testing.B) {
 	for name, sigma := range map[string]float64{"even": 0, "uneven": 2} {
 		b.Run(name, func(b *testing.B) {
 			log, err := CreateLog(vfs.Default, b.TempDir())
-			requireNoError(b, err)
+			require.NoError(b, err)
 			defer log.Close()
 			getBlock, vote, size := newRecordSource(sigma), newRecord(1, 400), 0
 			var position, retained Position
 			var block []byte
 			measureOperation(b, func() {
 				if size > 16<<20 {
-					requireNoError(b, errors.Join(log.RemoveBefore(retained), log.Rotate()))
+					require.NoError(b, errors.Join(log.RemoveBefore(retained), log.Rotate()))
 					size, retained = 0, Position{Segment: position.Segment + 1}
 				}
 				block = getBlock()
 				position, err = log.Append(block)
 				_, voteErr := log.Append(vote)
-				requireNoError(b, errors.Join(err, voteErr, log.Sync()))
+				require.NoError(b, errors.Join(err, voteErr, log.Sync()))
 				size += len(block)
 			})
 			if stored, err := log.Read(position); !bytes.Equal(stored, block) {
@@ -76,17 +78,17 @@ func BenchmarkAppendAndSync(b *testing.B) {
 func BenchmarkReplay(b *testing.B) {
 	directory, getRecord, expectedBytes := b.TempDir(), newRecordSource(2), 0
 	log, err := CreateLog(vfs.Default, directory)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for index := range 8000 {
 		record := getRecord()
 		expectedBytes += len(record)
 		_, err := log.Append(record)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		if index%100 == 99 {
-			requireNoError(b, log.Sync())
+			require.NoError(b, log.Sync())
 		}
 	}
-	requireNoError(b, log.Close())
+	require.NoError(b, log.Close())
 	b.SetBytes(int64(expectedBytes))
 	measureOperation(b, func() {
 		replayedBytes := 0
@@ -94,7 +96,7 @@ func BenchmarkReplay(b *testing.B) {
 			replayedBytes += len(record)
 			return nil
 		})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		if err := log.Close(); err != nil || replayedBytes != expectedBytes {
 			b.Fatalf("replayed %d bytes, expected %d; Close returned %v", replayedBytes, expectedBytes, err)
 		}
@@ -103,12 +105,12 @@ func BenchmarkReplay(b *testing.B) {
 
 func BenchmarkMarkStore(b *testing.B) {
 	mark, err := OpenMark(vfs.Default, filepath.Join(b.TempDir(), "mark"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer mark.Close()
-	measureOperation(b, func() { requireNoError(b, mark.Store(newRecord(1, 32))) })
+	measureOperation(b, func() { require.NoError(b, mark.Store(newRecord(1, 32))) })
 }
 
 func BenchmarkWriteFile(b *testing.B) {
 	path := filepath.Join(b.TempDir(), "file")
-	measureOperation(b, func() { requireNoError(b, WriteFile(vfs.Default, path, newRecord(1, 32))) })
+	measureOperation(b, func() { require.NoError(b, WriteFile(vfs.Default, path, newRecord(1, 32))) })
 }

@@ -11,14 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/quorate/quorate/internal/require"
+)
 
 // cutPowerAtEveryWrite runs workload, and before each of its writes, and at its end, passes check several images
 // of the disk after a power loss: with none, some and all of the unsynced pages and directory entries.
@@ -45,23 +40,23 @@ func TestLogKeepsSyncedRecordsAcrossPowerLossAtEveryWrite(t *testing.T) {
 		syncedCount, removableCount := 0, 0
 		workload := func(fs vfs.FS) {
 			log, err := CreateLog(fs, logDirectory)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for range 80 {
 				appended = append(appended, newRecord(len(appended), 8+random.IntN(1<<random.IntN(15))))
 				position, err := log.Append(appended[len(appended)-1])
-				requireNoError(t, err)
+				require.NoError(t, err)
 				switch random.IntN(12) {
 				case 0:
-					requireNoError(t, log.Rotate())
+					require.NoError(t, log.Rotate())
 				case 1:
 					removableCount = len(appended) - 1
-					requireNoError(t, log.RemoveBefore(position))
+					require.NoError(t, log.RemoveBefore(position))
 				case 2:
-					requireNoError(t, log.Close())
+					require.NoError(t, log.Close())
 					log, _, err = openRecords(fs)
-					requireNoError(t, err)
+					require.NoError(t, err)
 				case 3, 4, 5:
-					requireNoError(t, log.Sync())
+					require.NoError(t, log.Sync())
 				default:
 					continue
 				}
@@ -73,7 +68,7 @@ func TestLogKeepsSyncedRecordsAcrossPowerLossAtEveryWrite(t *testing.T) {
 			if errors.Is(err, ErrEmpty) && syncedCount == 0 {
 				return
 			}
-			requireNoError(t, err)
+			require.NoError(t, err)
 			first := getRecordIndex(records[0])
 			if end := first + len(records); first > removableCount || end < syncedCount {
 				t.Fatalf("seed %d: recovered records [%d, %d), expected at least [%d, %d)", seed, first, end, removableCount, syncedCount)
@@ -88,9 +83,9 @@ func expectAppendSurvives(t *testing.T, fs *vfs.MemFS, log *Log, records [][]byt
 	t.Helper()
 	record := newRecord(1<<20, 100)
 	_, err := log.Append(record)
-	requireNoError(t, errors.Join(err, log.Sync()))
+	require.NoError(t, errors.Join(err, log.Sync()))
 	_, recovered, err := openRecords(fs.CrashClone(vfs.CrashCloneCfg{}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectRecords(t, recovered, append(slices.Clip(records), record))
 }
 
@@ -102,10 +97,10 @@ func TestPowerLossDuringRecoveryKeepsTheSyncedPrefix(t *testing.T) {
 	})
 	cutPowerAtEveryWrite(fs, func(fs vfs.FS) {
 		_, _, err := openRecords(fs)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}, func(fs *vfs.MemFS) {
 		log, recovered, err := openRecords(fs)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectRecords(t, recovered, records[:3])
 		expectAppendSurvives(t, fs, log, recovered)
 	})
@@ -122,7 +117,7 @@ func TestLogFailsPermanentlyAfterAnyFailedWrite(t *testing.T) {
 			}
 			return nil
 		})), logDirectory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		remaining = failingIndex
 		appendRecord := func() error {
 			_, err := log.Append(newRecord(0, 10))
@@ -149,13 +144,13 @@ func TestMarkIsOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 	cutPowerAtEveryWrite(vfs.NewCrashableMem(), func(fs vfs.FS) {
 		for round := range 4 {
 			mark, err := OpenMark(fs, "mark")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for index := range 3 {
 				pending = newRecord(round*3+index, MaxMarkBytes>>index)
-				requireNoError(t, mark.Store(pending))
+				require.NoError(t, mark.Store(pending))
 				durable = pending
 			}
-			requireNoError(t, mark.Close())
+			require.NoError(t, mark.Close())
 		}
 	}, func(fs *vfs.MemFS) {
 		value := loadMark(t, fs)
@@ -173,7 +168,7 @@ func TestMarkReadAfterAProcessCrashIsDurable(t *testing.T) {
 		return nil
 	})}
 	mark, err := OpenMark(errorfs.Wrap(memory, toggle), "mark")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	toggle.On()
 	firstErr := mark.Store([]byte("unsynced"))
 	toggle.Off()
@@ -195,14 +190,14 @@ func TestFilesAreOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var durable, pending []byte
 			cutPowerAtEveryWrite(vfs.NewCrashableMem(), func(fs vfs.FS) {
-				requireNoError(t, CreateDirectory(fs, "parent/child"))
+				require.NoError(t, CreateDirectory(fs, "parent/child"))
 				for index, size := range []int{100, 100_000, 9000} {
 					pending = newRecord(index, size)
-					requireNoError(t, format.write(fs, path, pending))
+					require.NoError(t, format.write(fs, path, pending))
 					durable = pending
 				}
 				pending = nil
-				requireNoError(t, RemoveFile(fs, path))
+				require.NoError(t, RemoveFile(fs, path))
 				durable = nil
 			}, func(fs *vfs.MemFS) {
 				content, err := format.read(fs, path)
@@ -221,8 +216,8 @@ func TestFilesAreOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 func editFile(t testing.TB, fs vfs.FS, path string, edit func(content []byte) []byte) {
 	t.Helper()
 	content, err := ReadFile(fs, path)
-	requireNoError(t, err)
-	requireNoError(t, WriteFile(fs, path, edit(content)))
+	require.NoError(t, err)
+	require.NoError(t, WriteFile(fs, path, edit(content)))
 }
 
 // forEachBitFlip passes check a copy of fs for each bit of the given byte range of the file at path.

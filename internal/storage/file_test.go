@@ -12,12 +12,14 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/internal/require"
 )
 
 func loadMark(t *testing.T, fs vfs.FS) []byte {
 	t.Helper()
 	mark, err := OpenMark(fs, "mark")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer mark.Close()
 	return mark.Load()
 }
@@ -46,8 +48,8 @@ func readSnapshot(fs vfs.FS, path string) ([]byte, error) {
 func TestDamageToOneMarkSlotKeepsTheNewestValue(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	mark, err := OpenMark(fs, "mark")
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(mark.Store([]byte("old")), mark.Store([]byte("new"))))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(mark.Store([]byte("old")), mark.Store([]byte("new"))))
 	if err := mark.Store(make([]byte, MaxMarkBytes+1)); err == nil {
 		t.Error("Store accepted a value above MaxMarkBytes")
 	}
@@ -66,7 +68,7 @@ func TestDamageToOneMarkSlotKeepsTheNewestValue(t *testing.T) {
 
 func TestEveryBitFlipOrTruncationOfASnapshotIsDamage(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	requireNoError(t, writeSnapshot(fs, "snapshot", newRecord(1, 30)))
+	require.NoError(t, writeSnapshot(fs, "snapshot", newRecord(1, 30)))
 	size := 30 + int(snapshotTrailerSize)
 	forEachBitFlip(t, fs, "snapshot", 0, size, func(damaged *vfs.MemFS, description string) {
 		if _, err := readSnapshot(damaged, "snapshot"); !errors.Is(err, ErrDamaged) {
@@ -84,9 +86,9 @@ func TestEveryBitFlipOrTruncationOfASnapshotIsDamage(t *testing.T) {
 func TestSnapshotOnDiskIsPrivateAndReadableByOffset(t *testing.T) {
 	directory := t.TempDir()
 	path, content := filepath.Join(directory, "snapshot"), newRecord(7, 3<<20)
-	requireNoError(t, writeSnapshot(vfs.Default, path, content))
+	require.NoError(t, writeSnapshot(vfs.Default, path, content))
 	aborted, err := CreateSnapshot(vfs.Default, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	aborted.Abort()
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 {
 		t.Errorf("directory holds %v, expected only the snapshot", entries)
@@ -95,7 +97,7 @@ func TestSnapshotOnDiskIsPrivateAndReadableByOffset(t *testing.T) {
 		t.Errorf("Stat returned %v and %v, expected mode 0600", info, err)
 	}
 	snapshot, err := OpenSnapshot(vfs.Default, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer snapshot.Close()
 	if snapshot.Digest() != sha256.Sum256(content) {
 		t.Errorf("digest %x is not the SHA-256 of the content", snapshot.Digest())
@@ -122,7 +124,7 @@ func TestFileIsPrivateFromItsCreation(t *testing.T) {
 	defer isDone.Store(true)
 	for range 2000 {
 		pending, err := createPendingFile(vfs.Default, path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		pending.abort()
 	}
 	if wasExposed.Load() {

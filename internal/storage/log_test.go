@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/internal/require"
 )
 
 const logDirectory = "data/log"
@@ -47,14 +49,14 @@ func createSingleSegment(t *testing.T, syncedCount int, sizes []int) (fs *vfs.Me
 	t.Helper()
 	fs = vfs.NewCrashableMem()
 	log, err := CreateLog(fs, logDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, size := range sizes {
 		records = append(records, newRecord(index, size))
 		position, err := log.Append(records[index])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		positions = append(positions, position)
 		if index < syncedCount {
-			requireNoError(t, log.Sync())
+			require.NoError(t, log.Sync())
 		}
 	}
 	return cloneFS(fs), records, positions
@@ -65,15 +67,15 @@ func createThreeSegments(t *testing.T) (fs *vfs.MemFS, segmentEnd int) {
 	t.Helper()
 	fs = vfs.NewCrashableMem()
 	log, err := CreateLog(fs, logDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range 6 {
 		if index == 2 || index == 4 {
-			requireNoError(t, log.Rotate())
+			require.NoError(t, log.Rotate())
 		}
 		_, err := log.Append(newRecord(index, 10))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, errors.Join(log.Sync(), log.Close()))
+	require.NoError(t, errors.Join(log.Sync(), log.Close()))
 	return fs, segmentHeaderSize + 2*(frameHeaderSize+10)
 }
 
@@ -138,9 +140,9 @@ func TestEveryBitFlipInAnUnsyncedRecordIsATornTail(t *testing.T) {
 		// A record of the same size ends exactly where the discarded record 4 began, which must not return.
 		replacement := newRecord(99, 10)
 		_, err = log.Append(replacement)
-		requireNoError(t, errors.Join(err, log.Close()))
+		require.NoError(t, errors.Join(err, log.Close()))
 		_, recovered, err = openRecords(torn)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectRecords(t, recovered, append(records[:3:3], replacement))
 	})
 }
@@ -162,15 +164,15 @@ func TestZeroedPageInSyncedDataIsDamage(t *testing.T) {
 func TestRecordContentCannotImitateAFrame(t *testing.T) {
 	otherFS, _, _ := createSingleSegment(t, 3, []int{500, 500, 500})
 	otherSegment, err := ReadFile(otherFS, getSegmentPath(1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	fs, records, _ := createSingleSegment(t, 1, []int{10})
 	log, _, err := openRecords(fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = log.Append(otherSegment)
-	requireNoError(t, errors.Join(err, log.Close()))
+	require.NoError(t, errors.Join(err, log.Close()))
 	editFile(t, fs, getSegmentPath(1), func(content []byte) []byte { return content[:len(content)-1] })
 	_, recovered, err := openRecords(fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectRecords(t, recovered, records)
 }
 
@@ -180,12 +182,12 @@ func TestMissingOrMisnamedSegmentIsDamage(t *testing.T) {
 		"misnamed": func(fs vfs.FS) error { return fs.Rename(getSegmentPath(3), getSegmentPath(2)) },
 	} {
 		fs, _ := createThreeSegments(t)
-		requireNoError(t, edit(fs))
+		require.NoError(t, edit(fs))
 		if _, _, err := openRecords(fs); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: OpenLog returned %v, expected ErrDamaged", name, err)
 		}
 		log, err := ResetLog(fs, logDirectory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectAppendSurvives(t, fs, log, nil)
 	}
 }
@@ -213,13 +215,13 @@ func TestLogLifecycleErrors(t *testing.T) {
 	_, _, err := openRecords(fs)
 	expectError(err, ErrEmpty)
 	log, err := CreateLog(fs, logDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = ResetLog(fs, logDirectory)
 	expectError(err, nil)
 	_, err = log.Append(nil)
 	expectError(err, nil)
 	position, err := log.Append(newRecord(0, 8))
-	requireNoError(t, errors.Join(err, log.Close(), log.Close()))
+	require.NoError(t, errors.Join(err, log.Close(), log.Close()))
 	expectError(log.Sync(), os.ErrClosed)
 	_, err = log.Read(position)
 	expectError(err, os.ErrClosed)
@@ -232,9 +234,9 @@ func TestLogLifecycleErrors(t *testing.T) {
 func TestReadDetectsDamage(t *testing.T) {
 	fs, _, positions := createSingleSegment(t, 2, []int{10, 10})
 	log, _, err := openRecords(fs)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = log.active.file.WriteAt([]byte{0xaa}, int64(positions[0].Offset+frameHeaderSize))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, position := range []Position{positions[0], {1, positions[1].Offset + 1}, {1, 1 << 20}} {
 		if _, err := log.Read(position); !errors.Is(err, ErrDamaged) {
 			t.Errorf("Read(%v) returned %v, expected ErrDamaged", position, err)
@@ -245,13 +247,13 @@ func TestReadDetectsDamage(t *testing.T) {
 func TestLogOnDiskServesConcurrentReadsAndReopens(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "log")
 	log, err := CreateLog(vfs.Default, directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var positions []Position
 	var readers sync.WaitGroup
 	getRecord := func(index int) []byte { return newRecord(index, 8+index%7*index*1000) }
 	for index := range 40 {
 		position, err := log.Append(getRecord(index))
-		requireNoError(t, errors.Join(err, log.Sync()))
+		require.NoError(t, errors.Join(err, log.Sync()))
 		positions = append(positions, position)
 		readers.Go(func() {
 			if record, err := log.Read(position); !bytes.Equal(record, getRecord(index)) && (index >= 10 || !errors.Is(err, ErrRemoved)) {
@@ -259,11 +261,11 @@ func TestLogOnDiskServesConcurrentReadsAndReopens(t *testing.T) {
 			}
 		})
 		if index == 9 {
-			requireNoError(t, errors.Join(log.Rotate(), log.RemoveBefore(Position{Segment: position.Segment + 1})))
+			require.NoError(t, errors.Join(log.Rotate(), log.RemoveBefore(Position{Segment: position.Segment + 1})))
 		}
 	}
 	readers.Wait()
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	next := 10
 	log, err = OpenLog(vfs.Default, directory, func(position Position, record []byte) error {
 		if position != positions[next] || position.Compare(positions[next-1]) <= 0 || !bytes.Equal(record, getRecord(next)) {
@@ -272,7 +274,7 @@ func TestLogOnDiskServesConcurrentReadsAndReopens(t *testing.T) {
 		next++
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer log.Close()
 	if _, err := log.Read(positions[0]); next != len(positions) || !errors.Is(err, ErrRemoved) {
 		t.Errorf("replayed up to record %d and Read returned %v, expected %d and ErrRemoved", next, err, len(positions))
@@ -287,8 +289,8 @@ func FuzzOpenLog(f *testing.F) {
 	f.Add(header.appendFrame(frames, 1<<31, nil))
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		fs := vfs.NewCrashableMem()
-		requireNoError(t, CreateDirectory(fs, logDirectory))
-		requireNoError(t, WriteFile(fs, getSegmentPath(1), append(header.encode(), frames...)))
+		require.NoError(t, CreateDirectory(fs, logDirectory))
+		require.NoError(t, WriteFile(fs, getSegmentPath(1), append(header.encode(), frames...)))
 		if log, records, err := openRecords(fs); err == nil {
 			expectAppendSurvives(t, fs, log, records)
 		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrEmpty) {

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -102,7 +103,7 @@ func (s *scenario) reorderSession() {
 
 	honest := s.Trust.Current().Set().Managers[(stolenIndex+1)%certificate.ManagerCount]
 	stream, err := link.Dial(s.t.Context(), transport.NewNetwork(nil), transport.ChannelClient, s.operatorKey, s.Trust, honest)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	defer stream.Close()
 	stream.Send(&api.ClientRequest{Commands: []*api.SignedCommand{commands[1], commands[0]}})
 	s.requireUnharmed(10)
@@ -125,7 +126,7 @@ func (s *scenario) readSecret() {
 // enrolNode has seen a join with a token that has 99 uses left.
 func (s *scenario) enrolNode() {
 	token, err := client.ParseJoinToken(s.joinToken)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	recorded, _ := s.findRecordedCommand(func(operation *api.Operation) bool { return operation.GetJoinWorker() != nil })
 	s.proposeCommands("is not the next one", recorded)
 
@@ -139,14 +140,14 @@ func (s *scenario) enrolNode() {
 // scaleUnderLie scales a service up and down, and reads it back, until the liar has taken action minCount times.
 func (s *scenario) scaleUnderLie(behavior string, action liar.Action, minCount uint64) {
 	s.t.Helper()
-	requireNoError(s.t, s.liar.SetBehavior(liar.Behavior{Name: behavior}))
+	require.NoError(s.t, s.liar.SetBehavior(liar.Behavior{Name: behavior}))
 	s.WaitUntil(func(ctx context.Context) error {
 		// The count is read first, so that commands commit after the last counted action.
 		count := s.liar.GetCounts()[action]
 		for _, replicas := range []uint32{3, 2} {
 			s.Apply(newScaleOperation(replicas))
 			service, err := s.Client.GetService(ctx, scaledService)
-			requireNoError(s.t, err)
+			require.NoError(s.t, err)
 			if service.Spec.GetReplicas() != replicas {
 				s.t.Fatalf("a read shows %d replicas, expected %d", service.Spec.GetReplicas(), replicas)
 			}
@@ -190,7 +191,7 @@ func (s *scenario) moveClusterTime() {
 	// The skewed clock must have reached the state, and changed nothing there.
 	s.WaitUntil(func(ctx context.Context) error {
 		cluster, err := s.Client.GetCluster(ctx)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		if skew := time.Duration(cluster.Reporters[stolenIndex].ClockMs-cluster.TimeMs) * time.Millisecond; skew < 24*time.Hour {
 			return fmt.Errorf("the stolen manager's committed clock is %v ahead of cluster time, expected more than 24h", skew)
 		}

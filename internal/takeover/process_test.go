@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
 )
@@ -67,12 +68,12 @@ func moveToProcess(t *testing.T, member *testcluster.Manager, trafficPath string
 	t.Helper()
 	member.Stop()
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	child := exec.Command(executable, member.KeyDirectory, member.DataDirectory, member.Identity.Address, trafficPath)
 	child.Env, child.Stderr = []string{managerProcessVariable + "=1", "GOGC=off"}, os.Stderr
 	input, err := child.StdinPipe()
-	requireNoError(t, err)
-	requireNoError(t, child.Start())
+	require.NoError(t, err)
+	require.NoError(t, child.Start())
 	stop = sync.OnceFunc(func() {
 		if err := errors.Join(input.Close(), child.Wait()); err != nil {
 			t.Errorf("the manager process failed: %v", err)
@@ -91,10 +92,10 @@ func scanMemory(t *testing.T, pid int, visit func(chunk []byte)) (byteCount int6
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
 		t.Skipf("this system does not let a process read the memory of its child: %v", err)
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer memory.Close()
 	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var start, end uint64
 	var permissions string
 	chunk := make([]byte, chunkBytes+overlapBytes)
@@ -102,7 +103,7 @@ func scanMemory(t *testing.T, pid int, visit func(chunk []byte)) (byteCount int6
 		fields := strings.Fields(lines.Text())
 		if strings.Contains(fields[0], "-") {
 			_, err := fmt.Sscanf(lines.Text(), "%x-%x %s", &start, &end, &permissions)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if fields[0] != "Rss:" || fields[1] == "0" || !strings.HasPrefix(permissions, "rw") {
 			continue
@@ -115,11 +116,4 @@ func scanMemory(t *testing.T, pid int, visit func(chunk []byte)) (byteCount int6
 		}
 	}
 	return byteCount
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

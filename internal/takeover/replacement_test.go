@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/lab/liar"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/worker"
@@ -26,7 +27,7 @@ func TestReplacedManagerHasUselessKeysAndShares(t *testing.T) {
 	s := startScenario(t)
 	s.populate()
 	stored := s.findRecordedSecret()
-	requireNoError(t, s.liar.SetBehavior(liar.Behavior{Name: liar.Equivocate}))
+	require.NoError(t, s.liar.SetBehavior(liar.Behavior{Name: liar.Equivocate}))
 	members := slices.Clone(s.Managers)
 	members[stolenIndex] = s.replaceManager(members[stolenIndex])
 	s.requireUnharmed(1)
@@ -70,7 +71,7 @@ func TestReplacedManagerHasUselessKeysAndShares(t *testing.T) {
 	for _, running := range s.Workers {
 		running.Start()
 	}
-	requireNoError(t, s.Client.ScaleService(t.Context(), secretService, 2*secretReplicas).Err)
+	require.NoError(t, s.Client.ScaleService(t.Context(), secretService, 2*secretReplicas).Err)
 	s.WaitForService(secretService, 2*secretReplicas)
 }
 
@@ -100,7 +101,7 @@ func TestOfflineWorkerAndClientCatchUpThroughThreeReplacements(t *testing.T) {
 	offline.Stop()
 	// The managers that are about to retire hold a certified order that the worker has not seen.
 	const globalService = "agent"
-	requireNoError(t, s.Client.DeployService(t.Context(), &api.ServiceSpec{Name: globalService, Global: true, Task: &api.TaskSpec{Image: "agent"}}).Err)
+	require.NoError(t, s.Client.DeployService(t.Context(), &api.ServiceSpec{Name: globalService, Global: true, Task: &api.TaskSpec{Image: "agent"}}).Err)
 	retired := slices.Clone(s.Managers[1:])
 	for _, member := range retired {
 		s.replaceManager(member)
@@ -112,7 +113,7 @@ func TestOfflineWorkerAndClientCatchUpThroughThreeReplacements(t *testing.T) {
 
 	// Only one address of the pinned set still answers, and its keys have changed three times.
 	returned := s.Dial(s.AdminConfig)
-	requireNoError(t, returned.ScaleService(t.Context(), scaledService, 2).Err)
+	require.NoError(t, returned.ScaleService(t.Context(), scaledService, 2).Err)
 	if pinned, epoch := s.AdminConfig.Trust.Current().Epoch(), returned.Trust().Current().Epoch(); pinned != 1 || epoch != 4 {
 		t.Errorf("the client went from epoch %d to %d, expected from 1 to 4", pinned, epoch)
 	}
@@ -120,7 +121,7 @@ func TestOfflineWorkerAndClientCatchUpThroughThreeReplacements(t *testing.T) {
 	s.WaitForService(globalService, workerCount)
 	s.WaitUntil(func(context.Context) error { return offline.CheckReady() })
 	identity, err := worker.LoadIdentity(offline.DataDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if epoch := identity.Trust.Current().Epoch(); epoch != 4 {
 		t.Errorf("the worker has saved epoch %d, expected 4", epoch)
 	}
@@ -131,7 +132,7 @@ func (s *scenario) requireIdleWithOnly(offline *testcluster.Worker, reachable []
 	// Redials back off to one a second for each manager, so this is several seconds of attempts.
 	const minDialCount = 40
 	identity, err := worker.LoadIdentity(offline.DataDirectory)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	var dialCount atomic.Int64
 	network := transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
 		dialCount.Add(1)
@@ -144,7 +145,7 @@ func (s *scenario) requireIdleWithOnly(offline *testcluster.Worker, reachable []
 	agent, err := worker.New(worker.Config{
 		Key: identity.Key, Trust: identity.Trust, DataDirectory: s.t.TempDir(), Driver: driver, Network: network, Logger: slog.New(slog.DiscardHandler),
 	})
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(s.t.Context())

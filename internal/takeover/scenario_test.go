@@ -23,6 +23,7 @@ import (
 	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
@@ -60,23 +61,23 @@ type scenario struct {
 func startScenario(t *testing.T) *scenario {
 	s := &scenario{t: t, trafficPath: filepath.Join(t.TempDir(), "traffic")}
 	traffic, err := openTraffic(s.trafficPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = traffic.Close() })
 	s.Cluster = testcluster.Start(t, testcluster.Options{Workers: workerCount, ConfigureManager: func(index int, config *manager.Config) {
 		if index != stolenIndex {
 			return
 		}
 		store, err := keystore.Open(config.KeyDirectory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		trust, err := store.LoadTrust()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		s.stolenKeys = store.GetOldestKeys()
 		signer := consensus.NewSigner(trust.Current(), stolenIndex, s.stolenKeys.Signing)
 		tapped := &tappedNetwork{Network: config.Network, traffic: traffic, rewrite: func(message *api.PeerMessage) *api.PeerMessage {
 			return forgeMessage(signer, s.forgedPayload.Load(), message)
 		}}
 		s.liar, err = liar.New(liar.Config{Network: tapped, KeyDirectory: config.KeyDirectory})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		config.Network, config.Now = s.liar.Network(), s.liar.Now
 	}})
 	return s
@@ -117,26 +118,26 @@ func (s *scenario) populate() {
 	t, ctx := s.t, s.t.Context()
 	s.waitForStolenManager()
 	s.secretValue, s.environmentValue = []byte(rand.Text()), rand.Text()
-	requireNoError(t, s.Client.PutSecret(ctx, secretName, s.secretValue, api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, s.Client.PutSecret(ctx, secretName, s.secretValue, api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 
 	s.operatorKey = certificate.GenerateKey()
 	operatorKey := s.operatorKey.Public()
 	s.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "deployer", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
 	deployer, replicas := s.Dial(client.Config{Key: s.operatorKey, Trust: s.Trust}), uint32(secretReplicas)
-	requireNoError(t, deployer.DeployService(ctx, &api.ServiceSpec{Name: secretService, Replicas: &replicas, Task: &api.TaskSpec{
+	require.NoError(t, deployer.DeployService(ctx, &api.ServiceSpec{Name: secretService, Replicas: &replicas, Task: &api.TaskSpec{
 		Image: "postgres", Env: []string{"MARKER=" + s.environmentValue}, Secrets: []*api.SecretReference{{Name: secretName}},
 	}}).Err)
-	requireNoError(t, deployer.DeployService(ctx, &api.ServiceSpec{Name: scaledService, Task: &api.TaskSpec{Image: "nginx"}}).Err)
+	require.NoError(t, deployer.DeployService(ctx, &api.ServiceSpec{Name: scaledService, Task: &api.TaskSpec{Image: "nginx"}}).Err)
 	s.WaitForService(secretService, secretReplicas)
 	s.WaitForService(scaledService, 1)
 	s.taskIDs = s.listAssignedTasks(secretService)
 
 	var outcome client.Outcome
 	s.joinToken, outcome = s.Client.CreateJoinToken(ctx, client.JoinTokenOptions{Name: "fleet", Lifetime: time.Hour, Uses: 100})
-	requireNoError(t, outcome.Err)
+	require.NoError(t, outcome.Err)
 	s.joinedWorkerKey = certificate.GenerateKey()
 	_, outcome = client.JoinWorker(ctx, s.joinToken, newWorkerSpec("joined", s.joinedWorkerKey), client.WithReadyTimeout(testcluster.Timeout))
-	requireNoError(t, outcome.Err)
+	require.NoError(t, outcome.Err)
 	s.Apply(&api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: "joined", Force: true}}})
 }
 
@@ -148,7 +149,7 @@ func newWorkerSpec(name string, key *certificate.PrivateKey) *api.WorkerSpec {
 func (s *scenario) listAssignedTasks(service string) (taskIDs []uint64) {
 	s.t.Helper()
 	tasks, err := s.Client.ListTasks(s.t.Context(), service)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	for _, task := range tasks {
 		if task.Assigned {
 			taskIDs = append(taskIDs, task.Id)
@@ -163,13 +164,13 @@ func (s *scenario) requireUnharmed(scaledReplicas uint32) {
 	s.t.Helper()
 	s.WaitForService(scaledService, scaledReplicas)
 	cluster, err := s.Client.GetCluster(s.t.Context())
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	if fleet := cluster.Fleet; fleet.Services != 2 || fleet.Workers != workerCount || fleet.DownWorkers != 0 {
 		s.t.Fatalf("the fleet is %v, expected 2 services and %d workers that are up", fleet, workerCount)
 	}
 	// A worker that was marked down is up again within one report, so only the event trail shows it.
 	trail, _, err := s.Client.Read(s.t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS})
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	for _, event := range trail.Events {
 		if event.Action == "worker.down" {
 			s.t.Fatalf("worker %s was marked down", event.Target)
@@ -216,7 +217,7 @@ func (s *scenario) findRecordedCommand(isMatch func(*api.Operation) bool) (signe
 	s.WaitUntil(func(context.Context) error {
 		for _, signed = range slices.Backward(listRecordedCommands(s.t, s.trafficPath)) {
 			command := &api.Command{}
-			requireNoError(s.t, command.UnmarshalVT(signed.Command))
+			require.NoError(s.t, command.UnmarshalVT(signed.Command))
 			if index := slices.IndexFunc(command.Operations, isMatch); index >= 0 {
 				operation = command.Operations[index]
 				return nil
@@ -236,14 +237,14 @@ func (s *scenario) findRecordedSecret() *api.PutSecret {
 func (s *scenario) loadKeys(member *testcluster.Manager) *keystore.Keys {
 	s.t.Helper()
 	store, err := keystore.Open(member.KeyDirectory)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return store.GetOldestKeys()
 }
 
 func (s *scenario) loadRecoveryKey() hpke.PrivateKey {
 	s.t.Helper()
 	key, err := bootstrap.LoadRecoveryKey(s.RecoveryKeyPath, s.Trust)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return key
 }
 
@@ -251,7 +252,7 @@ func (s *scenario) loadRecoveryKey() hpke.PrivateKey {
 func (s *scenario) openShares(payload *api.SecretPayload, sealed *api.SecretShares, keys ...*keystore.Keys) (shares [certificate.ManagerCount][]byte, count int) {
 	s.t.Helper()
 	managers, err := s.Client.Trust().GetManagers(sealed.Epoch)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	for index, share := range sealed.SealedShares {
 		for _, key := range keys {
 			if opened, err := secret.OpenShare(key.Sealing, managers, index, secretName, secret.Digest(payload), share); err == nil {
@@ -275,7 +276,7 @@ func (s *scenario) replaceManager(member *testcluster.Manager) *testcluster.Mana
 	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
 	defer cancel()
 	newcomer := s.AddNewcomer()
-	requireNoError(s.t, s.Client.ReplaceManager(ctx, client.ReplaceOptions{
+	require.NoError(s.t, s.Client.ReplaceManager(ctx, client.ReplaceOptions{
 		OldName: member.Identity.Name, Newcomer: newcomer.Identity, RecoveryKey: s.loadRecoveryKey(),
 	}))
 	return newcomer

@@ -17,6 +17,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/worker"
 )
@@ -58,7 +59,7 @@ func (s *search) scanBytes(content []byte) {
 
 func (s *search) scanFiles(t *testing.T, root string) {
 	t.Helper()
-	requireNoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -86,11 +87,11 @@ func getSeed(key *certificate.PrivateKey) []byte {
 func (s *scenario) listSensitiveValues() map[string][]byte {
 	t, stored, recoveryKey := s.t, s.findRecordedSecret(), s.loadRecoveryKey()
 	dataKey, err := secret.OpenFrom(recoveryKey, "quorate/secret-recovery/v1 "+secretName, stored.Payload.RecoverySealedKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	recoveryBytes, err := recoveryKey.Bytes()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	token, err := client.ParseJoinToken(s.joinToken)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	values := map[string][]byte{
 		"the secret's plaintext":  s.secretValue,
 		"the secret's data key":   dataKey,
@@ -112,7 +113,7 @@ func (s *scenario) listSensitiveValues() map[string][]byte {
 	}
 	for _, running := range s.Workers {
 		identity, err := worker.LoadIdentity(running.DataDirectory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		values["the key of "+identity.Name] = getSeed(identity.Key)
 	}
 	return values

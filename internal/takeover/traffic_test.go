@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -83,7 +84,7 @@ func (m tappedMessage) UnmarshalVT(encoded []byte) error {
 func listRecordedCommands(t *testing.T, trafficPath string) (commands []*api.SignedCommand) {
 	t.Helper()
 	traffic, err := os.ReadFile(trafficPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for {
 		label, labelLength := protowire.ConsumeString(traffic)
 		if labelLength < 0 {

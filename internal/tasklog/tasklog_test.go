@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 )
 
@@ -26,13 +27,6 @@ func (s textSource) ReadLog(service string, taskID uint64, offset int64, maxByte
 	}
 	offset = min(offset, int64(len(s)))
 	return []byte(s[offset:min(int(offset)+maxBytes, len(s))]), offset, nil
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func createKey(seed byte) *certificate.PrivateKey { return certificate.NewKeyFromSeed([32]byte{seed}) }
@@ -54,7 +48,7 @@ func newFixture() *fixture {
 		key := createKey(index).Public()
 		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
 	}
-	return &fixture{must(certificate.NewManagers(certificate.Hash{1}, set)), createKey(9), must(secret.GenerateSealingKey())}
+	return &fixture{require.Value(certificate.NewManagers(certificate.Hash{1}, set)), createKey(9), require.Value(secret.GenerateSealingKey())}
 }
 
 // createGrant returns the certified receipt of a grant, after edit has changed the result.
@@ -86,20 +80,20 @@ func TestRelayCanNeitherReadForgeNorReplay(t *testing.T) {
 	f := newFixture()
 	grant, cursors := f.createGrant(func(*api.Result) {}), []*api.LogCursor{{TaskId: 1}, {TaskId: 2}}
 	request := EncodeRequest(grant, cursors)
-	reply := must(f.answerRequest(request))
-	if chunks := must(f.openReply(reply, request)); string(chunks[0].Data) != string(output) || !chunks[0].AtEnd || chunks[1].Error == "" {
+	reply := require.Value(f.answerRequest(request))
+	if chunks := require.Value(f.openReply(reply, request)); string(chunks[0].Data) != string(output) || !chunks[0].AtEnd || chunks[1].Error == "" {
 		t.Fatalf("the chunks are %v", chunks)
 	}
 	if bytes.Contains(reply, []byte("confidential")) {
 		t.Error("the reply holds plaintext")
 	}
 
-	rewritten := must(decodeRequest(request))
+	rewritten := require.Value(decodeRequest(request))
 	rewritten.Cursors[0].Offset = 5
 	forgeries := map[string][]byte{
-		"the reply to an equal request":    must(f.answerRequest(EncodeRequest(grant, cursors))),
-		"the reply to a rewritten request": must(f.answerRequest(api.Encode(rewritten))),
-		"a reply signed by a manager":      must(AnswerRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
+		"the reply to an equal request":    require.Value(f.answerRequest(EncodeRequest(grant, cursors))),
+		"the reply to a rewritten request": require.Value(f.answerRequest(api.Encode(rewritten))),
+		"a reply signed by a manager":      require.Value(AnswerRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
 		"an empty reply":                   nil,
 	}
 	for index := range reply {
@@ -143,7 +137,7 @@ func TestWorkerRefusesInvalidRequests(t *testing.T) {
 	}
 
 	request := encodeEdited(func(r *api.Result) { r.LogGrant.Service = "other" })
-	if chunks := must(f.openReply(must(f.answerRequest(request)), request)); len(chunks[0].Data) != 0 {
+	if chunks := require.Value(f.openReply(require.Value(f.answerRequest(request)), request)); len(chunks[0].Data) != 0 {
 		t.Errorf("the grant of another service gives %q", chunks[0].Data)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -75,7 +76,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	var err error
 	c.LocalCluster, err = bootstrap.CreateLocalCluster(c.directory, addresses)
-	c.check(err)
+	require.NoError(c.t, err)
 	for index, listener := range listeners {
 		c.addManager(c.Trust.Current().Set().Managers[index], c.KeyDirectories[index], c.DataDirectories[index], listener)
 	}
@@ -95,24 +96,17 @@ func Start(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func (c *Cluster) check(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
-
 func (c *Cluster) listen() net.Listener {
 	c.t.Helper()
 	listener, err := bootstrap.ListenOnLoopback()
-	c.check(err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
 
 func (c *Cluster) openLog() *slog.Logger {
 	file, err := os.Create(filepath.Join(c.directory, "cluster.log"))
-	c.check(err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		_ = file.Close()
 		if content, err := os.ReadFile(file.Name()); err == nil && c.t.Failed() {
@@ -126,11 +120,11 @@ func (c *Cluster) openLog() *slog.Logger {
 func (c *Cluster) Dial(config client.Config, options ...client.Option) *client.Client {
 	c.t.Helper()
 	connected, err := client.Dial(context.Background(), config, append([]client.Option{client.WithReadyTimeout(Timeout)}, options...)...)
-	c.check(err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connected.Close() })
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
-	c.check(connected.WaitUntilReady(ctx))
+	require.NoError(c.t, connected.WaitUntilReady(ctx))
 	return connected
 }
 
@@ -140,7 +134,7 @@ func (c *Cluster) Apply(operations ...*api.Operation) client.Outcome {
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
 	outcome := c.Client.Execute(ctx, operations...)
-	c.check(outcome.Err)
+	require.NoError(c.t, outcome.Err)
 	return outcome
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -42,8 +43,8 @@ func (c *Cluster) AddNewcomer() *Manager {
 	keyDirectory, dataDirectory := filepath.Join(c.directory, name, "keys"), filepath.Join(c.directory, name, "data")
 	listener := c.listen()
 	identity, err := bootstrap.CreateManagerKeys(keyDirectory, name, listener.Addr().String())
-	c.check(err)
-	c.check(bootstrap.InitializeNewcomer(keyDirectory, dataDirectory, c.Client.Trust()))
+	require.NoError(c.t, err)
+	require.NoError(c.t, bootstrap.InitializeNewcomer(keyDirectory, dataDirectory, c.Client.Trust()))
 	return c.addManager(identity, keyDirectory, dataDirectory, listener)
 }
 
@@ -52,7 +53,7 @@ func (m *Manager) Start() {
 	m.cluster.t.Helper()
 	m.Stop()
 	listener, err := net.Listen("tcp", m.Identity.Address)
-	m.cluster.check(err)
+	require.NoError(m.cluster.t, err)
 	m.serve(listener)
 }
 
@@ -75,7 +76,7 @@ func (m *Manager) serve(listener net.Listener) {
 	}
 	var err error
 	m.Manager, err = manager.New(config)
-	c.check(err)
+	require.NoError(c.t, err)
 	m.stop = c.runInBackground(m.Identity.Name, m.Run)
 }
 
@@ -90,7 +91,7 @@ func (m *Manager) Stop() {
 func (m *Manager) Wipe() {
 	m.cluster.t.Helper()
 	m.Stop()
-	m.cluster.check(os.RemoveAll(m.DataDirectory))
+	require.NoError(m.cluster.t, os.RemoveAll(m.DataDirectory))
 }
 
 // WaitUntilReady waits until the manager has caught up and serves clients.

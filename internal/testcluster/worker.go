@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -40,7 +41,7 @@ func (c *Cluster) AddWorker(spec *api.WorkerSpec) *Worker {
 	publicKey := key.Public()
 	w := &Worker{Spec: spec.CloneVT(), DataDirectory: filepath.Join(c.directory, "workers", spec.Name), cluster: c}
 	w.Spec.Key = publicKey[:]
-	c.check(worker.SaveIdentity(w.DataDirectory, worker.Identity{Name: spec.Name, Key: key, Trust: c.Client.Trust()}))
+	require.NoError(c.t, worker.SaveIdentity(w.DataDirectory, worker.Identity{Name: spec.Name, Key: key, Trust: c.Client.Trust()}))
 	c.Apply(&api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: w.Spec}}})
 	w.Driver = c.openDriver(w)
 	c.Workers = append(c.Workers, w)
@@ -59,12 +60,12 @@ func (c *Cluster) openDriver(w *Worker) Driver {
 		AllowCommands: c.options.AllowCommands,
 		Logger:        c.options.Logger.With("node", w.Spec.Name),
 	})
-	c.check(err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 		defer cancel()
-		c.check(processes.StopAll(ctx))
-		c.check(processes.Close())
+		require.NoError(c.t, processes.StopAll(ctx))
+		require.NoError(c.t, processes.Close())
 	})
 	return processes
 }
@@ -75,7 +76,7 @@ func (w *Worker) Start() {
 	c.t.Helper()
 	w.Stop()
 	identity, err := worker.LoadIdentity(w.DataDirectory)
-	c.check(err)
+	require.NoError(c.t, err)
 	w.Agent, err = worker.New(worker.Config{
 		Key:           identity.Key,
 		Trust:         identity.Trust,
@@ -84,7 +85,7 @@ func (w *Worker) Start() {
 		Network:       transport.NewNetwork(nil),
 		Logger:        c.options.Logger.With("node", w.Spec.Name),
 	})
-	c.check(err)
+	require.NoError(c.t, err)
 	w.stop = c.runInBackground(w.Spec.Name, w.Run)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cli"
 	"github.com/quorate/quorate/internal/gateway"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
 )
@@ -61,20 +62,13 @@ func startCluster(tb testing.TB, content size) *cluster {
 	})
 	c.applyInBatches(content.secrets, func(index int) *api.Operation {
 		operation, err := c.Client.SealSecret(fmt.Sprintf("secret-%d", index), make([]byte, 1024), api.WriteMode_WRITE_MODE_CREATE, nil)
-		requireNoError(tb, err)
+		require.NoError(tb, err)
 		return operation
 	}, nil)
 	c.applyInBatches(content.services, func(index int) *api.Operation {
 		return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: newServiceSpec(fmt.Sprintf("service-%d", index))}}}
 	}, func([]*api.Operation, uint64) { c.waitUntilSettled() })
 	return c
-}
-
-func requireNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
 }
 
 func newWorkerSpec(name string, index int) *api.WorkerSpec {
@@ -131,7 +125,7 @@ func (c *cluster) newName(prefix string) string {
 
 func (c *cluster) writeFile(tb testing.TB, content string) (path string) {
 	path = filepath.Join(c.directory, c.newName("file"))
-	requireNoError(tb, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(tb, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -157,14 +151,14 @@ func (c *cluster) runCLI(tb testing.TB, arguments ...string) (lineCount int) {
 func (c *cluster) callGateway(tb testing.TB, method, path, body string) {
 	tb.Helper()
 	request, err := http.NewRequestWithContext(tb.Context(), method, c.gateway.URL+path, strings.NewReader(body))
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	response, err := c.gateway.Client().Do(request)
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(response.Body)
 		tb.Fatalf("%s %s has status %d: %s", method, path, response.StatusCode, message)
 	}
 	_, err = io.Copy(io.Discard, response.Body)
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/require"
 )
 
 // feature is one timed use of a feature. run fails tb unless it succeeds.
@@ -34,7 +35,7 @@ func (c *cluster) newListFeatures(name, commandLine, path string, kind api.Query
 	features := []feature{
 		{name + "/client", func(tb testing.TB) {
 			result, _, err := c.Client.Read(tb.Context(), &api.Query{Kind: kind})
-			requireNoError(tb, err)
+			require.NoError(tb, err)
 			requireItems(tb, len(result.Tasks)+len(result.Workers)+len(result.Services)+len(result.Secrets))
 		}},
 		{name + "/cli", func(tb testing.TB) { requireItems(tb, c.runCLI(tb, strings.Fields(commandLine)...)) }},
@@ -59,7 +60,7 @@ func (c *cluster) listReadFeatures() (features []feature) {
 		c.newGetFeature("list-endpoints", "/v1/endpoints"),
 		feature{"read-service/client", func(tb testing.TB) {
 			_, err := c.Client.GetService(tb.Context(), "service-1")
-			requireNoError(tb, err)
+			require.NoError(tb, err)
 		}},
 		c.newCLIFeature("read-service", "service inspect service-1"),
 		c.newGetFeature("read-service", "/v1/services/service-1"),
@@ -82,7 +83,7 @@ func (c *cluster) listServiceFeatures() []feature {
 	drainedCount := 0
 	return []feature{
 		{"scale/client", func(tb testing.TB) {
-			requireNoError(tb, c.Client.ScaleService(tb.Context(), "service-0", uint32(addReplica())).Err)
+			require.NoError(tb, c.Client.ScaleService(tb.Context(), "service-0", uint32(addReplica())).Err)
 		}},
 		{"scale/cli", func(tb testing.TB) { c.runCLI(tb, "service", "scale", fmt.Sprintf("service-0=%d", addReplica())) }},
 		{"scale/gateway", func(tb testing.TB) {
@@ -91,7 +92,7 @@ func (c *cluster) listServiceFeatures() []feature {
 		{"deploy-100KiB/client", func(tb testing.TB) {
 			spec := newServiceSpec(c.newName("large"))
 			spec.Task.Env = environment
-			requireNoError(tb, c.Client.DeployService(tb.Context(), spec).Err)
+			require.NoError(tb, c.Client.DeployService(tb.Context(), spec).Err)
 		}},
 		{"deploy-100KiB/cli", func(tb testing.TB) {
 			c.runCLI(tb, "service", "create", "--name", c.newName("large"), "--replicas", fmt.Sprint(serviceReplicas),
@@ -140,7 +141,7 @@ func (c *cluster) listAdministrationFeatures() []feature {
 	largestSecret := strings.Repeat("s", api.MaxSecretBytes)
 	return []feature{
 		{"secret-1KiB/client", func(tb testing.TB) {
-			requireNoError(tb, c.Client.PutSecret(tb.Context(), c.newName("new"), make([]byte, 1024), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+			require.NoError(tb, c.Client.PutSecret(tb.Context(), c.newName("new"), make([]byte, 1024), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 		}},
 		{"secret-500KiB/cli", func(tb testing.TB) {
 			c.runCLI(tb, "secret", "create", c.newName("new"), c.writeFile(tb, largestSecret))
@@ -148,9 +149,9 @@ func (c *cluster) listAdministrationFeatures() []feature {
 		{"secret-update/cli", func(tb testing.TB) { c.runCLI(tb, "secret", "update", "secret-0", c.writeFile(tb, c.newName("value"))) }},
 		{"join/client", func(tb testing.TB) {
 			token, outcome := c.Client.CreateJoinToken(tb.Context(), client.JoinTokenOptions{Name: c.newName("token"), Lifetime: time.Hour, Uses: 1})
-			requireNoError(tb, outcome.Err)
+			require.NoError(tb, outcome.Err)
 			_, outcome = client.JoinWorker(tb.Context(), token, newWorkerSpec(c.newName("joined"), 0))
-			requireNoError(tb, outcome.Err)
+			require.NoError(tb, outcome.Err)
 		}},
 		{"backup/cli", func(tb testing.TB) { c.runCLI(tb, "backup", "create", filepath.Join(c.directory, c.newName("backup"))) }},
 		// The stub workers do not reconnect after the handover, so this is the last feature.

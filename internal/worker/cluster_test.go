@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,18 +17,12 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
 )
 
 // The tests of this file run real managers, workers and processes.
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func deployScript(c *testcluster.Cluster, name string, replicas uint32, script string, task *api.TaskSpec) {
 	task.Image, task.Command = "shell", []string{"sh", "-c", script}
@@ -61,7 +54,7 @@ func TestSecretReachesOnlyItsTasksAndNoDisk(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Workers: 2, ProcessDriver: true, AllowCommands: true})
 	value := bytes.Repeat([]byte("plaintext!"), api.MaxSecretBytes/10)
-	check(t, c.Client.PutSecret(t.Context(), "key", value, api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, c.Client.PutSecret(t.Context(), "key", value, api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 	c.Managers[1].Stop()
 	references := []*api.SecretReference{{Name: "key", Target: "key.pem"}}
 	deployScript(c, "user", 2, `cd $QUORATE_SECRETS_DIR; echo $PWD $(grep -o 't!' key.pem | wc -l); exec sleep 1000`, &api.TaskSpec{Secrets: references})
@@ -78,7 +71,7 @@ func TestSecretReachesOnlyItsTasksAndNoDisk(t *testing.T) {
 		t.Errorf("the tasks were given %q and %q", directories, lines)
 	}
 	for _, root := range []string{c.Workers[0].DataDirectory, c.Workers[1].DataDirectory, c.Managers[1].DataDirectory} {
-		check(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 			if content, _ := os.ReadFile(path); bytes.Contains(content, value[:20]) {
 				t.Errorf("%s holds the secret", path)
 			}
@@ -86,7 +79,7 @@ func TestSecretReachesOnlyItsTasksAndNoDisk(t *testing.T) {
 		}))
 	}
 
-	check(t, c.Client.RemoveService(t.Context(), "user").Err)
+	require.NoError(t, c.Client.RemoveService(t.Context(), "user").Err)
 	c.WaitUntil(func(context.Context) error {
 		for _, directory := range directories {
 			if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
@@ -105,7 +98,7 @@ func TestUnhealthyTaskIsReportedAsFailedAndReplaced(t *testing.T) {
 	deployScript(c, "web", 1, "touch $QUORATE_TASK_ID; exec sleep 1000", &api.TaskSpec{HealthCheck: probe, WorkingDirectory: directory})
 	c.WaitForService("web", 1)
 	taskID := c.Workers[0].Driver.ListRunning()[0]
-	check(t, os.Remove(filepath.Join(directory, fmt.Sprint(taskID))))
+	require.NoError(t, os.Remove(filepath.Join(directory, fmt.Sprint(taskID))))
 	c.WaitUntil(func(ctx context.Context) error {
 		tasks, err := c.Client.ListTasks(ctx, "web")
 		if !slices.ContainsFunc(tasks, func(task *api.TaskInfo) bool {
@@ -118,45 +111,22 @@ func TestUnhealthyTaskIsReportedAsFailedAndReplaced(t *testing.T) {
 	c.WaitForService("web", 1)
 }
 
-// tamperingNetwork is the network of a manager that changes each relayed reply on its way to the client.
-type tamperingNetwork struct {
-	transport.Network
-	tamper func(*api.RelayMessage)
-}
-
-func (n tamperingNetwork) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler transport.Handler) error {
-	return n.Network.Serve(ctx, listener, getKey, func(ctx context.Context, channel transport.Channel, stream transport.Stream) {
-		handler(ctx, channel, &tamperingStream{stream, n.tamper})
-	})
-}
-
-type tamperingStream struct {
-	transport.Stream
-	tamper func(*api.RelayMessage)
-}
-
-func (s *tamperingStream) Send(message api.Message) {
-	if response, ok := message.(*api.ClientResponse); ok && response.Relay != nil {
-		s.tamper(response.Relay)
-	}
-	s.Stream.Send(message)
-}
-
 func TestLogsPassLyingRelayAndAgentRestart(t *testing.T) {
 	t.Parallel()
 	var tamperedCount atomic.Int32
 	c := testcluster.Start(t, testcluster.Options{
 		Workers: 1, ProcessDriver: true, AllowCommands: true,
 		WrapNetwork: func(index int, network transport.Network) transport.Network {
-			return tamperingNetwork{network, func(reply *api.RelayMessage) {
-				if bytes.Contains(reply.Body, []byte("12345\n")) {
+			return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+				body := response.Relay.GetBody()
+				if bytes.Contains(body, []byte("12345\n")) {
 					t.Error("a manager can read the output")
 				}
-				if index == 0 && len(reply.Body) > 0 {
-					reply.Body[len(reply.Body)/2] ^= 1
+				if index == 0 && len(body) > 0 {
+					body[len(body)/2] ^= 1
 					tamperedCount.Add(1)
 				}
-			}}
+			})
 		},
 	})
 	const lineCount = 100_000
@@ -202,7 +172,7 @@ func TestLogsPassLyingRelayAndAgentRestart(t *testing.T) {
 	}
 	expectLines("99999", "100000")
 	c.Workers[0].Stop()
-	check(t, os.WriteFile(filepath.Join(directory, "gate"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "gate"), nil, 0o600))
 	c.Workers[0].Start()
 	expectLines("after")
 	deployScript(c, "web", 1, "echo second; exec sleep 1000", &api.TaskSpec{})
@@ -239,14 +209,14 @@ func TestLogsFollowTheOperatorsPrefix(t *testing.T) {
 func TestTasksSecretsAndLogsSurviveManagerReplacement(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Workers: 2, ProcessDriver: true, AllowCommands: true})
-	check(t, c.Client.PutSecret(t.Context(), "key", []byte("value\n"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, c.Client.PutSecret(t.Context(), "key", []byte("value\n"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 	deployScript(c, "web", 2, "cat $QUORATE_SECRETS_DIR/key; exec sleep 1000", &api.TaskSpec{Secrets: []*api.SecretReference{{Name: "key"}}})
 	c.WaitForService("web", 2)
 	taskIDs := slices.Concat(c.Workers[0].Driver.ListRunning(), c.Workers[1].Driver.ListRunning())
 
 	// One worker is connected during the handover, and the other misses it.
 	recoveryKey, err := bootstrap.LoadRecoveryKey(c.RecoveryKeyPath, c.Trust)
-	check(t, err)
+	require.NoError(t, err)
 	options := client.ReplaceOptions{OldName: c.Managers[0].Identity.Name, Newcomer: c.AddNewcomer().Identity, RecoveryKey: recoveryKey}
 	c.Workers[1].Stop()
 	replaced := make(chan error, 1)
@@ -258,9 +228,9 @@ func TestTasksSecretsAndLogsSurviveManagerReplacement(t *testing.T) {
 		return nil
 	})
 	c.Workers[1].Start()
-	check(t, <-replaced)
+	require.NoError(t, <-replaced)
 
-	check(t, c.Client.ScaleService(t.Context(), "web", 4).Err)
+	require.NoError(t, c.Client.ScaleService(t.Context(), "web", 4).Err)
 	c.WaitForService("web", 4)
 	if lines := waitForLines(c, "web", 4); !slices.Equal(lines, slices.Repeat([]string{"value"}, 4)) {
 		t.Errorf("the tasks have written %q", lines)

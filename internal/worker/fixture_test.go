@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 )
 
@@ -17,13 +18,6 @@ var (
 	workerKey      = createKey("worker")
 	otherWorkerKey = createKey("other worker")
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // testSpec is the spec of tasks for which a test names none.
 var testSpec = api.Encode(&api.TaskSpec{Image: "nginx"})
@@ -52,7 +46,7 @@ func createManagerSet(cluster string, epoch uint64) *api.ManagerSet {
 			name += "-new"
 		}
 		key := getManagerKey(cluster, epoch, index).Public()
-		sealingKey := must(secret.ParseSealingKey(getSealingKeyBytes(index))).PublicKey().Bytes()
+		sealingKey := require.Value(secret.ParseSealingKey(getSealingKeyBytes(index))).PublicKey().Bytes()
 		set.Managers = append(set.Managers, &api.Manager{Name: name, Address: name + ":1", SigningKey: key[:], SealingKey: sealingKey})
 	}
 	return set
@@ -60,7 +54,7 @@ func createManagerSet(cluster string, epoch uint64) *api.ManagerSet {
 
 func newAuthority(name string) authority {
 	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: createManagerSet(name, 1)}
-	return authority{name, must(certificate.NewTrust(api.Encode(genesis)))}
+	return authority{name, require.Value(certificate.NewTrust(api.Encode(genesis)))}
 }
 
 func (a authority) createCheckpoint(height uint64) certificate.Checkpoint {
@@ -86,7 +80,7 @@ func (a authority) handOver(height uint64) authority {
 	checkpoint := a.createCheckpoint(height)
 	next := createManagerSet(a.name, checkpoint.Epoch+1)
 	checkpoint.NextManagersHash = certificate.HashManagerSet(next)
-	return authority{a.name, must(a.trust.Extend(&api.Handover{Certificate: a.certify(checkpoint), NextManagers: next}))}
+	return authority{a.name, require.Value(a.trust.Extend(&api.Handover{Certificate: a.certify(checkpoint), NextManagers: next}))}
 }
 
 // testTask is an assigned task with its encoded spec.

@@ -11,6 +11,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/memory"
 )
@@ -44,7 +46,7 @@ type fakeManager struct {
 	tamper       func(*api.WorkerResponse) bool
 	answerSecret func(*api.SecretRequest) *api.SecretReply
 
-	stream    *pipeStream
+	stream    transport.Stream
 	sentSpecs [][]byte
 	requests  []*api.WorkerRequest
 }
@@ -91,8 +93,8 @@ func (c *fakeCluster) configure(change func()) {
 
 func (c *fakeCluster) startAgent() {
 	c.stopAgent()
-	identity := must(LoadIdentity(c.directory))
-	agent := must(New(Config{Key: identity.Key, Trust: identity.Trust, DataDirectory: c.directory, Driver: c.driver, Network: c}))
+	identity := require.Value(LoadIdentity(c.directory))
+	agent := require.Value(New(Config{Key: identity.Key, Trust: identity.Trust, DataDirectory: c.directory, Driver: c.driver, Network: c}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -178,7 +180,7 @@ func (c *fakeCluster) getFact(index int, taskID uint64) (newest *api.TaskFact) {
 	return newest
 }
 
-func (m *fakeManager) serve(stream *pipeStream) {
+func (m *fakeManager) serve(stream transport.Stream) {
 	defer stream.Close()
 	if link.Accept(stream, m.trust, func() error { return nil }) != nil {
 		return
@@ -203,7 +205,7 @@ func (m *fakeManager) handleRequest(request *api.WorkerRequest) {
 	if heartbeat := request.Heartbeat; heartbeat != nil && m.order != nil {
 		response := &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{
 			Number: heartbeat.Number, Epoch: m.trust.Current().Epoch(),
-			ChangeCounter: must(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
+			ChangeCounter: require.Value(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
 		}}
 		if heartbeat.Read {
 			response.Order, m.sentSpecs = m.order, nil

@@ -58,13 +58,20 @@ func (n *Network) Dial(_ context.Context, address string, _ transport.Channel, k
 	if target == nil {
 		return nil, errors.New("connection refused")
 	}
-	ctx, cancel := context.WithCancel(target.ctx)
-	requests, responses := make(chan []byte, queueLength), make(chan []byte, queueLength)
+	dialed, accepted := NewPipe(target.ctx, key.Public(), target.key)
 	go func() {
-		defer cancel()
-		target.handler(&stream{ctx: ctx, cancel: cancel, peerKey: key.Public(), inbound: requests, outbound: responses})
+		defer accepted.Close()
+		target.handler(accepted)
 	}()
-	return &stream{ctx: ctx, cancel: cancel, peerKey: target.key, inbound: responses, outbound: requests}, nil
+	return dialed, nil
+}
+
+// NewPipe returns both ends of an in-memory stream, which closes with either end or with ctx.
+func NewPipe(ctx context.Context, dialerKey, serverKey certificate.PublicKey) (dialed, accepted transport.Stream) {
+	ctx, cancel := context.WithCancel(ctx)
+	requests, responses := make(chan []byte, queueLength), make(chan []byte, queueLength)
+	return &stream{ctx: ctx, cancel: cancel, peerKey: serverKey, inbound: responses, outbound: requests},
+		&stream{ctx: ctx, cancel: cancel, peerKey: dialerKey, inbound: requests, outbound: responses}
 }
 
 // Serve implements transport.Network, and always fails. Use Listen.

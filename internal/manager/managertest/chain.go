@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state"
 )
@@ -31,7 +32,7 @@ func NewChain(t testing.TB) *Chain {
 	chain := &Chain{t: t}
 	generateSealingKey := func() []byte {
 		key, err := secret.GenerateSealingKey()
-		chain.check(err)
+		require.NoError(chain.t, err)
 		return key.PublicKey().Bytes()
 	}
 	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey()}
@@ -50,18 +51,11 @@ func NewChain(t testing.TB) *Chain {
 	}
 	var err error
 	chain.Trust, err = certificate.NewTrust(api.Encode(genesis))
-	chain.check(err)
+	require.NoError(chain.t, err)
 	chain.State, err = state.New(chain.Trust)
-	chain.check(err)
+	require.NoError(chain.t, err)
 	chain.Execute(state.Block{Reports: reports})
 	return chain
-}
-
-func (c *Chain) check(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 // Execute runs block at the next height.
@@ -78,7 +72,7 @@ func (c *Chain) SignCommand(signer int, command *api.Command) *state.Command {
 	command.ClusterId, command.SignerKey = clusterID[:], key[:]
 	command.SessionId, command.SessionExpiresAtMs = make([]byte, state.SessionIDSize), startTimeMs+(10*time.Minute).Milliseconds()
 	decoded, err := state.DecodeCommand(clusterID, certificate.SignCommand(c.Keys[signer], command))
-	c.check(err)
+	require.NoError(c.t, err)
 	return decoded
 }
 

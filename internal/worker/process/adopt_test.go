@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -45,8 +46,8 @@ func TestTasksOfKilledAgentAreAdoptedAndNeverRunTwice(t *testing.T) {
 	pid, descendant, leader := f.waitForLine(1), f.waitForLine(3), f.getEntry(3).PID
 
 	// The main process of task 3 dies while no agent runs.
-	check(t, f.Close())
-	check(t, syscall.Kill(leader, syscall.SIGKILL))
+	require.NoError(t, f.Close())
+	require.NoError(t, syscall.Kill(leader, syscall.SIGKILL))
 	waitUntil(t, "the main process exits", func() bool { return !isRunning(strconv.Itoa(leader)) })
 	f = f.reopen()
 	waitUntil(t, "task 3 fails", func() bool { return f.getStatus(3).ExitCode != 0 })
@@ -80,10 +81,10 @@ func TestProcessWithoutStoredPIDIsFoundByItsToken(t *testing.T) {
 func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 	bystander := exec.Command("sleep", "1000")
 	bystander.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	check(t, bystander.Start())
+	require.NoError(t, bystander.Start())
 	defer bystander.Process.Kill() //nolint:errcheck // It has been killed already unless the test failed.
 	stat, err := readProcessStat(bystander.Process.Pid)
-	check(t, err)
+	require.NoError(t, err)
 
 	for expected, edit := range map[string]func(*entry){
 		"while the agent was not running": func(e *entry) { e.StartTicks-- },
@@ -91,13 +92,13 @@ func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 	} {
 		f := openFixture(t, Config{})
 		f.startTask(1, &api.TaskSpec{})
-		check(t, f.StopAll(t.Context()))
+		require.NoError(t, f.StopAll(t.Context()))
 		f.editEntry(1, func(e *entry) { e.Exited, e.PID, e.StartTicks = false, stat.pid, stat.startTicks; edit(e) })
 		f = f.reopen()
 		f.Stop(1)
 		f.expectExit(1, driver.ExitCodeUnknown, expected)
 	}
-	check(t, bystander.Process.Signal(syscall.SIGUSR1))
+	require.NoError(t, bystander.Process.Signal(syscall.SIGUSR1))
 	if err := bystander.Wait(); bystander.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGUSR1 {
 		t.Errorf("the other process ended with %v, expected the test's own signal", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -23,29 +24,22 @@ type fixture struct {
 	statuses    map[uint64]driver.Status
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openFixture(t testing.TB, config Config) *fixture {
 	t.Helper()
 	if config.Directory == "" {
 		config.Directory = t.TempDir()
 	}
 	opened, err := Open(config)
-	check(t, err)
+	require.NoError(t, err)
 	f := &fixture{Driver: opened, t: t, statuses: map[uint64]driver.Status{}}
 	t.Cleanup(func() {
 		ctx, cancel := context.WithCancel(context.Background())
 		cancel()
-		check(t, f.StopAll(ctx))
-		check(t, f.Close())
+		require.NoError(t, f.StopAll(ctx))
+		require.NoError(t, f.Close())
 	})
 	records, err := f.Attach(f.recordStatus)
-	check(t, err)
+	require.NoError(t, err)
 	for _, record := range records {
 		f.recordStatus(record.Status)
 	}
@@ -55,7 +49,7 @@ func openFixture(t testing.TB, config Config) *fixture {
 // reopen replaces the driver, as a restart of the agent does.
 func (f *fixture) reopen() *fixture {
 	f.t.Helper()
-	check(f.t, f.Close())
+	require.NoError(f.t, f.Close())
 	return openFixture(f.t, f.config)
 }
 
@@ -105,7 +99,7 @@ func (f *fixture) expectExit(taskID uint64, exitCode int32, message string) {
 func (f *fixture) readLog(taskID uint64) string {
 	f.t.Helper()
 	data, _, err := f.ReadLog("web", taskID, 0, 1<<20)
-	check(f.t, err)
+	require.NoError(f.t, err)
 	return string(data)
 }
 

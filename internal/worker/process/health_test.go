@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -19,7 +20,7 @@ func TestTaskIsStoppedAndFailsWhenItsProbeFails(t *testing.T) {
 		"command": func(t *testing.T) (*api.HealthCheck, func(), string) {
 			marker := filepath.Join(t.TempDir(), "broken")
 			probe := &api.HealthCheck{Command: []string{"sh", "-c", `[ "$MODE" = test -a ! -e ` + marker + " ]"}}
-			return probe, func() { check(t, os.WriteFile(marker, nil, 0o600)) }, "exited with code 1"
+			return probe, func() { require.NoError(t, os.WriteFile(marker, nil, 0o600)) }, "exited with code 1"
 		},
 		"HTTP": func(t *testing.T) (*api.HealthCheck, func(), string) {
 			var isBroken atomic.Bool

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -29,7 +30,7 @@ func TestWorkerWithoutCommandsRunsNothingFromTheSpec(t *testing.T) {
 	}
 	readProcessFile := func(name string) string {
 		content, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", f.getEntry(1).PID, name))
-		check(t, err)
+		require.NoError(t, err)
 		return string(content)
 	}
 	waitUntil(t, "the process sleeps", func() bool {
@@ -131,8 +132,8 @@ func TestExitEndsDescendants(t *testing.T) {
 
 func TestOtherChildrenOfTheProcessAreLeftAlone(t *testing.T) {
 	foreign := exec.Command("sh", "-c", "exit 5")
-	check(t, foreign.Start())
-	check(t, unix.Waitid(unix.P_PID, foreign.Process.Pid, &unix.Siginfo{}, unix.WEXITED|unix.WNOWAIT, nil))
+	require.NoError(t, foreign.Start())
+	require.NoError(t, unix.Waitid(unix.P_PID, foreign.Process.Pid, &unix.Siginfo{}, unix.WEXITED|unix.WNOWAIT, nil))
 	f := openFixture(t, Config{})
 	f.startTask(1, &api.TaskSpec{})
 	f.CrashTasks()
@@ -144,7 +145,7 @@ func TestOtherChildrenOfTheProcessAreLeftAlone(t *testing.T) {
 
 func countDescriptors(t testing.TB) int {
 	descriptors, err := os.ReadDir("/proc/self/fd")
-	check(t, err)
+	require.NoError(t, err)
 	return len(descriptors)
 }
 
@@ -162,7 +163,7 @@ func TestChildrenNeedNoThreadOrDescriptorEach(t *testing.T) {
 	if count := len(f.ListRunning()); count != taskCount {
 		t.Errorf("%d tasks run, expected %d", count, taskCount)
 	}
-	check(t, f.StopAll(t.Context()))
+	require.NoError(t, f.StopAll(t.Context()))
 	f.expectExit(taskCount, 128+int32(syscall.SIGTERM), "the worker shut down")
 }
 
@@ -173,7 +174,7 @@ func TestLedgerIsCompactedAndRecoversFromFailedWrite(t *testing.T) {
 		f.startTask(taskID, &api.TaskSpec{Command: []string{"/no/such/program"}})
 		f.Remove(taskID)
 	}
-	check(t, f.ledger.log.Close())
+	require.NoError(t, f.ledger.log.Close())
 	if f.startTask(9000, &api.TaskSpec{}).Started {
 		t.Error("a task started without a durable entry")
 	}
@@ -205,7 +206,7 @@ func TestSecretsAreFilesOnTmpfsUntilTheExit(t *testing.T) {
 	if content, err := os.ReadFile(filepath.Join(path, "db.txt")); string(content) != value {
 		t.Errorf("after a restart the file holds %q (error %v)", content, err)
 	}
-	check(t, f.StopAll(t.Context()))
+	require.NoError(t, f.StopAll(t.Context()))
 	if _, err := os.Stat(path); !os.IsNotExist(err) {
 		t.Errorf("after the exit, the secrets directory gives %v", err)
 	}
@@ -214,7 +215,7 @@ func TestSecretsAreFilesOnTmpfsUntilTheExit(t *testing.T) {
 func TestSecretsAreRefusedOnOtherFileSystems(t *testing.T) {
 	directory := t.TempDir()
 	var fileSystem unix.Statfs_t
-	if check(t, unix.Statfs(directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
+	if require.NoError(t, unix.Statfs(directory, &fileSystem)); fileSystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("the temporary directory is on tmpfs")
 	}
 	f := openFixture(t, Config{SecretsDirectory: directory})
@@ -233,8 +234,8 @@ func TestLogIsBoundedAndKeepsOffsetsAcrossRestart(t *testing.T) {
 		"echo 1; until [ -e %s ]; do sleep 0.02; done; yes x | head -c %d; echo end; exec sleep 1000", gate, size-6)))
 	f.waitForLine(1)
 	// The output is written while no driver is open.
-	check(t, f.Close())
-	check(t, os.WriteFile(gate, nil, 0o600))
+	require.NoError(t, f.Close())
+	require.NoError(t, os.WriteFile(gate, nil, 0o600))
 	var stat unix.Stat_t
 	waitUntil(t, "all is written", func() bool { return unix.Stat(f.getLogPath("web", 1), &stat) == nil && stat.Size == size })
 	f = f.reopen()
@@ -275,6 +276,6 @@ func BenchmarkSleepingTasks(b *testing.B) {
 	b.ReportMetric(time.Since(startedAt).Seconds(), "s/adopt-all")
 	b.ReportMetric(float64(countDescriptors(b)), "adopted-descriptors")
 	startedAt = time.Now()
-	check(b, f.StopAll(b.Context()))
+	require.NoError(b, f.StopAll(b.Context()))
 	b.ReportMetric(time.Since(startedAt).Seconds(), "s/stop-all")
 }
