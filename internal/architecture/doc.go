@@ -1,0 +1,2 @@
+// Package architecture has only tests. They check the imports of the module against docs/architecture.md.
+package architecture
