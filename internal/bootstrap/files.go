@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"regexp"
 	"strconv"
 
 	"github.com/google/renameio/v2"
@@ -16,6 +15,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
 )
 
 // textFormat is a one-line file format: a prefix with the kind and version, then unpadded URL-safe base64.
@@ -108,10 +108,8 @@ func LoadRecoveryKey(path string, trust *certificate.Trust) (hpke.PrivateKey, er
 	return key, nil
 }
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
-
 func validateName(kind, name string) error {
-	if len(name) > maxNameBytes || !namePattern.MatchString(name) {
+	if len(name) > maxNameBytes || spec.ValidateName(kind, name) != nil {
 		return fmt.Errorf("%s name %q is invalid: expected 1 to %d letters, digits, '_', '.' or '-', starting with a letter or digit",
 			kind, name, maxNameBytes)
 	}

@@ -60,11 +60,6 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return a.reportError(command, err)
 }
 
-// NewRootCommand returns the command tree, on the process's streams.
-func NewRootCommand() *cobra.Command {
-	return (&app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}).newRootCommand()
-}
-
 func (a *app) newRootCommand() *cobra.Command {
 	root := newGroup("quorate", "A container cluster manager that stays correct while one of its four managers lies")
 	root.SilenceErrors, root.SilenceUsage, root.Version = true, true, getVersion()

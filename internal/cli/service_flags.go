@@ -26,13 +26,13 @@ func newSpecEditor(flags *pflag.FlagSet, forUpdate bool) *specEditor {
 	editor.defineHealthFlags()
 	editor.definePlacementFlags()
 	editor.defineRestartFlags()
-	editor.defineRolloutFlags("update", func(spec *api.ServiceSpec) *api.UpdatePolicy { return ensure(&spec.Update) })
-	editor.defineRolloutFlags("rollback", func(spec *api.ServiceSpec) *api.UpdatePolicy { return ensure(&spec.Rollback) })
+	editor.defineRolloutFlags("update", func(spec *api.ServiceSpec) *api.UpdatePolicy { return getOrAllocate(&spec.Update) })
+	editor.defineRolloutFlags("rollback", func(spec *api.ServiceSpec) *api.UpdatePolicy { return getOrAllocate(&spec.Rollback) })
 	return editor
 }
 
 func (e *specEditor) apply(spec *api.ServiceSpec) {
-	ensure(&spec.Task)
+	getOrAllocate(&spec.Task)
 	for _, edit := range slices.Concat(e.early, e.edits) {
 		edit(spec)
 	}
@@ -40,8 +40,8 @@ func (e *specEditor) apply(spec *api.ServiceSpec) {
 
 func (e *specEditor) hasEdits() bool { return len(e.early)+len(e.edits) > 0 }
 
-// ensure returns *field after allocating it if it is nil.
-func ensure[T any](field **T) *T {
+// getOrAllocate returns *field after allocating it if it is nil.
+func getOrAllocate[T any](field **T) *T {
 	if *field == nil {
 		*field = new(T)
 	}
@@ -138,7 +138,7 @@ func (e *specEditor) defineTaskFlags() {
 }
 
 func (e *specEditor) defineHealthFlags() {
-	getCheck := func(s *api.ServiceSpec) *api.HealthCheck { return ensure(&s.Task.HealthCheck) }
+	getCheck := func(s *api.ServiceSpec) *api.HealthCheck { return getOrAllocate(&s.Task.HealthCheck) }
 	setProbe := func(s *api.ServiceSpec, probe *api.HealthCheck) {
 		check := getCheck(s)
 		check.Command, check.HttpPort, check.HttpPath, check.TcpPort = probe.Command, probe.HttpPort, probe.HttpPath, probe.TcpPort
@@ -163,34 +163,34 @@ func (e *specEditor) defineHealthFlags() {
 
 func (e *specEditor) definePlacementFlags() {
 	defineAddition(e, listValue, "constraint", "", "placement constraint, such as node.labels.disk==ssd", func(s *api.ServiceSpec, v string) {
-		placement := ensure(&s.Placement)
+		placement := getOrAllocate(&s.Placement)
 		placement.Constraints = setItem(placement.Constraints, v, removeWhiteSpace)
 	})
 	defineRemoval(e, listValue, "constraint", "remove a constraint", func(s *api.ServiceSpec, v string) {
-		placement := ensure(&s.Placement)
+		placement := getOrAllocate(&s.Placement)
 		placement.Constraints = removeItem(placement.Constraints, removeWhiteSpace(v), removeWhiteSpace)
 	})
 	defineAddition(e, spreadValue, "placement-pref", "", "attribute to spread over, such as spread=node.labels.rack", func(s *api.ServiceSpec, v string) {
-		placement := ensure(&s.Placement)
+		placement := getOrAllocate(&s.Placement)
 		placement.Spread = setItem(placement.Spread, v, removeWhiteSpace)
 	})
 	defineRemoval(e, spreadValue, "placement-pref", "remove a placement preference", func(s *api.ServiceSpec, v string) {
-		placement := ensure(&s.Placement)
+		placement := getOrAllocate(&s.Placement)
 		placement.Spread = removeItem(placement.Spread, removeWhiteSpace(v), removeWhiteSpace)
 	})
 	defineEdit(e, countValue, "replicas-max-per-node", "most tasks on one worker; 0 means no limit",
-		func(s *api.ServiceSpec, v uint32) { ensure(&s.Placement).MaxReplicasPerWorker = v })
+		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Placement).MaxReplicasPerWorker = v })
 }
 
 func (e *specEditor) defineRestartFlags() {
 	defineEdit(e, restartConditionValue, "restart-condition", "exits after which a task is replaced (default any)",
-		func(s *api.ServiceSpec, v api.RestartCondition) { ensure(&s.Restart).Condition = v })
+		func(s *api.ServiceSpec, v api.RestartCondition) { getOrAllocate(&s.Restart).Condition = v })
 	defineEdit(e, durationValue, "restart-delay", "base of the backoff between restarts (default 5s)",
-		func(s *api.ServiceSpec, v uint32) { ensure(&s.Restart).DelayMs = &v })
+		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Restart).DelayMs = &v })
 	defineEdit(e, countValue, "restart-max-attempts", "most restarts of a slot; 0 means no limit",
-		func(s *api.ServiceSpec, v uint32) { ensure(&s.Restart).MaxAttempts = v })
+		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Restart).MaxAttempts = v })
 	defineEdit(e, durationValue, "restart-window", "period in which restarts count toward the limit",
-		func(s *api.ServiceSpec, v uint32) { ensure(&s.Restart).WindowMs = v })
+		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Restart).WindowMs = v })
 }
 
 func (e *specEditor) defineRolloutFlags(prefix string, getPolicy func(*api.ServiceSpec) *api.UpdatePolicy) {

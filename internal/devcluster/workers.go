@@ -30,13 +30,13 @@ func (c *Cluster) getWorkerDirectory(index int) string {
 }
 
 func (c *Cluster) countWorkerDirectories() (count int) {
-	for exists(c.getWorkerDirectory(count)) {
+	for pathExists(c.getWorkerDirectory(count)) {
 		count++
 	}
 	return count
 }
 
-func exists(path string) bool {
+func pathExists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
@@ -57,7 +57,7 @@ func (c *Cluster) startWorkers(ctx context.Context, abort context.CancelCauseFun
 		directory := c.getWorkerDirectory(index)
 		name, marker := filepath.Base(directory), filepath.Join(directory, enrolledFile)
 		if !slices.ContainsFunc(listed.Workers, func(info *api.WorkerInfo) bool { return info.GetSpec().GetName() == name }) {
-			if exists(marker) {
+			if pathExists(marker) {
 				continue
 			}
 			if err := c.enrolWorker(ctx, directory, regions[index%len(regions)]); err != nil {

@@ -6,6 +6,7 @@ import (
 )
 
 // ReceiveBounded is stream.Receive through api.DecodeBounded. It returns the size of the encoding.
+// Unlike ReceiveCounted, it does not scan a message that is too short to exceed the limit.
 func ReceiveBounded(stream transport.Stream, message api.GeneratedMessage) (int, error) {
 	bounded := &boundedMessage{GeneratedMessage: message}
 	err := stream.Receive(bounded)

@@ -151,7 +151,7 @@ type FaultReport struct {
 	ReconnectMs float64 `json:"reconnect_ms,omitempty"`
 }
 
-func round(value float64) float64 { return math.Round(value*1000) / 1000 }
+func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
 
 // HasPassed reports whether the cluster kept every promise and converged.
 func (r *Report) HasPassed() bool { return len(r.Violations) == 0 && r.Converged }

@@ -69,9 +69,9 @@ func (c *checker) getRunWindow() interval {
 func (c *checker) measureResources() {
 	report, window := c.report, c.getRunWindow()
 	seconds := window.end.Sub(window.start).Seconds()
-	report.RunSeconds = round(seconds)
+	report.RunSeconds = roundToThousandths(seconds)
 	if ready, found := c.stages[history.StageReady]; found {
-		report.SetupSeconds = round(ready.Sub(c.stages[history.StageSetup]).Seconds())
+		report.SetupSeconds = roundToThousandths(ready.Sub(c.stages[history.StageSetup]).Seconds())
 	}
 	blockCount, changeCount := 0, 0
 	for _, agreed := range c.blocks {
@@ -79,8 +79,8 @@ func (c *checker) measureResources() {
 			blockCount, changeCount = blockCount+1, changeCount+len(agreed.Changes)
 		}
 	}
-	report.CommandsPerSecond = round(float64(report.Commands.Applied) / seconds)
-	report.BlocksPerSecond, report.TaskChangesPerSecond = round(float64(blockCount)/seconds), round(float64(changeCount)/seconds)
+	report.CommandsPerSecond = roundToThousandths(float64(report.Commands.Applied) / seconds)
+	report.BlocksPerSecond, report.TaskChangesPerSecond = roundToThousandths(float64(blockCount)/seconds), roundToThousandths(float64(changeCount)/seconds)
 
 	report.Managers, report.LabCPUCores = make([]ManagerReport, certificate.ManagerCount), map[string]float64{}
 	for index := range report.Managers {
@@ -89,7 +89,7 @@ func (c *checker) measureResources() {
 	for _, s := range c.sources {
 		if s.Kind == history.KindFleet || s.Kind == history.KindReplay {
 			cpuSeconds, _, _, _ := measureIncreases(s, window)
-			report.LabCPUCores[string(s.Kind)] = round(report.LabCPUCores[string(s.Kind)] + cpuSeconds/seconds)
+			report.LabCPUCores[string(s.Kind)] = roundToThousandths(report.LabCPUCores[string(s.Kind)] + cpuSeconds/seconds)
 		}
 	}
 	for _, fault := range c.timeline.faults {
@@ -107,21 +107,21 @@ func (c *checker) measureManager(index int, window interval) {
 			continue
 		}
 		cpuSeconds, consensusBytes, skippedViews, counters := measureIncreases(s, window)
-		manager.CPUCores = round(manager.CPUCores + cpuSeconds/seconds)
-		manager.ConsensusBytesPerSecond = round(manager.ConsensusBytesPerSecond + consensusBytes/seconds)
+		manager.CPUCores = roundToThousandths(manager.CPUCores + cpuSeconds/seconds)
+		manager.ConsensusBytesPerSecond = roundToThousandths(manager.ConsensusBytesPerSecond + consensusBytes/seconds)
 		manager.SkippedViews += uint64(max(skippedViews, 0) + 0.5)
 		for name, increase := range counters {
-			manager.CountersPerSecond[name] = round(manager.CountersPerSecond[name] + increase/seconds)
+			manager.CountersPerSecond[name] = roundToThousandths(manager.CountersPerSecond[name] + increase/seconds)
 		}
 		if idle.end > idle.start {
 			cpuSeconds, _, _, _ := measureIncreases(s, idle)
-			manager.IdleCPUCores = round(manager.IdleCPUCores + cpuSeconds/idle.end.Sub(idle.start).Seconds())
+			manager.IdleCPUCores = roundToThousandths(manager.IdleCPUCores + cpuSeconds/idle.end.Sub(idle.start).Seconds())
 		}
 	}
 	views := counterIncrease{window: window}
 	for _, record := range c.timeline.samples[index] {
-		manager.PeakRSSMiB = max(manager.PeakRSSMiB, round(float64(record.Sample.PeakRSSKiB)/1024))
-		manager.DiskMiB = max(manager.DiskMiB, round(float64(record.Sample.DiskKiB)/1024))
+		manager.PeakRSSMiB = max(manager.PeakRSSMiB, roundToThousandths(float64(record.Sample.PeakRSSKiB)/1024))
+		manager.DiskMiB = max(manager.DiskMiB, roundToThousandths(float64(record.Sample.DiskKiB)/1024))
 		if view := float64(record.Sample.View); record.Sample.IsReady && record.Time > views.previousTime {
 			// Views may start again in a new epoch.
 			views.previous = min(views.previous, view)

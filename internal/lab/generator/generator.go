@@ -205,7 +205,7 @@ func (g *generator) drawUpdate() trace.Event {
 
 // drawJob creates a short-lived service or removes the oldest one.
 func (g *generator) drawJob() trace.Event {
-	return g.alternate(&g.removed, max(len(g.services)/200, 1), func() (do, undo trace.Event) {
+	return g.drawPairedEvent(&g.removed, max(len(g.services)/200, 1), func() (do, undo trace.Event) {
 		g.jobCount++
 		do = g.drawDeployment(fmt.Sprintf("job-%d", g.jobCount), g.drawPareto(2, 1.2, int64(min(max(g.options.Tasks/100, 1), 300))))
 		return do, trace.Event{Type: trace.TypeRemove, Service: do.Service}
@@ -214,15 +214,15 @@ func (g *generator) drawJob() trace.Event {
 
 // drawDrain drains a worker or activates the one that has been drained longest.
 func (g *generator) drawDrain() trace.Event {
-	return g.alternate(&g.drained, max(len(g.workers)/100, 1), func() (do, undo trace.Event) {
+	return g.drawPairedEvent(&g.drained, max(len(g.workers)/100, 1), func() (do, undo trace.Event) {
 		name := g.workers[g.random.IntN(len(g.workers))].Name
 		return trace.Event{Type: trace.TypeDrain, Worker: name}, trace.Event{Type: trace.TypeActivate, Worker: name}
 	})
 }
 
-// alternate returns the oldest undo event in queue once that holds limit events, and otherwise a new do event.
+// drawPairedEvent returns the oldest undo event in queue once that holds limit events, and otherwise a new do event.
 // One client sends both events of a pair, so they apply in order.
-func (g *generator) alternate(queue *[]trace.Event, limit int, createPair func() (do, undo trace.Event)) trace.Event {
+func (g *generator) drawPairedEvent(queue *[]trace.Event, limit int, createPair func() (do, undo trace.Event)) trace.Event {
 	if len(*queue) >= limit {
 		undo := (*queue)[0]
 		*queue = (*queue)[1:]

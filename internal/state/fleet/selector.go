@@ -52,8 +52,8 @@ const rankFieldBits = 20
 
 func (r rank) getWorkerIndex() uint32 { return uint32(r % (1 << rankFieldBits)) }
 
-// orient maps a count to a value that is lower for the better choice.
-func (p *selector) orient(count uint32) rank {
+// rankCount maps a count to a value that is lower for the better choice.
+func (p *selector) rankCount(count uint32) rank {
 	if p.removing {
 		return 1<<rankFieldBits - 1 - rank(count)
 	}
@@ -160,13 +160,13 @@ func (p *selector) rankChildren(g *group) {
 		bestCount := ^rank(0)
 		for index := range g.children {
 			if child := &g.children[index]; !child.exhausted {
-				bestCount = min(bestCount, p.orient(child.taskCount))
+				bestCount = min(bestCount, p.rankCount(child.taskCount))
 			}
 		}
 		g.exhausted = bestCount == ^rank(0)
 		for index := range g.children {
 			child := &g.children[index]
-			if p.orient(child.taskCount) == bestCount && p.rankGroup(child) && (g.bestChild == nil || child.best < g.best) {
+			if p.rankCount(child.taskCount) == bestCount && p.rankGroup(child) && (g.bestChild == nil || child.best < g.best) {
 				g.best, g.bestChild = child.best, child
 			}
 		}
@@ -209,12 +209,12 @@ func (p *selector) collectTies(g *group) {
 			continue
 		}
 		serviceCount, mask := cursor.Seek(word.Index).SelectExtreme(word.Bits, p.removing)
-		counts := p.orient(serviceCount) << (2 * rankFieldBits)
+		counts := p.rankCount(serviceCount) << (2 * rankFieldBits)
 		if counts > best || p.removing && serviceCount == 0 || !p.removing && limit != 0 && serviceCount >= limit {
 			continue
 		}
 		totalCount, mask := p.fleet.loads.Get(word.Index).getTaskCounts().SelectExtreme(mask, p.removing)
-		if counts |= p.orient(totalCount) << rankFieldBits; counts < best {
+		if counts |= p.rankCount(totalCount) << rankFieldBits; counts < best {
 			best, g.ties = counts, g.ties[:0]
 		}
 		if counts == best {
