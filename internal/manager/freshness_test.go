@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -46,21 +47,27 @@ func (f *voteFilter) wrapNetwork(_ int, network transport.Network) transport.Net
 	return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &filteredStream{stream, f.shouldSend} }}
 }
 
+// shouldSend also looks into locks, whose votes count towards a commit at the receiver.
 func (f *voteFilter) shouldSend(message api.Message) bool {
-	peerMessage, _ := message.(*api.PeerMessage)
-	checkpoint, err := certificate.DecodeCheckpoint(peerMessage.GetVote().GetCheckpoint())
+	sent, _ := message.(*api.PeerMessage)
+	votes := slices.Concat([]*api.Vote{sent.GetVote()}, sent.GetJustification().GetLock().GetVotes(), sent.GetBlock().GetJustification().GetLock().GetVotes())
+	return !slices.ContainsFunc(votes, f.shouldDrop)
+}
+
+func (f *voteFilter) shouldDrop(vote *api.Vote) bool {
+	checkpoint, err := certificate.DecodeCheckpoint(vote.GetCheckpoint())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err != nil || checkpoint.View <= f.deliveredView {
-		return true
+		return false
 	}
 	if f.trigger == nil && f.isTrigger != nil && f.isTrigger(checkpoint) {
-		f.trigger = peerMessage.Vote
+		f.trigger = vote
 	}
 	if f.trigger == nil {
 		f.deliveredView = checkpoint.View
 	}
-	return f.trigger == nil
+	return f.trigger != nil
 }
 
 // waitForVoter returns the index of a manager whose block vote cannot commit while the rule is set.
