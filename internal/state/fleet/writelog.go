@@ -81,10 +81,14 @@ func (f *Fleet) logService(s *service, deleted bool) {
 	}
 }
 
-// logConfig logs the current revision and the fallback. Earlier revisions were logged when they were current.
+// logConfig logs the current revision and the number of the fallback. Earlier revisions were logged when they were current.
 func (f *Fleet) logConfig(s *service) {
 	revisions := s.config.revisions
-	f.logRecord(recordConfig, &api.ServiceHistoryRecord{Revisions: revisions[len(revisions)-1:], Fallback: s.config.fallback})
+	record := &api.ServiceHistoryRecord{Revisions: revisions[len(revisions)-1:]}
+	if fallback := s.config.fallback; fallback != nil {
+		record.Fallback = &api.Revision{Revision: fallback.Revision}
+	}
+	f.logRecord(recordConfig, record)
 }
 
 func (f *Fleet) logSlot(serviceID uint64, number uint32, sl *slot) {
