@@ -1,0 +1,71 @@
+# Review of the protocol and of security
+
+A model that had written none of the code read `certificate`, `api`, `client` and, under `internal`, `consensus`, `replica`,
+`manager`, `state`, `link`, `transport`, `storage`, `keystore`, `secret`, `tasklog`, `gateway`, `localhttp` and the worker's agent,
+against `docs/protocol.md` and `docs/security.md`. Of the scheduler it read the operations and queries, and not placement or
+rollouts. Of the process driver it read only the secret files, and of the dashboard only the server.
+
+The question was what one lying manager, or one key of any role, can make the honest managers do. Reading found no execution
+that breaks P1 to P4 while the key directories are intact. It found two that stop commits (P5), one double vote after a rollback,
+and many ways to exhaust a manager. Nearly all lie where one package bounds encoded bytes and another pays for something else.
+
+## Fixed
+
+Each test failed before its fix, except those marked †, which test a part that the fix added. Sizes with "about" are calculated
+from the limits, and times are measured on the shared 32-core machine.
+
+| # | who | finding | fix | test |
+| --- | --- | --- | --- | --- |
+| 1 | liar | A signed report padded with unknown fields passed as gossip. Every honest leader copied it, and its payload then exceeded the field limit: no honest block was valid. | Rebuild reports from their signed fields. A padded payload is invalid. | `TestPaddedReportDoesNotInvalidateAnHonestPayload`, `TestPaddedPayloadIsInvalid` |
+| 2 | liar, any key | The same with a signed command, which stayed in the pool until its session expired. | `DecodeCommand` rebuilds it. | `TestPaddedCommandDoesNotInvalidateAnHonestPayload` |
+| 3 | liar and a rollback | A peer's proof that the high-water mark was stale lived in memory. After a restart without that peer, the rejoining manager broke a tie in a view in which it had voted. | The mark stores the contradiction. | `TestExposedMarkStaysUnusableAfterARestart` |
+| 4 | deployer | Each small deploy copied the service's large fallback revision into the block's writes: about 490 MB and 3.7 s for one command, on all four managers and on every replay. | Hash only its number: 28 ms. | `TestSmallDeployDoesNotLogALargeFallbackAgain` |
+| 5 | deployer | 4,096 rollbacks of a 120 KB spec took 9 s. Secret writes multiplied in the same way by their consumers. | A budget for each command and each block: 45 ms. | `TestRollbacksOfLargeSpecsAreBoundedInACommandAndABlock`, `TestRollingOfConsumersIsBoundedInACommandAndABlock` |
+| 6 | liar, any key | A command of 256 KiB decodes to about 9 MiB. The field limit held for each command, and not for a block, a message or the pool. Reports had none. | Count fields everywhere, and verify a message in batches. | `TestFieldsOfAPayloadAreBoundedTogether`†, `TestPoolChargesForDecodedFields`†, `TestForgedCommandStopsTheDecodingOfItsMessage`†, `TestReportFieldsAreCountedBeforeDecoding`† |
+| 7 | any key | The exemption for a waiting session's next command let one key fill 510 MiB of the pool, and shut out all others. Four keys could do so within their quotas. | Bound the exemption and the sessions of a key, and reserve 16 KiB for every key. | `TestOneSignerCannotFillThePoolThroughWaitingSessions`, `TestFullPoolAdmitsASignerWithASmallBacklog`, `TestSessionsOfASignerAreBounded` |
+| 8 | liar | A certificate with a huge checkpoint and many signatures was hashed once for each signature, uncharged. Signatures were charged only after a whole message, which a reconnection avoided. Evidence was not charged. The queue counted encoded bytes. | Refuse oversized statements, charge each signature at once, and charge fields. | `internal/replica/inbox_test.go` |
+| 9 | liar | One catch-up request admitted endless responses, whose offers the event loop verified. Queued entries kept justifications. | Verify offers once for each request, and trim entries. | `TestForgedOffersCostOneCertificateForEachRequest`, `TestQueuedEntriesHoldOnlyWhatAnHonestPeerSends` |
+| 10 | any key | Limits held for each stream, and a key may open 1,024: about 80 GiB of buffers, and 4 GiB of waiting reads on each stream. | Budgets for each key. | `TestWaitingRequestsAreBoundedInBytes`, `TestStreamsOfOneKeyShareABudget`† |
+| 11 | deployer | Constant secret writes, or one malformed secret, kept a stolen manager in the set. | See below. | `TestDeployerCannotChangeSecretsWhileASetIsStaged`, `TestReplacementPassesAMalformedSecret` |
+| 12 | liar | A padded receipt verified, and was then too large for a log request. | The client trims proofs. | `TestReceiptHoldsNoPadding` |
+| 13 | nobody | Old evidence seemed to accuse a newcomer of the same name. | `quorate status` says whether the culprit has been replaced. | `TestEvidenceSaysWhetherItsCulpritIsStillAManager`† |
+| 14 | local user | Pebble's `vfs.Create` uses mode 0666, so a key file could be opened before its chmod, in a directory that others may search. | Create it with 0600. | `TestFileIsPrivateFromItsCreation` |
+| 15 | power loss | `renameio` does not sync the directory, so the recovery key, a configuration or a backup could vanish after it was reported as written. | Sync the directory. | None: these files do not go through the crashable file system. |
+
+### Choices
+
+- **Decoded size (6, 8).** A limit on fields for each byte was the first idea. It fails because honest commands are dense too: a
+  label takes three fields in eight bytes. So fields are charged, at 64 bytes each.
+- **Cost of revisions (4, 5).** The first fix covered only secret writes, on the guess that rollbacks were cheap. Measuring them gave
+  9 s, and measuring again after that fix showed finding 4. A block postpones a command and does not reject it, so that the way a
+  leader packs blocks changes no result.
+- **Malformed secrets (11).** Making the administrator remove them leaves a race with their writer, and up to 10,000 removals. Only
+  a writer that means to can store a version that the right recovery key does not open, so a replacement names it, gives it void
+  shares and goes on. That version is then lost. A restore still fails on it, because nothing is urgent there.
+- **Names (13).** Refusing a reused name would forbid rebuilding a host in place. A handover changes all four keys, so with an equal
+  name and address it does not show who left, and the status says so.
+
+After findings 1 to 3 and 6 to 15, a 20 s run at peak load with a slow liar applied 8,000 of 8,000 commands. 5,000 further simulator
+seeds and 2 million inputs of `FuzzExecute` passed.
+
+## Not fixed
+
+| finding | reason |
+| --- | --- |
+| A worker can send 32,768 facts about unknown tasks. Storing them holds the witness's mutex for 17 ms, and each report then takes 2.5 ms longer. | It is bounded for each worker, and ends with `quorate node rm`. Many stolen workers would delay status. A rate on facts is the next step. Listed in `docs/security.md`. |
+| A liar can put 512 KiB of useless facts in every block. | An honest report can be half that size, so no limit tells them apart. It adds latency. |
+| A liar with a join token can enrol a survivor's offered key as a worker, so that staging fails. | It takes two stolen credentials. The error names the worker, and the administrator removes it and the token. |
+| Service and worker specs keep unknown fields. A later release that defines such a field would encode the spec differently. | No release has one yet. The feature level that adds the first must normalize stored specs. |
+| Breaking a tie trusts the mark, so a key directory restored from a backup beside lost data now counts as the Byzantine fault. | Without it, one equivocation during a rejoin stops the cluster. The documents say so. |
+
+## Checked and found sound
+
+- **Consensus.** Lock and skip certificates, the rebuilt votes, the floor of a rejoin, and that nothing but a manager's own signature
+  proves its log stale. After 1 and 2, an honest payload meets every rule of validity whatever peers and clients have sent.
+- **Reads and leases.** The three-reply rule across restarts, rejoins and handovers; pinned heights at the end of an epoch; the change
+  counter of a worker that is removed and enrolled again.
+- **Access.** Roles and prefixes in commands, queries, events and log grants; the end of a revoked key's streams; the binding of
+  shares and ciphertexts to names; the signer of a backup; the gateway's token, Host and Origin checks.
+- **Libraries.** Pebble's `SyncData` is fdatasync. The TLS configuration requires version 1.3 and a client certificate, allows no resumption,
+  and refuses keys of small order. HPKE is used in base mode, and nothing relies on it to authenticate a sender. Pebble and `renameio` were
+  read in source. The use of `crypto/tls`, `crypto/hpke` and Ed25519 was read against their known contracts only.
