@@ -100,7 +100,7 @@ func (a application) IsObserver(key certificate.PublicKey) bool {
 }
 
 func (a application) StatusChanged() {
-	a.statusSignal.notify()
-	a.receiptSignal.notify()
-	a.reportSignal.notify()
+	a.statusSignal.Notify()
+	a.receiptSignal.Notify()
+	a.reportSignal.Notify()
 }

@@ -44,11 +44,11 @@ func (a application) Install(opaque replica.State, commit *api.CommitCertificate
 	a.history.retain(checkpoint.Height, installed, time.Now())
 	a.history.publish(&committedState{installed, checkpoint, commit})
 	a.commits.push(queuedCommit{state: installed})
-	a.receiptSignal.notify()
+	a.receiptSignal.Notify()
 	for index := range installed.Fleet().ListWorkers() {
 		a.changedWorkers.add(index)
 	}
-	a.orderSignal.notify()
+	a.orderSignal.Notify()
 }
 
 func (a application) Commit(blocks []replica.Committed) {
@@ -65,8 +65,8 @@ func (a application) Commit(blocks []replica.Committed) {
 			a.changedWorkers.add(executed.effects.ChangedWorkers...)
 		}
 	}
-	a.orderSignal.notify()
-	a.receiptSignal.notify()
+	a.orderSignal.Notify()
+	a.receiptSignal.Notify()
 }
 
 // runReceiptLoop sends receipts. It also closes the streams that a commit has made invalid, after their receipts.
@@ -75,11 +75,11 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 	clientEpoch := m.replica.GetStatus().Trust.Current().Epoch()
 	workerEpoch := clientEpoch
 	var workerDeadline time.Time
-	for m.receiptSignal.wait(ctx) {
+	for m.receiptSignal.Wait(ctx) {
 		status, mustRecheckStreams := m.replica.GetStatus(), false
 		if epoch := status.Trust.Current().Epoch(); epoch != clientEpoch {
 			clientEpoch, workerDeadline, mustRecheckStreams = epoch, time.Now().Add(maxWorkerHandoverDelay), true
-			time.AfterFunc(maxWorkerHandoverDelay, m.receiptSignal.notify)
+			time.AfterFunc(maxWorkerHandoverDelay, m.receiptSignal.Notify)
 		}
 		if workerEpoch != clientEpoch && (status.Ready || !time.Now().Before(workerDeadline)) {
 			workerEpoch, mustRecheckStreams = clientEpoch, true
@@ -98,7 +98,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 			m.closeInvalidStreams(clientEpoch, workerEpoch)
 		}
 		if m.witness.HasUnsettledWorkers() {
-			m.reportSignal.notify()
+			m.reportSignal.Notify()
 		}
 	}
 }

@@ -7,28 +7,6 @@ import (
 	"sync"
 )
 
-// signal wakes one goroutine. Notifications coalesce while it is busy.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait blocks until a notification, and returns false if ctx ends first.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // processChunks calls process on disjoint chunks that cover items, concurrently if there are many.
 func processChunks[T any](items []T, process func(chunk []T)) {
 	if len(items) < parallelThreshold {

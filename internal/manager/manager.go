@@ -24,6 +24,7 @@ import (
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // Config configures a Manager.
@@ -78,7 +79,7 @@ type Manager struct {
 	changedWorkers workerSet
 	orderWindow    orderWindow
 	// Each signal wakes one of the loops that Run starts.
-	receiptSignal, orderSignal, reportSignal, statusSignal signal
+	receiptSignal, orderSignal, reportSignal, statusSignal wait.Signal
 }
 
 // New opens the manager's directories. Only one manager can have a key directory open.
@@ -116,11 +117,11 @@ func New(config Config) (*Manager, error) {
 		querySlots:    make(chan struct{}, maxConcurrentQueries),
 		clients:       newClientRegistry(),
 		workers:       newWorkerRegistry(),
-		receiptSignal: newSignal(),
-		orderSignal:   newSignal(),
-		orderWindow:   orderWindow{released: newSignal()},
-		reportSignal:  newSignal(),
-		statusSignal:  newSignal(),
+		receiptSignal: wait.NewSignal(),
+		orderSignal:   wait.NewSignal(),
+		orderWindow:   orderWindow{released: wait.NewSignal()},
+		reportSignal:  wait.NewSignal(),
+		statusSignal:  wait.NewSignal(),
 	}
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{

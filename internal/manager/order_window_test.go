@@ -3,11 +3,13 @@ package manager
 import (
 	"context"
 	"testing"
+
+	"github.com/quorate/quorate/internal/wait"
 )
 
 func TestOrderWindowBoundsUnacknowledgedStreams(t *testing.T) {
 	const workerCount = 2 * minOrderWindow * orderWindowDivisor
-	m := &Manager{orderWindow: orderWindow{released: newSignal()}}
+	m := &Manager{orderWindow: orderWindow{released: wait.NewSignal()}}
 	endedContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	expectCapacity := func(expected int) {

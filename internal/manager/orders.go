@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // workerSet holds the indexes of workers whose assignment has changed since the last push.
@@ -39,7 +40,7 @@ func (s *workerSet) drain() []uint32 {
 // orderWindow counts the streams whose last order is unacknowledged.
 type orderWindow struct {
 	streamCount atomic.Int64
-	released    signal
+	released    wait.Signal
 }
 
 // update counts or releases worker. The caller holds its orderMutex.
@@ -51,7 +52,7 @@ func (o *orderWindow) update(worker *workerStream) {
 		o.streamCount.Add(1)
 	case wasInWindow && !worker.isInWindow:
 		o.streamCount.Add(-1)
-		o.released.notify()
+		o.released.Notify()
 	}
 }
 
@@ -69,7 +70,7 @@ func (o *orderWindow) waitForCapacity(ctx context.Context, workerCount int) int 
 		if free := max(minOrderWindow, workerCount/orderWindowDivisor) - int(o.streamCount.Load()); free > 0 {
 			return free
 		}
-		if !o.released.wait(ctx) {
+		if !o.released.Wait(ctx) {
 			return 0
 		}
 	}
@@ -78,7 +79,7 @@ func (o *orderWindow) waitForCapacity(ctx context.Context, workerCount int) int 
 // runOrderLoop pushes changed assignments, as fast as the workers acknowledge them. If it falls behind, a worker gets
 // only its newest one.
 func (m *Manager) runOrderLoop(ctx context.Context) {
-	for m.orderSignal.wait(ctx) {
+	for m.orderSignal.Wait(ctx) {
 		if !m.history.getLatest().isAnswerable() {
 			continue
 		}
@@ -127,7 +128,7 @@ func (m *Manager) acknowledgeOrder(worker *workerStream, changeCounter uint64) {
 	if worker.isOrderHeld {
 		worker.isOrderHeld = false
 		m.changedWorkers.add(worker.index)
-		m.orderSignal.notify()
+		m.orderSignal.Notify()
 	}
 }
 

@@ -137,7 +137,7 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 		if err := m.witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
 			return err
 		}
-		m.reportSignal.notify()
+		m.reportSignal.Notify()
 		m.acknowledgeOrder(worker, request.Status.ChangeCounter)
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
