@@ -35,13 +35,13 @@ type commandCounts [4]int
 
 type latencyManager struct {
 	consensus.Application
-	run       *latencyRun
-	index     int
-	core      *consensus.Core
-	policy    *consensus.LeaderPolicy
-	counters  consensus.Statistics
-	wakeAt    time.Time
-	proposal  *api.Block
+	run      *latencyRun
+	index    int
+	core     *consensus.Core
+	policy   *consensus.LeaderPolicy
+	counters consensus.Statistics
+	wakeAt   time.Time
+	proposal *api.Block
 	// committedAt is indexed by region and command.
 	committedAt [4][]time.Time
 }
