@@ -67,9 +67,25 @@ its own claim, and would then have two managers suspect the most distant honest 
 to 20 ms, which is where that attack applies on the reference network. Its cost: an honest manager that is much farther away than
 the other two is suspected sooner. Skipping its views is then faster than waiting, but `quorate status` shows the suspicion.
 
-Under overload, honest leaders are still suspected: on separate machines at five times the fleet, 127 of 512 views were skipped with
-no liar. The slack follows the other leaders' mean excess, and not its variance. Following the peak instead would let one honest
-stall excuse a liar for seconds, so I left it.
+## Thresholds that follow the noise
+
+Under overload, honest leaders were still suspected: on separate machines at five and ten times the fleet, about a quarter of all views
+were skipped with no liar, and 11% under 1% packet loss. The slack follows the other leaders' mean excess, but stalls are rare and
+large, so each leader in turn crossed its threshold and climbed to the 128 s suspicion.
+
+My first idea was a slack that follows the peak. That would let one honest stall excuse a liar in every view for seconds. Raising the
+*threshold* by the other leaders' recent delays excuses it only once, by the size of that stall.
+
+Both versions ran at the same time on a machine with a load average of about 250, with 400 workers and 400 commands/s for 20 s, twice.
+Skipped views at manager 0, and effect p99 in ms:
+
+| case | fixed thresholds | following the noise |
+| --- | --- | --- |
+| no liar, no added delay | 168 and 89 skipped; 932 and 242 | 78 and 19; 437 and 225 |
+| no liar, reference network | 41 and 88; 881 and 349 | 1 and 10; 1,026 and 365 |
+| `slow` on manager 2 | 46 and 55; 1,090 and 514 | 63 and 43; 594 and 462 |
+
+The latencies at that load are mostly noise. The counts are not: false skips fell by a factor of 2 to 40, and the liar is still skipped.
 
 ## What a liar can still do
 

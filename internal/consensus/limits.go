@@ -67,6 +67,8 @@ const (
 	displacementThreshold = 90 * time.Millisecond
 	// maxOmissionScore is the most that one block's omissions add. A client may not have reached the leader yet.
 	maxOmissionScore = 20 * time.Millisecond
+	// noiseHalfLife is how fast a leader's delays stop raising the thresholds of the others.
+	noiseHalfLife = 5 * time.Second
 	// scoreDecay is what each timely view takes off the accumulated delay.
 	scoreDecay = 2 * time.Millisecond
 	// The first suspicion lasts minSuspicion, and each later one suspicionBackoff times as long, up to maxOffenseLevel.

@@ -59,6 +59,10 @@ type peerRecord struct {
 	// excess is the smoothed delay beyond the round trip, and scores accumulate the part beyond the slack.
 	excess, scores [delayKindCount]time.Duration
 
+	// noise is the sum of all delays beyond the slack, decayed up to noiseAt. A suspicion does not reset it.
+	noise   time.Duration
+	noiseAt time.Time
+
 	offenseLevel   int
 	suspectedUntil time.Time
 	reason         string
@@ -192,14 +196,27 @@ func (p *LeaderPolicy) getOffenseLevel(now time.Time, peer int) int {
 }
 
 // getThreshold returns the score at which peer becomes the suspect. Honest jitter must not free a known liar.
+//
+// The threshold rises with the recent delays of the other leaders, so that a peer is suspected only if it stands out.
+// Unlike the slack, it excuses a liar once and not in every view.
 func (p *LeaderPolicy) getThreshold(now time.Time, peer int) time.Duration {
+	var noise time.Duration
+	for index := range p.peers {
+		if index != peer {
+			noise += p.peers[index].getNoise(now)
+		}
+	}
 	switch level := p.getOffenseLevel(now, peer); {
 	case level < p.getOffenseLevel(now, p.findSuspect(now)):
-		return displacementThreshold
+		return displacementThreshold + noise
 	case level > 0:
-		return probationThreshold
+		return probationThreshold + noise
 	}
-	return suspicionThreshold
+	return suspicionThreshold + noise
+}
+
+func (r *peerRecord) getNoise(now time.Time) time.Duration {
+	return time.Duration(float64(r.noise) * math.Exp2(-max(0, now.Sub(r.noiseAt).Seconds())/noiseHalfLife.Seconds()))
 }
 
 // getProbationDeadline returns, for a peer on probation, the delay that would make it the suspect again.
@@ -226,6 +243,7 @@ func (p *LeaderPolicy) recordDelay(now time.Time, peer int, kind delayKind, dela
 			unexplained = min(unexplained, maxOmissionScore)
 		}
 		record.scores[kind] += unexplained
+		record.noise, record.noiseAt = record.getNoise(now)+unexplained, now
 	} else {
 		record.scores[kind] = max(record.scores[kind]-scoreDecay, 0)
 	}
