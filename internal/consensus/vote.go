@@ -54,11 +54,8 @@ func (c *Core) signMessages() {
 	if forced := c.history.Floor + 1; c.isSkipForced(forced) && c.maySkip(forced) {
 		c.castSkipVote(forced)
 	}
-	// A skip vote is never more than one view early. The floor of a rejoin relies on that.
-	for view := c.view; view <= c.view+1; view++ {
-		if c.maySkip(view) && c.shouldSkip(view) {
-			c.castSkipVote(view)
-		}
+	if c.maySkip(c.view) && c.shouldSkip(c.view) {
+		c.castSkipVote(c.view)
 	}
 	if c.shouldPropose() {
 		c.proposeBlock()
@@ -71,12 +68,7 @@ func (c *Core) shouldSkip(view uint64) bool {
 	if current != nil && current.skipCertificate != nil {
 		return false
 	}
-	if current != nil && (current.hasInvalidBlock || len(current.listSkipVotes()) >= certificate.Witnesses) {
-		return true
-	}
-	// A proposal that has already arrived costs no waiting, and a vote for it helps it commit.
-	hasProposal := view == c.view && current != nil && !current.proposalAt.IsZero()
-	return !hasProposal && certificate.GetLeader(view) == c.policy.selectSkippedLeader(c.now)
+	return current != nil && (current.hasInvalidBlock || len(current.listSkipVotes()) >= certificate.Witnesses)
 }
 
 // trackUnsettledWork notes when a commit is needed although the application has no work: for a locked block, for the
@@ -197,7 +189,7 @@ func (c *Core) runViewTimer() bool {
 		return false
 	}
 	var startedAt time.Time
-	leader, timeout := certificate.GetLeader(c.view), c.GetTimeout()
+	timeout := c.GetTimeout()
 	if c.acceptsPayload(c.tip) {
 		if arrival, found := c.application.GetOldestPending(c.tip.execution.State); found {
 			startedAt = getLater(c.enteredAt, arrival)
@@ -219,9 +211,6 @@ func (c *Core) runViewTimer() bool {
 			c.resendPeriodically(AllManagers)
 		}
 		return false
-	}
-	if current := c.addRound(c.view); c.countFailedRotations() == 0 && !current.startedAt.IsZero() && current.proposalAt.IsZero() {
-		startedAt, timeout = getLater(current.startedAt, c.stalledAt), min(timeout, c.policy.getProbationDeadline(c.now, leader))
 	}
 	if !c.isDue(startedAt.Add(timeout)) {
 		return false
