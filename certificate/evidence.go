@@ -94,10 +94,9 @@ func describeConflict(first, second *api.SignedStatement) string {
 		return "two different proposals"
 	case first.Domain == second.Domain:
 		return "two different block votes"
-	case Domain(second.Domain) != DomainSkipVote:
+	case Domain(second.Domain) != DomainSkipVote || isProposal:
+		// A leader withdraws an early proposal with a skip vote.
 		return ""
-	case isProposal:
-		return "a proposal and a skip vote"
 	default:
 		return "a block vote and a skip vote"
 	}

@@ -15,7 +15,8 @@ const (
 	EnterOnUnusableLock     Variant = "enter-on-unusable-lock"
 	NoJustificationRelay    Variant = "no-justification-relay"
 	NoVoteOnLeaving         Variant = "no-vote-on-leaving"
-	LeaderSkipsAfterPropose Variant = "leader-skips-after-propose"
+	NoSkipAfterProposing    Variant = "no-skip-after-proposing"
+	NoCheckOfEarlyProposal  Variant = "no-check-of-early-proposal"
 )
 
 // rules evaluates the protocol for one behavior of the Byzantine manager.
@@ -94,6 +95,15 @@ func relayJustification(s *state, parent blockID, view int) {
 	}
 }
 
+// isJustified reports whether the valid block parent has a lock, and each view between it and view a skip certificate.
+func (r rules) isJustified(s *state, parent blockID, view int) bool {
+	isJustified := parent == genesis || r.hasLock(s, parent)
+	for between := parent.getView() + 1; between < view; between++ {
+		isJustified = isJustified && r.hasSkip(s, between)
+	}
+	return isJustified || r.Variant == NoCheckOfEarlyProposal
+}
+
 // forEachParent visits each block that a valid block of view can extend, and the state in which an honest manager
 // holds that block.
 func (r rules) forEachParent(s state, view int, visit func(s state, parent blockID)) {
@@ -114,6 +124,14 @@ func (r rules) forEachParent(s state, view int, visit func(s state, parent block
 // A Byzantine leader's block enters the state only here, when it is first used. A block travels with its justification.
 func (r rules) forEachBlock(s state, view int, visit func(s state, block blockID)) {
 	for slot, parent := range s.views[view].parents {
+		if parent != noBlock && s.views[view].isEarly {
+			if r.isJustified(&s, parent, view) {
+				s.views[view].isEarly = false
+				relayJustification(&s, parent, view)
+				visit(s, newBlockID(view, slot))
+			}
+			return
+		}
 		if parent != noBlock {
 			if !s.views[view].withheld[slot] {
 				visit(s, newBlockID(view, slot))

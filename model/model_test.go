@@ -41,6 +41,8 @@ func TestEachRuleIsNecessary(t *testing.T) {
 		{Config{Variant: NoJustificationRelay, Views: 2, Byzantine: 0}, Progress},
 		{Config{Variant: EnterOnLaterCertificate, Views: 2, Byzantine: 0}, Continuation},
 		{Config{Variant: EnterOnUnusableLock, Views: 2, Byzantine: 1}, Continuation},
+		{Config{Variant: NoSkipAfterProposing, Views: 2, Byzantine: 1}, Continuation},
+		{Config{Variant: NoCheckOfEarlyProposal, Views: 2, Byzantine: 0}, Agreement},
 		{Config{Variant: NoVoteOnLeaving, Views: 1, Byzantine: 0}, TimelyCommit},
 	} {
 		t.Run(string(test.config.Variant), func(t *testing.T) {
@@ -54,14 +56,5 @@ func TestEachRuleIsNecessary(t *testing.T) {
 				t.Errorf("the unchanged protocol fails too: %s", violation)
 			}
 		})
-	}
-}
-
-// The implementation treats a proposal and a skip vote by one leader as evidence, but no property depends on that.
-func TestLeaderMaySkipAfterProposing(t *testing.T) {
-	for byzantine := range managerCount {
-		if _, violation := Check(Config{Variant: LeaderSkipsAfterPropose, Views: 2, Byzantine: byzantine}, AllProperties...); violation != nil {
-			t.Error(violation)
-		}
 	}
 }

@@ -51,6 +51,8 @@ type viewState struct {
 	// relayedLocks and relayedSkip mark certificates that an honest manager has sent to the others.
 	relayedLocks [blocksPerView]bool
 	relayedSkip  bool
+	// isEarly marks an honest leader's early proposal for which no honest manager has used a justification yet.
+	isEarly bool
 }
 
 type state struct {
@@ -72,15 +74,16 @@ func (s *state) isAncestor(ancestor, block blockID) bool {
 	return block == ancestor
 }
 
-// stateKey is a lossless encoding of a state. Element 0 holds the current views.
+// stateKey is a lossless encoding of a state. Element 0 holds the current views and isEarly.
 type stateKey [MaxViews + 1]uint32
 
 func (s *state) encodeKey() (key stateKey) {
 	for _, view := range s.currentViews {
-		key[0] = key[0]<<8 | uint32(view)
+		key[0] = key[0]<<4 | uint32(view)
 	}
 	for view := 1; view <= MaxViews; view++ {
 		v := &s.views[view]
+		key[0] = key[0]<<1 | encodeBit(v.isEarly)
 		packed := encodeBit(v.relayedSkip)
 		for _, vote := range v.votes {
 			code := uint32(0)

@@ -36,6 +36,9 @@ func (r rules) forEachStep(s state, visit func(step, state)) {
 		if r.byzantineActive && current < r.Views {
 			r.voteToSkip(s, manager, current+1, visit)
 		}
+		for view := current + 1; r.byzantineActive && view <= min(current+2, r.Views); view++ {
+			r.proposeEarly(s, manager, view, visit)
+		}
 		for view := 1; r.byzantineActive && r.LateVotes && view < current; view++ {
 			r.voteForBlock(s, manager, view, visit)
 		}
@@ -53,6 +56,24 @@ func (r rules) proposeBlock(s state, manager, view int, visit func(step, state))
 	})
 }
 
+// proposeEarly extends the block that manager has voted for in its current view or, after a skip vote, any block that
+// justifies that view.
+func (r rules) proposeEarly(s state, manager, view int, visit func(step, state)) {
+	if v := &s.views[view]; manager != getLeader(view) || v.parents[0] != noBlock || v.votes[manager] != noVote {
+		return
+	}
+	propose := func(s state, parent blockID) {
+		s.views[view].parents[0], s.views[view].isEarly = parent, true
+		visit(step{"proposes early a child of", manager, view, parent}, s)
+	}
+	current := int(s.currentViews[manager])
+	if vote := s.views[current].votes[manager]; vote == skipVote {
+		r.forEachParent(s, current, propose)
+	} else if vote != noVote {
+		propose(s, vote)
+	}
+}
+
 func (r rules) voteForBlock(s state, manager, view int, visit func(step, state)) {
 	if s.views[view].votes[manager] != noVote {
 		return
@@ -66,7 +87,10 @@ func (r rules) voteForBlock(s state, manager, view int, visit func(step, state))
 // voteToSkip covers a timeout, joining two other skip votes, and an early skip vote for a suspect's view.
 func (r rules) voteToSkip(s state, manager, view int, visit func(step, state)) {
 	hasProposed := manager == getLeader(view) && s.views[view].parents[0] != noBlock
-	if s.views[view].votes[manager] != noVote || hasProposed && r.Variant != LeaderSkipsAfterPropose {
+	// A leader may always withdraw its proposal, and owes that only if the proposal cannot be justified.
+	isUnjustified := s.views[view].isEarly && !r.isJustified(&s, s.views[view].parents[0], view)
+	mayWithdraw := (r.byzantineActive || isUnjustified) && r.Variant != NoSkipAfterProposing
+	if s.views[view].votes[manager] != noVote || hasProposed && !mayWithdraw {
 		return
 	}
 	s.views[view].votes[manager] = skipVote

@@ -150,6 +150,7 @@ func (c *Core) advanceProtocol() bool {
 	if c.commitBlocks() {
 		return true
 	}
+	c.admitEarlyProposals()
 	c.enterView()
 	c.judgeRounds()
 	c.signMessages()

@@ -6,6 +6,8 @@ import "time"
 const (
 	// maxViewsAhead is how far a vote may be past the highest view that a certificate has justified.
 	maxViewsAhead = 16
+	// maxHeldViews is how far past the current view a proposal is held for its justification.
+	maxHeldViews = 4
 	// maxBlocksPerView is the number of blocks that the messages of one peer for one view may introduce.
 	maxBlocksPerView = 4
 	// maxPendingBytesPerPeer limits the payloads from one peer that wait for execution.
@@ -21,6 +23,8 @@ const (
 
 // Tuning of the normal path.
 const (
+	// maxEarlyViews is how far past its current view a leader proposes: over that view and one skipped view.
+	maxEarlyViews = 2
 	// lateVoteViews is for how many views after leaving one a manager still casts its block vote in it.
 	lateVoteViews = 8
 	// maxUncommittedDepth is the length of the uncommitted chain from which an honest leader proposes empty blocks.

@@ -214,10 +214,8 @@ func (p *LeaderPolicy) recordDelay(now time.Time, peer int, kind delayKind, dela
 	if kind == delayProposal {
 		record.turnaround = smoothSample(record.turnaround, excess)
 	}
-	if kind != delayVote {
-		// The leader's vote travels the same way as its proposal, so distance does not delay it.
-		excess = max(excess-p.getDistance(peer), 0)
-	}
+	// Distance delays the leader's vote too: after an early proposal it may get its justification from this manager.
+	excess = max(excess-p.getDistance(peer), 0)
 	record.excess[kind] = smoothSample(record.excess[kind], excess)
 	if unexplained := excess - p.getSlack(peer, kind); unexplained > 0 {
 		record.scores[kind] += unexplained

@@ -180,6 +180,7 @@ func (c *Core) receiveBlock(from int, message *api.Block) error {
 	if parent := c.findJustifiedParent(header); parent != nil && (!c.IsFarBehind() || from == FromLog) {
 		stored.Justification = c.buildJustification(parent, header.View)
 	} else if known == nil || !known.isFinal {
+		c.holdEarlyProposal(from, stored, *header)
 		return nil
 	}
 	if uint64(len(message.Payload)) != header.PayloadSize || from != FromLog && certificate.HashPayload(message.Payload) != header.PayloadHash {
@@ -198,7 +199,9 @@ func (c *Core) receiveBlock(from int, message *api.Block) error {
 	} else if current.proposalAt.IsZero() && from != FromLog {
 		current.proposalAt = c.now
 	}
-	c.raisePeerView(from, header.View)
+	if message.Justification != nil {
+		c.raisePeerView(from, header.View)
+	}
 	return nil
 }
 

@@ -50,7 +50,11 @@ func ProvesStaleLog(signer *Signer, history *api.SigningHistory, reply *api.Star
 	}
 	floor := history.GetFloor()
 	header, err := certificate.DecodeHeader(reply.Proposal.GetHeader())
-	if err == nil && header.View > max(floor, history.GetLastProposalView()) && isOwn(describeProposal(reply.Proposal)) {
+	lastProposalView := history.GetLastProposalView()
+	if floor != 0 {
+		lastProposalView = max(lastProposalView, floor+maxEarlyViews)
+	}
+	if err == nil && header.View > lastProposalView && isOwn(describeProposal(reply.Proposal)) {
 		return true
 	}
 	for _, vote := range reply.Votes[:min(len(reply.Votes), 2)] {

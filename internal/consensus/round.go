@@ -21,6 +21,7 @@ type round struct {
 
 	skipCertificate  *api.SkipCertificate
 	validBlock       *block
+	early            *earlyProposal
 	hasInvalidBlock  bool
 	introducedBlocks [certificate.ManagerCount]uint8
 	accused          PeerSet
@@ -78,9 +79,6 @@ func (c *Core) recordHeader(current *round, header *api.SignedHeader) {
 	case current.header == nil:
 		current.header = header
 		c.newestSigned[leader].raiseProposal(current.view, header)
-		if skip := current.skipVotes[leader]; skip != nil {
-			c.accuseSigner(current, leader, describeProposal(header), describeVote(skip))
-		}
 	case !bytes.Equal(current.header.Header, header.Header):
 		c.accuseSigner(current, leader, describeProposal(current.header), describeProposal(header))
 	}
@@ -101,17 +99,13 @@ func (c *Core) recordVote(current *round, vote *api.Vote, blockHash certificate.
 	}
 	*sameKind = vote
 	c.newestSigned[signer].raiseVote(vote)
-	isLeader := signer == certificate.GetLeader(current.view)
-	switch {
-	case otherKind != nil:
+	if otherKind != nil {
 		c.accuseSigner(current, signer, describeVote(otherKind), describeVote(vote))
-	case isSkip && isLeader && current.header != nil:
-		c.accuseSigner(current, signer, describeProposal(current.header), describeVote(vote))
 	}
 	if !isSkip {
 		current.votedBlocks[signer] = blockHash
 		c.lastBlockVoteView = max(c.lastBlockVoteView, current.view)
-		if isLeader {
+		if signer == certificate.GetLeader(current.view) {
 			current.leaderVoteAt = c.now
 		}
 		c.formCommit(current, vote.Checkpoint)

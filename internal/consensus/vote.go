@@ -38,7 +38,16 @@ func (c *Core) hasProposed(view uint64) bool {
 	return certificate.GetLeader(view) == c.self && current != nil && current.header != nil
 }
 
-func (c *Core) maySkip(view uint64) bool { return c.maySignIn(view) && !c.hasProposed(view) }
+func (c *Core) maySkip(view uint64) bool {
+	return c.maySignIn(view) && (!c.hasProposed(view) || c.hasUnjustifiedProposal(view))
+}
+
+// mayProposeIn is the only guard of one proposal per view. Before a rejoin, the manager may have proposed early in the
+// views just above its floor.
+func (c *Core) mayProposeIn(view uint64) bool {
+	return certificate.GetLeader(view) == c.self && c.maySignIn(view) && !c.hasProposed(view) &&
+		(c.history.Floor == 0 || view > c.history.Floor+maxEarlyViews) && c.highestCheckpoint.View < view
+}
 
 // signMessages signs all that is due, so that one sync covers it.
 func (c *Core) signMessages() {
@@ -61,7 +70,9 @@ func (c *Core) signMessages() {
 		}
 	}
 	if c.shouldPropose() {
-		c.proposeBlock()
+		c.proposeBlock(c.view, c.tip)
+	} else if view, parent := c.selectEarlyProposal(); parent != nil {
+		c.proposeBlock(view, parent)
 	}
 }
 
@@ -72,6 +83,14 @@ func (c *Core) shouldSkip(view uint64) bool {
 		return false
 	}
 	if current != nil && (current.hasInvalidBlock || len(current.listSkipVotes()) >= certificate.Witnesses) {
+		return true
+	}
+	// The leader withdraws an early proposal that is not justified in time, and the managers that hold it follow. It
+	// waits first, because the lock of a skipped view forms before its skip certificate.
+	if view == c.view && c.hasUnjustifiedProposal(view) && c.isDue(c.enteredAt.Add(c.policy.getCommitGrace())) {
+		return true
+	}
+	if current != nil && current.early != nil && current.skipVotes[certificate.GetLeader(view)] != nil {
 		return true
 	}
 	// A proposal that has already arrived costs no waiting, and a vote for it helps it commit.
@@ -109,7 +128,7 @@ func (c *Core) acceptsPayload(parent *block) bool {
 }
 
 func (c *Core) shouldPropose() bool {
-	if certificate.GetLeader(c.view) != c.self || !c.maySkip(c.view) || c.isSkipForced(c.view) || c.highestCheckpoint.View >= c.view {
+	if !c.mayProposeIn(c.view) {
 		return false
 	}
 	if c.acceptsPayload(c.tip) && c.application.HasWork(c.tip.execution.State) {
@@ -136,19 +155,26 @@ func (c *Core) addSignature() *api.SigningRecord {
 	return c.output.Signed
 }
 
-func (c *Core) proposeBlock() {
+// proposeBlock proposes a child of parent in view. The proposal is early unless view is the current one.
+func (c *Core) proposeBlock(view uint64, parent *block) {
 	var payload []byte
-	if c.acceptsPayload(c.tip) {
-		payload = c.application.BuildPayload(c.tip.execution.State)
+	if c.acceptsPayload(parent) {
+		payload = c.application.BuildPayload(parent.execution.State)
 	}
-	message := c.signer.SignProposal(certificate.Header{
-		View: c.view, Height: getChildHeight(c.tip), ParentView: c.tip.view, ParentHash: c.tip.hash, RejoinNonce: c.selectRejoinNonce(),
-	}, payload, c.buildJustification(c.tip, c.view))
-	c.recordHeader(c.addRound(c.view), message.Header)
-	c.history.LastProposalView = max(c.history.LastProposalView, c.view)
+	header := certificate.Header{
+		View: view, Height: getChildHeight(parent), ParentView: parent.view, ParentHash: parent.hash, RejoinNonce: c.selectRejoinNonce(),
+	}
+	message := c.signer.SignProposal(header, payload, nil)
+	c.recordHeader(c.addRound(view), message.Header)
+	c.history.LastProposalView = max(c.history.LastProposalView, view)
 	record := c.addSignature()
 	record.Proposals = append(record.Proposals, message.Header)
 	c.sendMessage(AllManagers, &api.PeerMessage{Block: message})
+	if view != c.view {
+		c.holdEarlyProposal(c.self, message, header)
+		return
+	}
+	message.Justification = c.buildJustification(parent, view)
 	c.mustAnnounce = false
 	// Only a payload above the limit fails here. The peers refuse it too, and skip the view.
 	if verified, err := c.verifyHeader(FromLog, message.Header); err == nil {

@@ -88,8 +88,10 @@ func (c *checker) checkSent(sender *process, message *api.PeerMessage) {
 	} else {
 		return
 	}
-	if c.statements[key] = sent; sent.proposal != nil && sent.vote != nil && len(sent.vote.Checkpoint) == 0 {
-		c.world.reportViolation("%s both proposed and skipped in view %d", sender.machine, key.view)
+	if c.statements[key] = sent; sent.proposal != nil && message.Vote != nil && len(sent.vote.Checkpoint) == 0 {
+		c.world.countEvent("withdrawn early proposal", sender.machine)
+	} else if message.Block != nil && message.Block.Justification == nil {
+		c.world.countEvent("early proposal", sender.machine)
 	}
 }
 

@@ -19,6 +19,9 @@ type slowLeader struct {
 	// The messages of view are held until releaseAt.
 	view      uint64
 	releaseAt time.Time
+	// earlyProposals holds, for each peer, the proposal whose justification is still missing. No peer's timer runs
+	// before that, so the delay starts with the liar's own vote.
+	earlyProposals [certificate.ManagerCount]*api.Block
 }
 
 // newSlowLeader stays just under the timeout. It assumes that the peers' median round trips are like its own, and
@@ -48,6 +51,21 @@ func (l *slowLeader) getRemainingDelay(view uint64) time.Duration {
 }
 
 func (l *slowLeader) sendProposal(to int, block *api.Block, header certificate.Header) {
+	if block.Justification == nil {
+		l.swapEarlyProposal(to, block)
+		return
+	}
+	l.holdProposal(to, block, header)
+}
+
+func (l *slowLeader) swapEarlyProposal(to int, block *api.Block) (previous *api.Block) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous, l.earlyProposals[to] = l.earlyProposals[to], block
+	return previous
+}
+
+func (l *slowLeader) holdProposal(to int, block *api.Block, header certificate.Header) {
 	delay := l.getRemainingDelay(header.View)
 	if delay > 0 {
 		l.liar.countAction(DelayedProposals, 1)
@@ -59,6 +77,10 @@ func (l *slowLeader) sendVote(to int, vote *api.Vote) {
 	if len(vote.Checkpoint) == 0 || !l.epoch.isOwnView(vote.View) {
 		l.obstructor.sendVote(to, vote)
 		return
+	}
+	early := l.swapEarlyProposal(to, nil)
+	if header, err := certificate.DecodeHeader(early.GetHeader().GetHeader()); err == nil && header.View == vote.View {
+		l.holdProposal(to, early, header)
 	}
 	time.AfterFunc(l.getRemainingDelay(vote.View), func() { l.obstructor.sendVote(to, vote) })
 }
