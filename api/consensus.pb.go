@@ -1072,9 +1072,11 @@ type PeerMessage struct {
 	Ping         *Ping         `protobuf:"bytes,8,opt,name=ping,proto3" json:"ping,omitempty"`
 	StartupReply *StartupReply `protobuf:"bytes,9,opt,name=startup_reply,json=startupReply,proto3" json:"startup_reply,omitempty"`
 	// Opaque to consensus.
-	Gossip        []byte        `protobuf:"bytes,10,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	SyncRequest   *SyncRequest  `protobuf:"bytes,11,opt,name=sync_request,json=syncRequest,proto3" json:"sync_request,omitempty"`
-	SyncResponse  *SyncResponse `protobuf:"bytes,12,opt,name=sync_response,json=syncResponse,proto3" json:"sync_response,omitempty"`
+	Gossip       []byte        `protobuf:"bytes,10,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	SyncRequest  *SyncRequest  `protobuf:"bytes,11,opt,name=sync_request,json=syncRequest,proto3" json:"sync_request,omitempty"`
+	SyncResponse *SyncResponse `protobuf:"bytes,12,opt,name=sync_response,json=syncResponse,proto3" json:"sync_response,omitempty"`
+	// A vote of the second round. It has no header.
+	FinalizeVote  *Vote `protobuf:"bytes,13,opt,name=finalize_vote,json=finalizeVote,proto3" json:"finalize_vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1195,13 @@ func (x *PeerMessage) GetSyncResponse() *SyncResponse {
 	return nil
 }
 
+func (x *PeerMessage) GetFinalizeVote() *Vote {
+	if x != nil {
+		return x.FinalizeVote
+	}
+	return nil
+}
+
 // SigningHistory summarizes what a manager has signed in an epoch.
 type SigningHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1203,9 +1212,10 @@ type SigningHistory struct {
 	LastBlockVoteView uint64 `protobuf:"varint,4,opt,name=last_block_vote_view,json=lastBlockVoteView,proto3" json:"last_block_vote_view,omitempty"`
 	LastSkipVoteView  uint64 `protobuf:"varint,5,opt,name=last_skip_vote_view,json=lastSkipVoteView,proto3" json:"last_skip_vote_view,omitempty"`
 	// The highest view of a block vote for a checkpoint that names a next manager set.
-	LastEndingVoteView uint64 `protobuf:"varint,6,opt,name=last_ending_vote_view,json=lastEndingVoteView,proto3" json:"last_ending_vote_view,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	LastEndingVoteView   uint64 `protobuf:"varint,6,opt,name=last_ending_vote_view,json=lastEndingVoteView,proto3" json:"last_ending_vote_view,omitempty"`
+	LastFinalizeVoteView uint64 `protobuf:"varint,7,opt,name=last_finalize_vote_view,json=lastFinalizeVoteView,proto3" json:"last_finalize_vote_view,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SigningHistory) Reset() {
@@ -1280,6 +1290,13 @@ func (x *SigningHistory) GetLastEndingVoteView() uint64 {
 	return 0
 }
 
+func (x *SigningHistory) GetLastFinalizeVoteView() uint64 {
+	if x != nil {
+		return x.LastFinalizeVoteView
+	}
+	return 0
+}
+
 // SigningRecord is written and synced before the signatures in it are sent.
 type SigningRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1295,7 +1312,8 @@ type SigningRecord struct {
 	// Set only in a summary, which replaces all earlier signing records. A log without one has lost its start.
 	ClusterId []byte `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The log is complete only together with a snapshot of at least this height.
-	BaseHeight    uint64 `protobuf:"varint,9,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	BaseHeight    uint64  `protobuf:"varint,9,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	FinalizeVotes []*Vote `protobuf:"bytes,10,rep,name=finalize_votes,json=finalizeVotes,proto3" json:"finalize_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1409,13 @@ func (x *SigningRecord) GetBaseHeight() uint64 {
 		return x.BaseHeight
 	}
 	return 0
+}
+
+func (x *SigningRecord) GetFinalizeVotes() []*Vote {
+	if x != nil {
+		return x.FinalizeVotes
+	}
+	return nil
 }
 
 // CommitRecord marks logged blocks as final.
@@ -1601,7 +1626,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12'\n" +
 	"\x0fsnapshot_height\x18\x06 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
 	"\vchunk_index\x18\a \x01(\x04R\n" +
-	"chunkIndex\"\xb9\x04\n" +
+	"chunkIndex\"\xf0\x04\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12$\n" +
@@ -1615,14 +1640,16 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06gossip\x18\n" +
 	" \x01(\fR\x06gossip\x12:\n" +
 	"\fsync_request\x18\v \x01(\v2\x17.quorate.v1.SyncRequestR\vsyncRequest\x12=\n" +
-	"\rsync_response\x18\f \x01(\v2\x18.quorate.v1.SyncResponseR\fsyncResponse\"\xfd\x01\n" +
+	"\rsync_response\x18\f \x01(\v2\x18.quorate.v1.SyncResponseR\fsyncResponse\x125\n" +
+	"\rfinalize_vote\x18\r \x01(\v2\x10.quorate.v1.VoteR\ffinalizeVote\"\xb4\x02\n" +
 	"\x0eSigningHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12,\n" +
 	"\x12last_proposal_view\x18\x03 \x01(\x04R\x10lastProposalView\x12/\n" +
 	"\x14last_block_vote_view\x18\x04 \x01(\x04R\x11lastBlockVoteView\x12-\n" +
 	"\x13last_skip_vote_view\x18\x05 \x01(\x04R\x10lastSkipVoteView\x121\n" +
-	"\x15last_ending_vote_view\x18\x06 \x01(\x04R\x12lastEndingVoteView\"\x8c\x03\n" +
+	"\x15last_ending_vote_view\x18\x06 \x01(\x04R\x12lastEndingVoteView\x125\n" +
+	"\x17last_finalize_vote_view\x18\a \x01(\x04R\x14lastFinalizeVoteView\"\xc5\x03\n" +
 	"\rSigningRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -1634,7 +1661,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\b \x01(\fR\tclusterId\x12\x1f\n" +
 	"\vbase_height\x18\t \x01(\x04R\n" +
-	"baseHeight\"r\n" +
+	"baseHeight\x127\n" +
+	"\x0efinalize_votes\x18\n" +
+	" \x03(\v2\x10.quorate.v1.VoteR\rfinalizeVotes\"r\n" +
 	"\fCommitRecord\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12!\n" +
 	"\fblock_hashes\x18\x02 \x03(\fR\vblockHashes\"\xcd\x01\n" +
@@ -1712,20 +1741,22 @@ var file_consensus_proto_depIdxs = []int32{
 	9,  // 27: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
 	12, // 28: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
 	14, // 29: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	16, // 30: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
-	0,  // 31: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
-	1,  // 32: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
-	4,  // 33: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
-	20, // 34: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
-	5,  // 35: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
-	18, // 36: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
-	17, // 37: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
-	7,  // 38: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	1,  // 30: quorate.v1.PeerMessage.finalize_vote:type_name -> quorate.v1.Vote
+	16, // 31: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
+	0,  // 32: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
+	1,  // 33: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
+	4,  // 34: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
+	1,  // 35: quorate.v1.SigningRecord.finalize_votes:type_name -> quorate.v1.Vote
+	20, // 36: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
+	5,  // 37: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
+	18, // 38: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
+	17, // 39: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
+	7,  // 40: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }

@@ -411,6 +411,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.StartupReply = m.StartupReply.CloneVT()
 	r.SyncRequest = m.SyncRequest.CloneVT()
 	r.SyncResponse = m.SyncResponse.CloneVT()
+	r.FinalizeVote = m.FinalizeVote.CloneVT()
 	if rhs := m.BlockRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -443,6 +444,7 @@ func (m *SigningHistory) CloneVT() *SigningHistory {
 	r.LastBlockVoteView = m.LastBlockVoteView
 	r.LastSkipVoteView = m.LastSkipVoteView
 	r.LastEndingVoteView = m.LastEndingVoteView
+	r.LastFinalizeVoteView = m.LastFinalizeVoteView
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -483,6 +485,13 @@ func (m *SigningRecord) CloneVT() *SigningRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.ClusterId = tmpBytes
+	}
+	if rhs := m.FinalizeVotes; rhs != nil {
+		tmpContainer := make([]*Vote, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FinalizeVotes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1078,6 +1087,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if !this.SyncResponse.EqualVT(that.SyncResponse) {
 		return false
 	}
+	if !this.FinalizeVote.EqualVT(that.FinalizeVote) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1110,6 +1122,9 @@ func (this *SigningHistory) EqualVT(that *SigningHistory) bool {
 		return false
 	}
 	if this.LastEndingVoteView != that.LastEndingVoteView {
+		return false
+	}
+	if this.LastFinalizeVoteView != that.LastFinalizeVoteView {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1182,6 +1197,23 @@ func (this *SigningRecord) EqualVT(that *SigningRecord) bool {
 	}
 	if this.BaseHeight != that.BaseHeight {
 		return false
+	}
+	if len(this.FinalizeVotes) != len(that.FinalizeVotes) {
+		return false
+	}
+	for i, vx := range this.FinalizeVotes {
+		vy := that.FinalizeVotes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Vote{}
+			}
+			if q == nil {
+				q = &Vote{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2220,6 +2252,16 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinalizeVote != nil {
+		size, err := m.FinalizeVote.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.SyncResponse != nil {
 		size, err := m.SyncResponse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2362,6 +2404,11 @@ func (m *SigningHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastFinalizeVoteView != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastFinalizeVoteView))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastEndingVoteView != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEndingVoteView))
 		i--
@@ -2424,6 +2471,18 @@ func (m *SigningRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FinalizeVotes) > 0 {
+		for iNdEx := len(m.FinalizeVotes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FinalizeVotes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if m.BaseHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseHeight))
@@ -3043,6 +3102,10 @@ func (m *PeerMessage) SizeVT() (n int) {
 		l = m.SyncResponse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FinalizeVote != nil {
+		l = m.FinalizeVote.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3070,6 +3133,9 @@ func (m *SigningHistory) SizeVT() (n int) {
 	}
 	if m.LastEndingVoteView != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEndingVoteView))
+	}
+	if m.LastFinalizeVoteView != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastFinalizeVoteView))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3116,6 +3182,12 @@ func (m *SigningRecord) SizeVT() (n int) {
 	}
 	if m.BaseHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseHeight))
+	}
+	if len(m.FinalizeVotes) > 0 {
+		for _, e := range m.FinalizeVotes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5982,6 +6054,42 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeVote", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FinalizeVote == nil {
+				m.FinalizeVote = &Vote{}
+			}
+			if err := m.FinalizeVote.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6143,6 +6251,25 @@ func (m *SigningHistory) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastEndingVoteView |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastFinalizeVoteView", wireType)
+			}
+			m.LastFinalizeVoteView = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastFinalizeVoteView |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6448,6 +6575,40 @@ func (m *SigningRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeVotes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FinalizeVotes = append(m.FinalizeVotes, &Vote{})
+			if err := m.FinalizeVotes[len(m.FinalizeVotes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

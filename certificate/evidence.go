@@ -68,7 +68,7 @@ func decodeStatementView(statement *api.SignedStatement) (uint64, error) {
 	case DomainProposal:
 		header, err := DecodeHeader(message)
 		return header.View, err
-	case DomainBlockVote:
+	case DomainPrepareVote:
 		checkpoint, err := DecodeCheckpoint(message)
 		return checkpoint.View, err
 	case DomainSkipVote:

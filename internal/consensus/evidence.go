@@ -15,7 +15,7 @@ func describeVote(vote *api.Vote) *api.SignedStatement {
 			Domain: string(certificate.DomainSkipVote), Message: certificate.EncodeSkip(vote.GetView()), Signature: vote.GetSignature(),
 		}
 	}
-	return &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote.Checkpoint, Signature: vote.Signature}
+	return &api.SignedStatement{Domain: string(certificate.DomainPrepareVote), Message: vote.Checkpoint, Signature: vote.Signature}
 }
 
 // accuseSigner reports two conflicting statements, once for each signer and view.

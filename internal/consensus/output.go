@@ -39,8 +39,8 @@ type Output struct {
 	Block *api.Block
 	// SyncBlock asks to sync Block in the background, while the next Step executes it.
 	SyncBlock bool
-	Signed     *api.SigningRecord
-	Messages   []Envelope
+	Signed    *api.SigningRecord
+	Messages  []Envelope
 	// Commits are final blocks, oldest first. A Step that commits signs nothing, so they never wait for the disk.
 	Commits []Committed
 	// RejoinNonces are the nonces in the headers of Commits.

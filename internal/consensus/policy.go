@@ -157,7 +157,7 @@ func (p *LeaderPolicy) getTimeout(failedRotations uint64) time.Duration {
 
 // getCommitGrace returns how long after a lock its commit may still form.
 func (p *LeaderPolicy) getCommitGrace() time.Duration {
-	return min(p.getMedianRoundTrip()+p.localCost+baseSlack, p.maxTimeout/2)
+	return min(2*(p.getMedianRoundTrip()+p.localCost)+baseSlack, p.maxTimeout/2)
 }
 
 func (p *LeaderPolicy) recordLocalCost(cost time.Duration) {

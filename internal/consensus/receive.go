@@ -22,6 +22,9 @@ func (c *Core) Receive(arrivedAt time.Time, from int, message *api.PeerMessage) 
 	if message.Vote != nil && !c.IsFarBehind() {
 		c.reportInvalid(from, c.receiveVote(from, message.Vote))
 	}
+	if message.FinalizeVote != nil {
+		c.reportInvalid(from, c.receiveFinalizeVote(from, message.FinalizeVote))
+	}
 	if message.Justification != nil {
 		c.reportInvalid(from, c.receiveJustification(from, message.Justification, true))
 		c.raisePeerView(from, message.Justification.View)

@@ -13,11 +13,14 @@ import (
 // round holds the verified messages of one view. It keeps the first header, and each manager's first vote of each
 // kind. Later ones are evidence, and count only inside a complete certificate.
 type round struct {
-	view        uint64
-	header      *api.SignedHeader
-	skipVotes   [certificate.ManagerCount]*api.Vote
-	blockVotes  [certificate.ManagerCount]*api.Vote
-	votedBlocks [certificate.ManagerCount]certificate.Hash
+	view          uint64
+	header        *api.SignedHeader
+	skipVotes     [certificate.ManagerCount]*api.Vote
+	blockVotes    [certificate.ManagerCount]*api.Vote
+	votedBlocks   [certificate.ManagerCount]certificate.Hash
+	finalizeVotes [certificate.ManagerCount]*api.Vote
+	// notarized is the encoded checkpoint that has three first-round votes.
+	notarized []byte
 
 	skipCertificate  *api.SkipCertificate
 	validBlock       *block
@@ -114,7 +117,7 @@ func (c *Core) recordVote(current *round, vote *api.Vote, blockHash certificate.
 		if isLeader {
 			current.leaderVoteAt = c.now
 		}
-		c.formCommit(current, vote.Checkpoint)
+		c.recordNotarization(current, vote.Checkpoint)
 	}
 	if current.skipCertificate == nil {
 		current.skipCertificate = formSkipCertificate(current)
@@ -124,7 +127,7 @@ func (c *Core) recordVote(current *round, vote *api.Vote, blockHash certificate.
 func (c *Core) formCommit(current *round, encoded []byte) {
 	var voters PeerSet
 	var signatures []*api.Signature
-	for signer, vote := range current.blockVotes {
+	for signer, vote := range current.finalizeVotes {
 		if vote != nil && bytes.Equal(vote.Checkpoint, encoded) {
 			voters |= SelectPeer(signer)
 			signatures = append(signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})

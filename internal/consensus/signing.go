@@ -61,7 +61,7 @@ func (s *Signer) SignBlockVote(checkpoint certificate.Checkpoint, header *api.Si
 	encoded := checkpoint.Encode()
 	return &api.Vote{
 		Signer: uint32(s.Index), View: checkpoint.View, Checkpoint: encoded, Header: header,
-		Signature: s.signMessage(certificate.DomainBlockVote, encoded),
+		Signature: s.signMessage(certificate.DomainPrepareVote, encoded),
 	}
 }
 

@@ -174,6 +174,9 @@ func VerifyCommit(scheme Scheme, managers *certificate.Managers, commit *api.Com
 func VisitSignatures(message *api.PeerMessage, visit func(signer uint32, statement *api.SignedStatement) bool) {
 	visitor := signatureVisitor{visit: visit}
 	visitor.visitVote(message.Vote)
+	if vote := message.FinalizeVote; vote != nil {
+		visitor.visitStatement(vote.Signer, describeFinalizeVote(vote))
+	}
 	visitor.visitCommit(message.Commit)
 	visitor.visitCommit(message.Ping.GetCommit())
 	visitor.visitJustification(message.Justification)
@@ -212,7 +215,7 @@ func (v *signatureVisitor) visitVote(vote *api.Vote) {
 
 func (v *signatureVisitor) visitCommit(commit *api.CommitCertificate) {
 	for _, vote := range commit.GetSignatures() {
-		v.visitStatement(vote.GetSigner(), describeVote(&api.Vote{Checkpoint: commit.Checkpoint, Signature: vote.GetSignature()}))
+		v.visitStatement(vote.GetSigner(), describeFinalizeVote(&api.Vote{Checkpoint: commit.Checkpoint, Signature: vote.GetSignature()}))
 	}
 }
 

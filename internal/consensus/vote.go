@@ -50,6 +50,7 @@ func (c *Core) signMessages() {
 		if current.validBlock != nil && c.mayVoteIn(current.view) {
 			c.castBlockVote(current)
 		}
+		c.castFinalizeVote(current)
 	}
 	if forced := c.history.Floor + 1; c.isSkipForced(forced) && c.maySkip(forced) {
 		c.castSkipVote(forced)

@@ -95,7 +95,7 @@ func (n *Node) publishStatus() {
 	if n.isCoreCurrent() {
 		history := n.core.History()
 		status.EpochEnding = history.LastEndingVoteView > n.core.CommittedView()
-		status.ReadBarrier = Position{history.Epoch, history.LastBlockVoteView}
+		status.ReadBarrier = Position{history.Epoch, history.LastFinalizeVoteView}
 		if n.core.HasCommitCertificate() {
 			status.Committed = Position{history.Epoch, n.core.CommittedView()}
 		}
