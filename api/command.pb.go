@@ -1894,9 +1894,10 @@ func (x *Result) GetLogGrant() *LogGrant {
 
 // Payload is the content of a block. Reports execute first.
 type Payload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*SignedReport        `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	Commands      []*SignedCommand       `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Reports       []*SignedReport          `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	Statements    []*SignedWorkerStatement `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`
+	Commands      []*SignedCommand         `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1934,6 +1935,13 @@ func (*Payload) Descriptor() ([]byte, []int) {
 func (x *Payload) GetReports() []*SignedReport {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *Payload) GetStatements() []*SignedWorkerStatement {
+	if x != nil {
+		return x.Statements
 	}
 	return nil
 }
@@ -2245,6 +2253,122 @@ func (x *Gossip) GetCommands() []*SignedCommand {
 	return nil
 }
 
+// WorkerStatement is a worker's own word. One without facts is a heartbeat.
+type WorkerStatement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with every statement.
+	Sequence      uint64      `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Facts         []*TaskFact `protobuf:"bytes,2,rep,name=facts,proto3" json:"facts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerStatement) Reset() {
+	*x = WorkerStatement{}
+	mi := &file_command_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerStatement) ProtoMessage() {}
+
+func (x *WorkerStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerStatement.ProtoReflect.Descriptor instead.
+func (*WorkerStatement) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WorkerStatement) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WorkerStatement) GetFacts() []*TaskFact {
+	if x != nil {
+		return x.Facts
+	}
+	return nil
+}
+
+// SignedWorkerStatement is a statement as it travels and is stored.
+type SignedWorkerStatement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	WorkerKey []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
+	// An encoded WorkerStatement.
+	Statement     []byte `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"`
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedWorkerStatement) Reset() {
+	*x = SignedWorkerStatement{}
+	mi := &file_command_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedWorkerStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedWorkerStatement) ProtoMessage() {}
+
+func (x *SignedWorkerStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedWorkerStatement.ProtoReflect.Descriptor instead.
+func (*SignedWorkerStatement) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *SignedWorkerStatement) GetWorkerKey() []byte {
+	if x != nil {
+		return x.WorkerKey
+	}
+	return nil
+}
+
+func (x *SignedWorkerStatement) GetStatement() []byte {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
+func (x *SignedWorkerStatement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
@@ -2370,9 +2494,12 @@ const file_command_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12)\n" +
 	"\x10service_versions\x18\x06 \x03(\x04R\x0fserviceVersions\x121\n" +
-	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\"t\n" +
+	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\"\xb7\x01\n" +
 	"\aPayload\x122\n" +
-	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x125\n" +
+	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x12A\n" +
+	"\n" +
+	"statements\x18\x03 \x03(\v2!.quorate.v1.SignedWorkerStatementR\n" +
+	"statements\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"\\\n" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
@@ -2395,7 +2522,15 @@ const file_command_proto_rawDesc = "" +
 	"\amessage\x18\x06 \x01(\tR\amessage\"q\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
-	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands*P\n" +
+	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"Y\n" +
+	"\x0fWorkerStatement\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
+	"\x05facts\x18\x02 \x03(\v2\x14.quorate.v1.TaskFactR\x05facts\"r\n" +
+	"\x15SignedWorkerStatement\x12\x1d\n" +
+	"\n" +
+	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1c\n" +
+	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature*P\n" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
@@ -2425,50 +2560,52 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_command_proto_goTypes = []any{
-	(WriteMode)(0),              // 0: quorate.v1.WriteMode
-	(ResultCode)(0),             // 1: quorate.v1.ResultCode
-	(*SignedCommand)(nil),       // 2: quorate.v1.SignedCommand
-	(*Command)(nil),             // 3: quorate.v1.Command
-	(*Operation)(nil),           // 4: quorate.v1.Operation
-	(*DeployService)(nil),       // 5: quorate.v1.DeployService
-	(*ScaleService)(nil),        // 6: quorate.v1.ScaleService
-	(*RemoveService)(nil),       // 7: quorate.v1.RemoveService
-	(*RollbackService)(nil),     // 8: quorate.v1.RollbackService
-	(*RebalanceService)(nil),    // 9: quorate.v1.RebalanceService
-	(*AddWorker)(nil),           // 10: quorate.v1.AddWorker
-	(*JoinWorker)(nil),          // 11: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),        // 12: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),        // 13: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),      // 14: quorate.v1.RemoveOperator
-	(*RevokeJoinToken)(nil),     // 15: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),           // 16: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),        // 17: quorate.v1.RemoveSecret
-	(*ReshareSecret)(nil),       // 18: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),    // 19: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),     // 20: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil), // 21: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),   // 22: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),      // 23: quorate.v1.GrantLogAccess
-	(*SetFeatureLevel)(nil),     // 24: quorate.v1.SetFeatureLevel
-	(*LogGrant)(nil),            // 25: quorate.v1.LogGrant
-	(*Result)(nil),              // 26: quorate.v1.Result
-	(*Payload)(nil),             // 27: quorate.v1.Payload
-	(*SignedReport)(nil),        // 28: quorate.v1.SignedReport
-	(*Report)(nil),              // 29: quorate.v1.Report
-	(*TaskFact)(nil),            // 30: quorate.v1.TaskFact
-	(*Gossip)(nil),              // 31: quorate.v1.Gossip
-	(*Operator)(nil),            // 32: quorate.v1.Operator
-	(*JoinToken)(nil),           // 33: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),         // 34: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),          // 35: quorate.v1.WorkerSpec
-	(Availability)(0),           // 36: quorate.v1.Availability
-	(*Label)(nil),               // 37: quorate.v1.Label
-	(*SecretPayload)(nil),       // 38: quorate.v1.SecretPayload
-	(*SecretShares)(nil),        // 39: quorate.v1.SecretShares
-	(*Manager)(nil),             // 40: quorate.v1.Manager
-	(*KeyOffer)(nil),            // 41: quorate.v1.KeyOffer
+	(WriteMode)(0),                // 0: quorate.v1.WriteMode
+	(ResultCode)(0),               // 1: quorate.v1.ResultCode
+	(*SignedCommand)(nil),         // 2: quorate.v1.SignedCommand
+	(*Command)(nil),               // 3: quorate.v1.Command
+	(*Operation)(nil),             // 4: quorate.v1.Operation
+	(*DeployService)(nil),         // 5: quorate.v1.DeployService
+	(*ScaleService)(nil),          // 6: quorate.v1.ScaleService
+	(*RemoveService)(nil),         // 7: quorate.v1.RemoveService
+	(*RollbackService)(nil),       // 8: quorate.v1.RollbackService
+	(*RebalanceService)(nil),      // 9: quorate.v1.RebalanceService
+	(*AddWorker)(nil),             // 10: quorate.v1.AddWorker
+	(*JoinWorker)(nil),            // 11: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),          // 12: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),          // 13: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),        // 14: quorate.v1.RemoveOperator
+	(*RevokeJoinToken)(nil),       // 15: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),             // 16: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),          // 17: quorate.v1.RemoveSecret
+	(*ReshareSecret)(nil),         // 18: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),      // 19: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),       // 20: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),   // 21: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),     // 22: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),        // 23: quorate.v1.GrantLogAccess
+	(*SetFeatureLevel)(nil),       // 24: quorate.v1.SetFeatureLevel
+	(*LogGrant)(nil),              // 25: quorate.v1.LogGrant
+	(*Result)(nil),                // 26: quorate.v1.Result
+	(*Payload)(nil),               // 27: quorate.v1.Payload
+	(*SignedReport)(nil),          // 28: quorate.v1.SignedReport
+	(*Report)(nil),                // 29: quorate.v1.Report
+	(*TaskFact)(nil),              // 30: quorate.v1.TaskFact
+	(*Gossip)(nil),                // 31: quorate.v1.Gossip
+	(*WorkerStatement)(nil),       // 32: quorate.v1.WorkerStatement
+	(*SignedWorkerStatement)(nil), // 33: quorate.v1.SignedWorkerStatement
+	(*Operator)(nil),              // 34: quorate.v1.Operator
+	(*JoinToken)(nil),             // 35: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),           // 36: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),            // 37: quorate.v1.WorkerSpec
+	(Availability)(0),             // 38: quorate.v1.Availability
+	(*Label)(nil),                 // 39: quorate.v1.Label
+	(*SecretPayload)(nil),         // 40: quorate.v1.SecretPayload
+	(*SecretShares)(nil),          // 41: quorate.v1.SecretShares
+	(*Manager)(nil),               // 42: quorate.v1.Manager
+	(*KeyOffer)(nil),              // 43: quorate.v1.KeyOffer
 }
 var file_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -2481,9 +2618,9 @@ var file_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	32, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	34, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	33, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	35, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	15, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	16, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	17, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -2494,31 +2631,33 @@ var file_command_proto_depIdxs = []int32{
 	22, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
 	23, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
 	24, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	34, // 23: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	36, // 23: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
 	0,  // 24: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	35, // 25: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	35, // 26: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	36, // 27: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	37, // 28: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	37, // 25: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	37, // 26: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	38, // 27: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	39, // 28: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
 	0,  // 29: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	38, // 30: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	39, // 31: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	37, // 32: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	39, // 33: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	40, // 34: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	41, // 35: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	40, // 30: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	41, // 31: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	39, // 32: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	41, // 33: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	42, // 34: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	43, // 35: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
 	1,  // 36: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
 	25, // 37: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
 	28, // 38: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	2,  // 39: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	30, // 40: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
-	28, // 41: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	2,  // 42: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 39: quorate.v1.Payload.statements:type_name -> quorate.v1.SignedWorkerStatement
+	2,  // 40: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
+	30, // 41: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
+	28, // 42: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	2,  // 43: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	30, // 44: quorate.v1.WorkerStatement.facts:type_name -> quorate.v1.TaskFact
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2559,7 +2698,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -232,6 +232,7 @@ type WorkerRequest struct {
 	Heartbeat     *Heartbeat             `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	Status        *WorkerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Secret        *SecretRequest         `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	Statement     *SignedWorkerStatement `protobuf:"bytes,5,opt,name=statement,proto3" json:"statement,omitempty"`
 	Relay         *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -284,6 +285,13 @@ func (x *WorkerRequest) GetStatus() *WorkerStatus {
 func (x *WorkerRequest) GetSecret() *SecretRequest {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *WorkerRequest) GetStatement() *SignedWorkerStatement {
+	if x != nil {
+		return x.Statement
 	}
 	return nil
 }
@@ -777,11 +785,12 @@ const file_worker_proto_rawDesc = "" +
 	"assignment\x12+\n" +
 	"\x04path\x18\x02 \x01(\v2\x17.quorate.v1.MerkleProofR\x04path\x12?\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12\x14\n" +
-	"\x05specs\x18\x04 \x03(\fR\x05specs\"\xd9\x01\n" +
+	"\x05specs\x18\x04 \x03(\fR\x05specs\"\x9a\x02\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
-	"\x06secret\x18\x03 \x01(\v2\x19.quorate.v1.SecretRequestR\x06secret\x12.\n" +
+	"\x06secret\x18\x03 \x01(\v2\x19.quorate.v1.SecretRequestR\x06secret\x12?\n" +
+	"\tstatement\x18\x05 \x01(\v2!.quorate.v1.SignedWorkerStatementR\tstatement\x12.\n" +
 	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"\xd4\x01\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
@@ -829,21 +838,22 @@ func file_worker_proto_rawDescGZIP() []byte {
 
 var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_worker_proto_goTypes = []any{
-	(*Assignment)(nil),        // 0: quorate.v1.Assignment
-	(*AssignedTask)(nil),      // 1: quorate.v1.AssignedTask
-	(*Order)(nil),             // 2: quorate.v1.Order
-	(*WorkerRequest)(nil),     // 3: quorate.v1.WorkerRequest
-	(*WorkerResponse)(nil),    // 4: quorate.v1.WorkerResponse
-	(*Heartbeat)(nil),         // 5: quorate.v1.Heartbeat
-	(*HeartbeatReply)(nil),    // 6: quorate.v1.HeartbeatReply
-	(*WorkerStatus)(nil),      // 7: quorate.v1.WorkerStatus
-	(*SecretRequest)(nil),     // 8: quorate.v1.SecretRequest
-	(*SecretReply)(nil),       // 9: quorate.v1.SecretReply
-	(*RelayMessage)(nil),      // 10: quorate.v1.RelayMessage
-	(*MerkleProof)(nil),       // 11: quorate.v1.MerkleProof
-	(*CommitCertificate)(nil), // 12: quorate.v1.CommitCertificate
-	(*TaskFact)(nil),          // 13: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 14: quorate.v1.SecretPayload
+	(*Assignment)(nil),            // 0: quorate.v1.Assignment
+	(*AssignedTask)(nil),          // 1: quorate.v1.AssignedTask
+	(*Order)(nil),                 // 2: quorate.v1.Order
+	(*WorkerRequest)(nil),         // 3: quorate.v1.WorkerRequest
+	(*WorkerResponse)(nil),        // 4: quorate.v1.WorkerResponse
+	(*Heartbeat)(nil),             // 5: quorate.v1.Heartbeat
+	(*HeartbeatReply)(nil),        // 6: quorate.v1.HeartbeatReply
+	(*WorkerStatus)(nil),          // 7: quorate.v1.WorkerStatus
+	(*SecretRequest)(nil),         // 8: quorate.v1.SecretRequest
+	(*SecretReply)(nil),           // 9: quorate.v1.SecretReply
+	(*RelayMessage)(nil),          // 10: quorate.v1.RelayMessage
+	(*MerkleProof)(nil),           // 11: quorate.v1.MerkleProof
+	(*CommitCertificate)(nil),     // 12: quorate.v1.CommitCertificate
+	(*SignedWorkerStatement)(nil), // 13: quorate.v1.SignedWorkerStatement
+	(*TaskFact)(nil),              // 14: quorate.v1.TaskFact
+	(*SecretPayload)(nil),         // 15: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
@@ -852,18 +862,19 @@ var file_worker_proto_depIdxs = []int32{
 	5,  // 3: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
 	7,  // 4: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
 	8,  // 5: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	10, // 6: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	6,  // 7: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 8: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
-	9,  // 9: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	10, // 10: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 11: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	14, // 12: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 6: quorate.v1.WorkerRequest.statement:type_name -> quorate.v1.SignedWorkerStatement
+	10, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	6,  // 8: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 9: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
+	9,  // 10: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	10, // 11: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	14, // 12: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	15, // 13: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }

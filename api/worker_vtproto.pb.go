@@ -112,6 +112,7 @@ func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	r.Heartbeat = m.Heartbeat.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.Secret = m.Secret.CloneVT()
+	r.Statement = m.Statement.CloneVT()
 	r.Relay = m.Relay.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -391,6 +392,9 @@ func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 		return false
 	}
 	if !this.Relay.EqualVT(that.Relay) {
+		return false
+	}
+	if !this.Statement.EqualVT(that.Statement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -813,6 +817,16 @@ func (m *WorkerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Statement != nil {
+		size, err := m.Statement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Relay != nil {
 		size, err := m.Relay.MarshalToSizedBufferVT(dAtA[:i])
@@ -1357,6 +1371,10 @@ func (m *WorkerRequest) SizeVT() (n int) {
 	}
 	if m.Relay != nil {
 		l = m.Relay.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Statement != nil {
+		l = m.Statement.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2171,6 +2189,42 @@ func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 				m.Relay = &RelayMessage{}
 			}
 			if err := m.Relay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Statement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Statement == nil {
+				m.Statement = &SignedWorkerStatement{}
+			}
+			if err := m.Statement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

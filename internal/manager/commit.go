@@ -57,6 +57,7 @@ func (a application) Commit(blocks []replica.Committed) {
 		a.history.retain(block.Checkpoint.Height, getState(block.Execution.State), now)
 	}
 	last := blocks[len(blocks)-1]
+	a.statements.removeCommitted(getState(last.Execution.State))
 	a.history.publish(&committedState{getState(last.Execution.State), last.Checkpoint, last.Proof.Certificate})
 	for _, block := range blocks {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.

@@ -5,6 +5,8 @@ import "time"
 const (
 	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
 	clockReportInterval = 250 * time.Millisecond
+	// maxBlockStatements bounds the worker statements that a leader puts into one block.
+	maxBlockStatements = 2048
 	// factReportInterval is the shortest time between two reports.
 	factReportInterval = 20 * time.Millisecond
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that

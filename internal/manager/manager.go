@@ -62,6 +62,7 @@ type Manager struct {
 	pool       *pool.Pool
 	witness    *witness.Witness
 	reports    *reportInbox
+	statements statementPool
 	verifiers  verifierCache
 	peerLimits [certificate.ManagerCount]gossipLimits
 	// freshAt is when the read wait that finished last had begun.

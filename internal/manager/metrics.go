@@ -15,7 +15,7 @@ type metrics struct {
 	commands *prometheus.CounterVec
 
 	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
-	reports, reportBytes, invalidGossip                          prometheus.Counter
+	reports, reportBytes, invalidGossip, statementVerifications  prometheus.Counter
 	validationSeconds, executionSeconds                          prometheus.Histogram
 }
 
@@ -27,6 +27,7 @@ func newMetrics(manager *Manager) *metrics {
 		prometheus.CounterOpts{Name: metricPrefix + "commands_total", Help: "Committed commands, by result."}, []string{"result"})
 	m.collectors = append(m.collectors, m.commands)
 	m.commandVerifications = m.addCounter("command_verifications_total", "Command signatures verified.")
+	m.statementVerifications = m.addCounter("statement_verifications_total", "Worker signatures verified.")
 	m.taskChanges = m.addCounter("task_changes_total", "Tasks that entered or left an assignment.")
 	m.orders = m.addCounter("orders_total", "Assignments pushed to workers.")
 	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")

@@ -13,7 +13,7 @@ import (
 
 func (a application) BuildPayload(opaque replica.State) []byte {
 	parent := getState(opaque)
-	payload := &api.Payload{Reports: a.reports.listPending(parent)}
+	payload := &api.Payload{Reports: a.reports.listPending(parent), Statements: a.statements.listPending(parent)}
 	payload.Commands = a.pool.Select(parent, api.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }
@@ -67,6 +67,14 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 			return state.Block{}, nil, fmt.Errorf("report of manager %d has sequence %d, expected more than %d", signed.Signer, body.Sequence, applied)
 		}
 		block.Reports = append(block.Reports, state.Report{Signer: int(signed.Signer), Body: body})
+	}
+
+	for _, signed := range payload.Statements {
+		statement, err := m.verifyStatement(parent, signed)
+		if err != nil {
+			return state.Block{}, nil, err
+		}
+		block.Statements = append(block.Statements, statement)
 	}
 
 	block.Commands = m.pool.FindVerified(payload.Commands)

@@ -122,6 +122,14 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 }
 
 func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerRequest, requests requestGroup) error {
+	if request.Statement != nil {
+		if _, err := m.verifyStatement(m.history.getLatest().state, request.Statement); err != nil {
+			return err
+		}
+		if request.Status != nil {
+			m.replica.NotifyWork()
+		}
+	}
 	if request.Status != nil {
 		// A superseded stream must not overwrite the complete status of its successor.
 		if m.workers.find(worker.index) != worker {

@@ -24,9 +24,10 @@ type Report struct {
 
 // Block is the decoded payload of a block whose signatures the caller has verified.
 type Block struct {
-	Height   uint64
-	Reports  []Report
-	Commands []*Command
+	Height     uint64
+	Reports    []Report
+	Statements []WorkerStatement
+	Commands   []*Command
 }
 
 // Effects is what a block did.
@@ -58,6 +59,7 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 	next := s.fork()
 	next.header.Height = block.Height
 	reports := next.acceptReports(block.Reports, s.header.Height)
+	next.applyStatements(block.Statements)
 	next.fleet.BeginBlock(block.Height, next.header.TimeMs)
 	timeAdvanced := next.header.TimeMs > s.header.TimeMs
 	if len(reports) > 0 {
@@ -143,11 +145,11 @@ type hashedTable interface {
 }
 
 // listTables returns the tables outside the fleet in the order of the state hash and of snapshots.
-func (s *State) listTables() [14]hashedTable {
+func (s *State) listTables() [15]hashedTable {
 	return [...]hashedTable{
 		&s.retiredKeys, &s.operators.byName, &s.joinTokens.byName, &s.sessions.sessions, &s.sessions.results,
 		&s.secrets, &s.payloads,
-		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
+		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims, &s.witnesses.statements,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
 	}
 }

@@ -66,6 +66,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	table.ReadSnapshot(reader, &s.witnesses.timeSamples)
 	table.ReadSnapshot(reader, &s.witnesses.suspects)
 	table.ReadSnapshot(reader, &s.witnesses.claims)
+	table.ReadSnapshot(reader, &s.witnesses.statements)
 	for class := range s.events {
 		table.ReadSnapshot(reader, &s.events[class])
 	}

@@ -18,10 +18,12 @@ type witnessStore struct {
 	suspects table.Table[uint32, *api.SuspectWorker]
 	// claims is keyed by task ID.
 	claims table.Table[uint64, *api.TaskClaims]
+	// statements is keyed by worker index, and holds the sequence and time of the worker's newest statement.
+	statements table.Table[uint32, *api.Reporter]
 }
 
 func (w *witnessStore) fork() witnessStore {
-	return witnessStore{reporters: w.reporters.Fork(), timeSamples: w.timeSamples.Fork(), suspects: w.suspects.Fork(), claims: w.claims.Fork()}
+	return witnessStore{reporters: w.reporters.Fork(), timeSamples: w.timeSamples.Fork(), suspects: w.suspects.Fork(), claims: w.claims.Fork(), statements: w.statements.Fork()}
 }
 
 func (w *witnessStore) clearClaims() {

@@ -40,14 +40,14 @@ func (a *Agent) sendHeartbeats() {
 		a.mutex.Unlock()
 		return
 	}
-	now := time.Now()
+	now, statement := time.Now(), a.signStatement(nil)
 	for _, s := range a.sessions {
 		if s == nil {
 			continue
 		}
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
 		read := a.guard.needsRead(s.index, now) || s.claimedCounter > a.guard.assignment.GetChangeCounter()
-		s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(read, now)})
+		s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(read, now), Statement: statement})
 	}
 	a.retryFetches(now)
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -15,6 +16,8 @@ type statusBatch struct {
 	oldestAt time.Time
 	// changeCounter is that of the assignment that the agent has acted on. It is 0 until the first read completes.
 	changeCounter, sentChangeCounter uint64
+	// sequence is that of the last signed statement.
+	sequence uint64
 }
 
 // receiveStatus is the driver's callback.
@@ -68,6 +71,9 @@ func (a *Agent) sendStatus() {
 		return
 	}
 	request := &api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: batch.changeCounter, Facts: batch.facts}}
+	if len(batch.facts) > 0 {
+		request.Statement = a.signStatement(batch.facts)
+	}
 	for _, s := range a.sessions {
 		if s != nil {
 			s.stream.Send(request)
@@ -91,4 +97,12 @@ func (a *Agent) getCompleteStatus() *api.WorkerStatus {
 		}
 	}
 	return status
+}
+
+// signStatement signs facts once for all managers. The clock keeps the sequence rising across restarts.
+func (a *Agent) signStatement(facts []*api.TaskFact) *api.SignedWorkerStatement {
+	a.status.sequence = max(a.status.sequence+1, uint64(time.Now().UnixMicro()))
+	key, encoded := a.config.Key.Public(), api.Encode(&api.WorkerStatement{Sequence: a.status.sequence, Facts: facts})
+	scope := certificate.Scope{Domain: certificate.DomainWorkerStatement, ClusterID: a.config.Trust.ClusterID()}
+	return &api.SignedWorkerStatement{WorkerKey: key[:], Statement: encoded, Signature: a.config.Key.Sign(scope, encoded)}
 }

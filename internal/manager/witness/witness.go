@@ -21,6 +21,8 @@ type pendingFact struct {
 	// may not know the task.
 	changeCounter uint64
 	reported      bool
+	// isSigned means that the fact reaches the state in the worker's own statement, and needs no report.
+	isSigned bool
 }
 
 // observation is what the manager has heard from one worker.
@@ -90,7 +92,7 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *api.WorkerStat
 	observed.changeCounter = status.ChangeCounter
 	for _, fact := range status.Facts {
 		// The copy drops unknown fields, through which a worker could inflate the report.
-		observed.facts[fact.TaskId] = pendingFact{changeCounter: status.ChangeCounter, fact: &api.TaskFact{
+		observed.facts[fact.TaskId] = pendingFact{changeCounter: status.ChangeCounter, isSigned: !status.Complete, fact: &api.TaskFact{
 			TaskId: fact.TaskId, Started: fact.Started, Healthy: fact.Healthy,
 			Exited: fact.Exited, ExitCode: fact.ExitCode, Message: fact.Message,
 		}}
@@ -130,6 +132,9 @@ func (w *Witness) CollectFacts(committed *state.State, signer int) (facts []*api
 				if pending.changeCounter <= committedCounter {
 					delete(observed.facts, taskID)
 				}
+				continue
+			}
+			if pending.isSigned {
 				continue
 			}
 			if byteCount += pending.fact.SizeVT() + 3; byteCount > maxReportFactBytes || len(facts) == MaxReportFacts {
