@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// PushMode selects what a manager sends when the assignment changes. A stream starts with PUSH_MODE_ORDERS.
+type PushMode int32
+
+const (
+	// Keeps the current mode.
+	PushMode_PUSH_MODE_UNSPECIFIED PushMode = 0
+	// Orders, starting with the latest if the stream has not carried it.
+	PushMode_PUSH_MODE_ORDERS PushMode = 1
+	// Only WorkerResponse.hinted_change_counter.
+	PushMode_PUSH_MODE_HINTS PushMode = 2
+)
+
+// Enum value maps for PushMode.
+var (
+	PushMode_name = map[int32]string{
+		0: "PUSH_MODE_UNSPECIFIED",
+		1: "PUSH_MODE_ORDERS",
+		2: "PUSH_MODE_HINTS",
+	}
+	PushMode_value = map[string]int32{
+		"PUSH_MODE_UNSPECIFIED": 0,
+		"PUSH_MODE_ORDERS":      1,
+		"PUSH_MODE_HINTS":       2,
+	}
+)
+
+func (x PushMode) Enum() *PushMode {
+	p := new(PushMode)
+	*p = x
+	return p
+}
+
+func (x PushMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PushMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_worker_proto_enumTypes[0].Descriptor()
+}
+
+func (PushMode) Type() protoreflect.EnumType {
+	return &file_worker_proto_enumTypes[0]
+}
+
+func (x PushMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PushMode.Descriptor instead.
+func (PushMode) EnumDescriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{0}
+}
+
 // Assignment is the complete task set of a worker: a leaf of the assignments tree.
 // A task that it omits must stop.
 type Assignment struct {
@@ -233,6 +286,7 @@ type WorkerRequest struct {
 	Status        *WorkerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Secret        *SecretRequest         `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	Relay         *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
+	PushMode      PushMode               `protobuf:"varint,5,opt,name=push_mode,json=pushMode,proto3,enum=quorate.v1.PushMode" json:"push_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,15 +349,24 @@ func (x *WorkerRequest) GetRelay() *RelayMessage {
 	return nil
 }
 
+func (x *WorkerRequest) GetPushMode() PushMode {
+	if x != nil {
+		return x.PushMode
+	}
+	return PushMode_PUSH_MODE_UNSPECIFIED
+}
+
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
 type WorkerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heartbeat     *HeartbeatReply        `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Order         *Order                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
-	Secret        *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
-	Relay         *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeat *HeartbeatReply        `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Order     *Order                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	Secret    *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	Relay     *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The change counter of an assignment that the manager has not sent. It is unverified.
+	HintedChangeCounter uint64 `protobuf:"varint,5,opt,name=hinted_change_counter,json=hintedChangeCounter,proto3" json:"hinted_change_counter,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WorkerResponse) Reset() {
@@ -362,6 +425,13 @@ func (x *WorkerResponse) GetRelay() *RelayMessage {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *WorkerResponse) GetHintedChangeCounter() uint64 {
+	if x != nil {
+		return x.HintedChangeCounter
+	}
+	return 0
 }
 
 // Heartbeat shows that the worker is up, and asks for a lease.
@@ -777,17 +847,19 @@ const file_worker_proto_rawDesc = "" +
 	"assignment\x12+\n" +
 	"\x04path\x18\x02 \x01(\v2\x17.quorate.v1.MerkleProofR\x04path\x12?\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12\x14\n" +
-	"\x05specs\x18\x04 \x03(\fR\x05specs\"\xd9\x01\n" +
+	"\x05specs\x18\x04 \x03(\fR\x05specs\"\x8c\x02\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
 	"\x06secret\x18\x03 \x01(\v2\x19.quorate.v1.SecretRequestR\x06secret\x12.\n" +
-	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"\xd4\x01\n" +
+	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x121\n" +
+	"\tpush_mode\x18\x05 \x01(\x0e2\x14.quorate.v1.PushModeR\bpushMode\"\x88\x02\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
 	"\x05order\x18\x02 \x01(\v2\x11.quorate.v1.OrderR\x05order\x12/\n" +
 	"\x06secret\x18\x03 \x01(\v2\x17.quorate.v1.SecretReplyR\x06secret\x12.\n" +
-	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"7\n" +
+	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x122\n" +
+	"\x15hinted_change_counter\x18\x05 \x01(\x04R\x13hintedChangeCounter\"7\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\"\x80\x01\n" +
@@ -813,7 +885,11 @@ const file_worker_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05errorB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x05error\x18\x04 \x01(\tR\x05error*P\n" +
+	"\bPushMode\x12\x19\n" +
+	"\x15PUSH_MODE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10PUSH_MODE_ORDERS\x10\x01\x12\x13\n" +
+	"\x0fPUSH_MODE_HINTS\x10\x02B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_worker_proto_rawDescOnce sync.Once
@@ -827,43 +903,46 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
+var file_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_worker_proto_goTypes = []any{
-	(*Assignment)(nil),        // 0: quorate.v1.Assignment
-	(*AssignedTask)(nil),      // 1: quorate.v1.AssignedTask
-	(*Order)(nil),             // 2: quorate.v1.Order
-	(*WorkerRequest)(nil),     // 3: quorate.v1.WorkerRequest
-	(*WorkerResponse)(nil),    // 4: quorate.v1.WorkerResponse
-	(*Heartbeat)(nil),         // 5: quorate.v1.Heartbeat
-	(*HeartbeatReply)(nil),    // 6: quorate.v1.HeartbeatReply
-	(*WorkerStatus)(nil),      // 7: quorate.v1.WorkerStatus
-	(*SecretRequest)(nil),     // 8: quorate.v1.SecretRequest
-	(*SecretReply)(nil),       // 9: quorate.v1.SecretReply
-	(*RelayMessage)(nil),      // 10: quorate.v1.RelayMessage
-	(*MerkleProof)(nil),       // 11: quorate.v1.MerkleProof
-	(*CommitCertificate)(nil), // 12: quorate.v1.CommitCertificate
-	(*TaskFact)(nil),          // 13: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 14: quorate.v1.SecretPayload
+	(PushMode)(0),             // 0: quorate.v1.PushMode
+	(*Assignment)(nil),        // 1: quorate.v1.Assignment
+	(*AssignedTask)(nil),      // 2: quorate.v1.AssignedTask
+	(*Order)(nil),             // 3: quorate.v1.Order
+	(*WorkerRequest)(nil),     // 4: quorate.v1.WorkerRequest
+	(*WorkerResponse)(nil),    // 5: quorate.v1.WorkerResponse
+	(*Heartbeat)(nil),         // 6: quorate.v1.Heartbeat
+	(*HeartbeatReply)(nil),    // 7: quorate.v1.HeartbeatReply
+	(*WorkerStatus)(nil),      // 8: quorate.v1.WorkerStatus
+	(*SecretRequest)(nil),     // 9: quorate.v1.SecretRequest
+	(*SecretReply)(nil),       // 10: quorate.v1.SecretReply
+	(*RelayMessage)(nil),      // 11: quorate.v1.RelayMessage
+	(*MerkleProof)(nil),       // 12: quorate.v1.MerkleProof
+	(*CommitCertificate)(nil), // 13: quorate.v1.CommitCertificate
+	(*TaskFact)(nil),          // 14: quorate.v1.TaskFact
+	(*SecretPayload)(nil),     // 15: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
-	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
-	11, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
-	12, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
-	5,  // 3: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	7,  // 4: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	8,  // 5: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	10, // 6: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	6,  // 7: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 8: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
-	9,  // 9: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	10, // 10: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 11: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	14, // 12: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
+	12, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
+	13, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
+	6,  // 3: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	8,  // 4: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	9,  // 5: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	11, // 6: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	0,  // 7: quorate.v1.WorkerRequest.push_mode:type_name -> quorate.v1.PushMode
+	7,  // 8: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	3,  // 9: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
+	10, // 10: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	11, // 11: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	14, // 12: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	15, // 13: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -879,13 +958,14 @@ func file_worker_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_worker_proto_goTypes,
 		DependencyIndexes: file_worker_proto_depIdxs,
+		EnumInfos:         file_worker_proto_enumTypes,
 		MessageInfos:      file_worker_proto_msgTypes,
 	}.Build()
 	File_worker_proto = out.File

@@ -113,6 +113,7 @@ func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	r.Status = m.Status.CloneVT()
 	r.Secret = m.Secret.CloneVT()
 	r.Relay = m.Relay.CloneVT()
+	r.PushMode = m.PushMode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -133,6 +134,7 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 	r.Order = m.Order.CloneVT()
 	r.Secret = m.Secret.CloneVT()
 	r.Relay = m.Relay.CloneVT()
+	r.HintedChangeCounter = m.HintedChangeCounter
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -393,6 +395,9 @@ func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 	if !this.Relay.EqualVT(that.Relay) {
 		return false
 	}
+	if this.PushMode != that.PushMode {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -419,6 +424,9 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 		return false
 	}
 	if !this.Relay.EqualVT(that.Relay) {
+		return false
+	}
+	if this.HintedChangeCounter != that.HintedChangeCounter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -814,6 +822,11 @@ func (m *WorkerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PushMode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushMode))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Relay != nil {
 		size, err := m.Relay.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -886,6 +899,11 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HintedChangeCounter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HintedChangeCounter))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Relay != nil {
 		size, err := m.Relay.MarshalToSizedBufferVT(dAtA[:i])
@@ -1359,6 +1377,9 @@ func (m *WorkerRequest) SizeVT() (n int) {
 		l = m.Relay.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PushMode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PushMode))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1384,6 +1405,9 @@ func (m *WorkerResponse) SizeVT() (n int) {
 	if m.Relay != nil {
 		l = m.Relay.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HintedChangeCounter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HintedChangeCounter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2174,6 +2198,25 @@ func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PushMode", wireType)
+			}
+			m.PushMode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PushMode |= PushMode(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2369,6 +2412,25 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HintedChangeCounter", wireType)
+			}
+			m.HintedChangeCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HintedChangeCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

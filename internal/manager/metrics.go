@@ -15,7 +15,7 @@ type metrics struct {
 	commands *prometheus.CounterVec
 
 	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
-	reports, reportBytes, invalidGossip                          prometheus.Counter
+	reports, reportBytes, invalidGossip, hints, pushedBytes      prometheus.Counter
 	validationSeconds, executionSeconds                          prometheus.Histogram
 }
 
@@ -29,6 +29,8 @@ func newMetrics(manager *Manager) *metrics {
 	m.commandVerifications = m.addCounter("command_verifications_total", "Command signatures verified.")
 	m.taskChanges = m.addCounter("task_changes_total", "Tasks that entered or left an assignment.")
 	m.orders = m.addCounter("orders_total", "Assignments pushed to workers.")
+	m.hints = m.addCounter("hints_total", "Change counters pushed to workers in place of an assignment.")
+	m.pushedBytes = m.addCounter("pushed_bytes_total", "Bytes of the assignments and hints pushed to workers.")
 	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
 	m.reads = m.addCounter("reads_total", "Query pages built.")
 	m.reports = m.addCounter("reports_total", "Reports signed.")

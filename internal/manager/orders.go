@@ -59,11 +59,30 @@ func (m *Manager) pushOrder(worker *workerStream) {
 	if !worker.canReceiveOrder(committed) {
 		return
 	}
-	if worker.sentSpecs != nil && committed.state.Fleet().GetChangeCounter(worker.index) == worker.sentChangeCounter {
+	changeCounter := committed.state.Fleet().GetChangeCounter(worker.index)
+	if worker.sentSpecs != nil && changeCounter == worker.sentChangeCounter {
 		return
 	}
-	worker.stream.Send(&api.WorkerResponse{Order: worker.buildOrder(committed)})
-	m.metrics.orders.Inc()
+	response := &api.WorkerResponse{}
+	if worker.sendsHints {
+		response.HintedChangeCounter = changeCounter
+		m.metrics.hints.Inc()
+	} else {
+		response.Order = worker.buildOrder(committed)
+		m.metrics.orders.Inc()
+	}
+	worker.stream.Send(response)
+	m.metrics.pushedBytes.Add(float64(response.SizeVT()))
+}
+
+func (m *Manager) setPushMode(worker *workerStream, mode api.PushMode) {
+	sendsHints := mode == api.PushMode_PUSH_MODE_HINTS
+	worker.orderMutex.Lock()
+	worker.sendsHints = sendsHints
+	worker.orderMutex.Unlock()
+	if !sendsHints {
+		m.pushOrder(worker)
+	}
 }
 
 // canReceiveOrder reports whether committed is of the stream's epoch and still has the worker at its index.

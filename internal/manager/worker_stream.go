@@ -29,6 +29,8 @@ type workerStream struct {
 	// sentSpecs holds the sorted spec hashes of the last order. It is nil before the first.
 	sentSpecs         []certificate.Hash
 	sentChangeCounter uint64
+	// sendsHints is set while the worker gets its orders from another manager.
+	sendsHints bool
 }
 
 // workerRegistry holds the newest stream of each worker.
@@ -144,6 +146,9 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 	if request.Secret != nil && !requests.tryStart(func(ctx context.Context) { m.answerSecretRequest(ctx, worker, request.Secret) }) {
 		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
 		worker.stream.Send(&api.WorkerResponse{Secret: &api.SecretReply{Id: request.Secret.Id, Error: refusal}})
+	}
+	if request.PushMode != api.PushMode_PUSH_MODE_UNSPECIFIED {
+		m.setPushMode(worker, request.PushMode)
 	}
 	if request.Relay != nil {
 		return worker.relays.deliverReply(request.Relay)

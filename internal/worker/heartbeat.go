@@ -29,6 +29,9 @@ func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now
 	}
 	*slot = sentHeartbeat{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
+	if roundTrip := now.Sub(sent.sentAt); s.push.minRoundTrip == 0 || roundTrip < s.push.minRoundTrip {
+		s.push.minRoundTrip = roundTrip
+	}
 	a.guard.confirmEpoch(s.index, reply.Epoch, sent.sentAt, now)
 	return sent, true
 }
@@ -41,13 +44,14 @@ func (a *Agent) sendHeartbeats() {
 		return
 	}
 	now := time.Now()
+	nearest := a.selectNearestSession(now)
 	for _, s := range a.sessions {
 		if s == nil {
 			continue
 		}
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
 		read := a.guard.needsRead(s.index, now) || s.claimedCounter > a.guard.assignment.GetChangeCounter()
-		s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(read, now)})
+		s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(read, now), PushMode: s.changePushMode(nearest != nil && s != nearest)})
 	}
 	a.retryFetches(now)
 

@@ -20,6 +20,10 @@ const (
 	minRetryInterval = 250 * time.Millisecond
 	// maxStatusDelay is how long task facts are batched during a long sequence of driver calls.
 	maxStatusDelay = 5 * time.Millisecond
+	// hintTimeout is the time from a hint until the order is fetched from its sender.
+	hintTimeout = 10 * time.Millisecond
+	// demotionDuration is how long a manager that has withheld an order is not asked to push.
+	demotionDuration = 30 * time.Second
 	// markDelay coalesces the writes of the mark.
 	markDelay = time.Second
 

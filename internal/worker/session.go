@@ -30,6 +30,8 @@ type session struct {
 	clockMs         int64
 	clockReceivedAt time.Time
 
+	push pushState
+
 	// logLimiter is created by the first log request.
 	logLimiter *rate.Limiter
 	// hasWarned limits the log to one line about invalid orders per stream.
@@ -47,6 +49,9 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			return
 		}
 		err := a.receiveOrderAndHeartbeat(s, response)
+		if response.HintedChangeCounter != 0 {
+			a.receiveHint(s, response.HintedChangeCounter)
+		}
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
 		}
@@ -111,6 +116,9 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	s.specs = specs
+	if order != nil {
+		s.push.deliveredCounter = order.assignment.ChangeCounter
+	}
 	now := time.Now()
 	previous := a.guard.assignment
 	before, _ := a.guard.authorize(now)
