@@ -42,7 +42,6 @@ type latencyManager struct {
 	counters  consensus.Statistics
 	wakeAt    time.Time
 	proposal  *api.Block
-	voteCount int
 	// committedAt is indexed by region and command.
 	committedAt [4][]time.Time
 }
@@ -91,13 +90,19 @@ type timedAction struct {
 	run func()
 }
 
+// latencyLie is how the liar leads: it delays each proposal, and may make its round trips look 200 ms longer.
+type latencyLie struct {
+	delay             time.Duration
+	inflatesRoundTrip bool
+}
+
 type latencyRun struct {
 	now      time.Time
 	actions  []timedAction
 	sentAt   [4][]time.Time
 	managers [4]*latencyManager
 	liar     int
-	lie      string
+	lie      latencyLie
 }
 
 // scheduleAction keeps actions sorted, latest first.
@@ -131,18 +136,7 @@ func (m *latencyManager) sendAsLiar(envelope consensus.Envelope) {
 		m.sendMessage(envelope.To, 0, envelope.Message)
 		return
 	}
-	roundTrips := slices.Sorted(slices.Values(roundTripMs[m.index][:]))
-	delayMs := time.Duration(3)
-	if m.voteCount++; m.voteCount%16 == 1 {
-		delayMs += 22
-	}
-	switch m.run.lie {
-	case "slow":
-		delayMs = roundTrips[2] + 50
-	case "inflated":
-		delayMs += max(0, 2*roundTrips[2]-roundTrips[3])
-	}
-	m.sendMessage(envelope.To, delayMs*time.Millisecond, &api.PeerMessage{Epoch: envelope.Message.Epoch, Block: m.proposal, Vote: vote})
+	m.sendMessage(envelope.To, m.run.lie.delay, &api.PeerMessage{Epoch: envelope.Message.Epoch, Block: m.proposal, Vote: vote})
 }
 
 func (m *latencyManager) stepCore() {
@@ -177,7 +171,7 @@ func (m *latencyManager) stepCore() {
 func (m *latencyManager) recordPings() {
 	for peer := range m.run.managers {
 		roundTrip := 2 * getHopDelay(m.index, peer)
-		if peer == m.run.liar && m.run.lie == "inflated" {
+		if peer == m.run.liar && m.run.lie.inflatesRoundTrip {
 			roundTrip += 200 * time.Millisecond
 		}
 		if peer != m.index {
@@ -202,7 +196,7 @@ func (r *latencyRun) startManager(index int) {
 
 // measureLatency submits 400 commands a second from all regions. A command takes effect when an honest manager's
 // certificate has reached both its client and a worker in a random region.
-func measureLatency(t *testing.T, lie string, liar int) {
+func measureLatency(t *testing.T, lie latencyLie, liar int) (p99 time.Duration, suspicions uint64) {
 	random, start := rand.New(rand.NewPCG(*latencySeed, 0)), time.Unix(1e9, 0)
 	r := &latencyRun{now: start, liar: liar, lie: lie}
 	for index := range r.managers {
@@ -241,20 +235,32 @@ func measureLatency(t *testing.T, lie string, liar int) {
 		}
 	}
 	slices.Sort(latencies)
-	t.Logf("effect p50/p99/max %d/%d/%d ms, %+v", latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(),
-		latencies[len(latencies)-1].Milliseconds(), honest[0].counters)
+	for _, m := range honest {
+		suspicions += m.counters.Suspicions
+	}
+	return latencies[len(latencies)*99/100], suspicions
 }
 
+// TestPrintProtocolLatency prints the effect p99 in ms for each position and delay of the liar. An asterisk marks the
+// delays that no manager suspects.
 func TestPrintProtocolLatency(t *testing.T) {
 	if *latencySeed == 0 {
 		t.Skip("a measurement: set -latency-seed")
 	}
-	t.Run("none", func(t *testing.T) { measureLatency(t, "", noLiar) })
-	for _, lie := range []string{"slow", "unsuspected", "inflated"} {
+	p99, suspicions := measureLatency(t, latencyLie{}, noLiar)
+	fmt.Printf("no liar: %d ms, %d suspicions\n", p99.Milliseconds(), suspicions)
+	for _, inflatesRoundTrip := range []bool{false, true} {
 		for liar := range certificate.ManagerCount {
-			t.Run(fmt.Sprint(lie, "-", liar), func(t *testing.T) {
+			t.Run(fmt.Sprintf("liar=%d,inflated=%t", liar, inflatesRoundTrip), func(t *testing.T) {
 				t.Parallel()
-				measureLatency(t, lie, liar)
+				line := t.Name() + ":"
+				for delayMs := range 13 {
+					p99, suspicions := measureLatency(t, latencyLie{time.Duration(delayMs) * 10 * time.Millisecond, inflatesRoundTrip}, liar)
+					if line += fmt.Sprintf(" %d=%d", 10*delayMs, p99.Milliseconds()); suspicions == 0 {
+						line += "*"
+					}
+				}
+				fmt.Println(line)
 			})
 		}
 	}
