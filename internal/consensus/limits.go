@@ -54,6 +54,11 @@ const (
 	// stallThreshold is how late a Step may be before the manager distrusts its own measurements.
 	stallThreshold = 30 * time.Millisecond
 
+	// maxDistanceExcess is by how much a peer's distance may exceed the median round trip, unless that is more than the
+	// median or less than a quarter of it.
+	maxDistanceExcess = 20 * time.Millisecond
+	// relayAllowance is the time that a leader may need to execute a relayed parent before it can propose.
+	relayAllowance = 5 * time.Millisecond
 	// baseSlack is the delay beyond the round trip that never counts against a leader.
 	baseSlack = 5 * time.Millisecond
 	// suspicionThreshold is the accumulated delay beyond the slack at which a leader is suspected, and

@@ -28,6 +28,19 @@ func (c *Core) isMeasurable(current *round) bool {
 	return c.isVoting && !current.isDistorted && certificate.GetLeader(current.view) != c.self && current.view+1 >= c.horizon
 }
 
+// getLeaderEntryBound returns a time at which this manager had sent the current leader all that it needs to enter the
+// view. Its vote on the parent and the leader's own make a lock, so that can be long before it entered the view itself.
+func (c *Core) getLeaderEntryBound() time.Time {
+	previous := c.findRound(c.view - 1)
+	if previous == nil || previous.validBlock != c.tip || previous.votedAt.IsZero() || certificate.GetLeader(previous.view) == c.self {
+		return c.enteredAt
+	}
+	if bound := previous.votedAt.Add(relayAllowance); bound.Before(c.enteredAt) {
+		return bound
+	}
+	return c.enteredAt
+}
+
 // measureProposal samples the lateness and the omissions of the block that was just validated.
 func (c *Core) measureProposal(current *round, parent *block) {
 	if !c.isMeasurable(current) || current.proposalAt.IsZero() || !c.acceptsPayload(parent) {

@@ -132,7 +132,8 @@ func (p *LeaderPolicy) getDistance(peer int) time.Duration {
 	if p.peers[peer].roundTrip == 0 {
 		return unknownRoundTrip
 	}
-	return min(slices.Min(p.peers[peer].minRoundTrips[:]), 2*p.getMedianRoundTrip())
+	median := p.getMedianRoundTrip()
+	return min(slices.Min(p.peers[peer].minRoundTrips[:]), median+max(median/4, min(median, maxDistanceExcess)))
 }
 
 // getSlack returns the delay beyond its distance that is normal for peer. It grows with the delays of the other

@@ -223,7 +223,7 @@ func (c *Core) runViewTimer() bool {
 		if arrival, found := c.application.GetOldestPending(c.tip.execution.State); found {
 			startedAt = getLater(c.enteredAt, arrival)
 			if current := c.addRound(c.view); current.proposalAt.IsZero() {
-				current.startedAt = startedAt
+				current.startedAt = getLater(c.getLeaderEntryBound(), arrival)
 			}
 		}
 	}
