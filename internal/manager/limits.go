@@ -61,6 +61,9 @@ const (
 	// That bounds the queue on the manager's link, and a lost region, a quarter of the fleet, does not fill the window.
 	orderWindowDivisor = 3
 	minOrderWindow     = 2048
+	// A window that stays full for stalledWindowTimeout admits stalledWindowBatch more workers.
+	stalledWindowTimeout = 100 * time.Millisecond
+	stalledWindowBatch   = 256
 	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.
 	maxWorkerRequests = 64
 	// maxWorkerRelays bounds the relayed requests that one worker has not answered.

@@ -34,3 +34,11 @@ func TestOrderWindowBoundsUnacknowledgedStreams(t *testing.T) {
 	m.orderWindow.update(&streams[1])
 	expectCapacity(2)
 }
+
+func TestWorkersThatNeverAcknowledgeDoNotStopPushes(t *testing.T) {
+	window := &orderWindow{released: wait.NewSignal()}
+	window.streamCount.Store(minOrderWindow)
+	if count := window.waitForBatch(t.Context(), minOrderWindow); count != stalledWindowBatch {
+		t.Errorf("a full window admitted %d workers, expected %d", count, stalledWindowBatch)
+	}
+}

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -76,6 +77,14 @@ func (o *orderWindow) waitForCapacity(ctx context.Context, workerCount int) int 
 	}
 }
 
+// waitForBatch is waitForCapacity with a floor on the rate. Workers without a lease acknowledge nothing, and must
+// not stop the pushes to all others.
+func (o *orderWindow) waitForBatch(ctx context.Context, workerCount int) int {
+	ctx, cancel := context.WithTimeout(ctx, stalledWindowTimeout)
+	defer cancel()
+	return cmp.Or(o.waitForCapacity(ctx, workerCount), stalledWindowBatch)
+}
+
 // runOrderLoop pushes changed assignments, as fast as the workers acknowledge them. If it falls behind, a worker gets
 // only its newest one.
 func (m *Manager) runOrderLoop(ctx context.Context) {
@@ -84,7 +93,7 @@ func (m *Manager) runOrderLoop(ctx context.Context) {
 			continue
 		}
 		for pending := m.changedWorkers.drain(); len(pending) > 0 && ctx.Err() == nil; {
-			count := min(len(pending), m.orderWindow.waitForCapacity(ctx, m.workers.count()))
+			count := min(len(pending), m.orderWindow.waitForBatch(ctx, m.workers.count()))
 			processChunks(pending[:count], func(indexes []uint32) {
 				for _, index := range indexes {
 					if worker := m.workers.find(index); worker != nil {
