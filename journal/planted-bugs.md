@@ -57,3 +57,14 @@ fast. With 300 MiB the transfer took 5.4 s, and the slowest of the 182 commits d
 
 With it, on 8 busy cores, `audit` took 346 s against 78 s, and the product's code that it tests runs in other processes. It runs
 without, as do the model and the simulator, whose runs are single-threaded.
+
+## Flaky tests
+
+**The read wait tests failed twice for faults of their own.** If the filter began after only the leader's vote of a view, the
+cluster stalled in that view, and the vote that the test waited for never came. After that fix, 3 of 168 runs committed although
+every vote was dropped: on a busy machine a manager timed out, and the locks carried the votes to the leader. The filter now drops
+whole views, and locks too. It then passed 336 runs on an overloaded machine.
+
+**Two managers got one port.** A test chose random ports and closed each before it chose the next. The same can happen between
+two packages' tests whenever a manager is stopped. `ListenOnLoopback` now holds the UDP port of the same number as a reservation
+that all processes see, and that ends with the process.
