@@ -127,10 +127,13 @@ func TestStolenManagerHoldsNoCredentialButItsOwn(t *testing.T) {
 	s.populate()
 	s.findRecordedCommand(func(operation *api.Operation) bool { return operation.GetRemoveWorker() != nil })
 	values := s.listSensitiveValues()
-	s.WaitUntil(func(context.Context) error {
+	replicas := uint32(secretReplicas)
+	s.WaitUntil(func(ctx context.Context) error {
 		traffic, err := os.ReadFile(s.trafficPath)
 		if !bytes.Contains(traffic, values[ownShare]) {
-			return errors.Join(err, errors.New("the stolen manager has not given its share to a worker"))
+			// A manager that lags refuses its share, and a worker that has two others does not ask again until its next task.
+			replicas++
+			return errors.Join(err, s.Client.ScaleService(ctx, secretService, replicas).Err, errors.New("the stolen manager has not given its share to a worker"))
 		}
 		return nil
 	})
