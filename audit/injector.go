@@ -20,6 +20,8 @@ const (
 	lieDuration        = 2500 * time.Millisecond
 	longOutageDuration = 11 * time.Second
 	outageDuration     = 1500 * time.Millisecond
+	// maxLieExtension is how much longer a lie may last so that an honest manager can finish its rejoin.
+	maxLieExtension = 3 * time.Second
 )
 
 // injector runs the steps of the schedule, one at a time, and records their faults.
@@ -72,15 +74,35 @@ func (i *injector) runLiar(ctx context.Context) error {
 		return i.recorder.waitForReceipts(ctx)
 	}
 	sleepFor(ctx, lieDuration/4)
+	if strings.HasPrefix(i.step.fault, "wipe") || i.step.fault == "rollback" {
+		return i.injectRejoin(ctx)
+	}
 	if err := i.injectFault(ctx); err != nil {
 		return err
 	}
-	if strings.HasPrefix(i.step.fault, "wipe") || i.step.fault == "rollback" {
-		// A manager that rejoins counts as failed, so it and the liar may stop commits until the lie ends.
-		sleepFor(ctx, lieDuration/2)
-		return nil
-	}
 	return i.recorder.waitForReceipts(ctx)
+}
+
+// injectRejoin makes an honest manager rejoin during a lie. A liar that signs outside its log can rejoin after each of
+// its own starts. No promise covers two rejoins at once, so the honest one must not overlap either start.
+func (i *injector) injectRejoin(ctx context.Context) error {
+	if i.step.behavior == "view-change-flood" {
+		// This liar signs before its start-up check has ended.
+		if err := waitForManagers(ctx, i.admin); err != nil {
+			return err
+		}
+	}
+	if err := i.injectFault(ctx); err != nil {
+		return err
+	}
+	sleepFor(ctx, lieDuration/2)
+	if slices.Contains(unloggedBehaviors, i.step.behavior) {
+		ctx, cancel := context.WithTimeout(ctx, maxLieExtension)
+		defer cancel()
+		// A manager that rejoins counts as failed, so it and the liar may stop commits until the lie ends.
+		_ = waitForManagers(ctx, i.admin)
+	}
+	return nil
 }
 
 func (i *injector) waitForRecovery(ctx context.Context) error {

@@ -13,6 +13,9 @@ var behaviors = []string{
 	"skew-clock", "silent",
 }
 
+// unloggedBehaviors lists the lies that send the peers signatures which the liar's log lacks.
+var unloggedBehaviors = []string{"equivocate", "view-change-flood", "frame-peers", "forge-commands"}
+
 const (
 	faultReplace    = "replace"
 	faultLongOutage = "long-outage"
