@@ -24,7 +24,7 @@ Before: a false suspicion in 8 of 8 starts. After both fixes and a softer first 
 
 ## A lease proved the epoch, not progress
 
-The design says that an order can arrive at most one lease late. It could not guarantee that. If the liar alone completes the
+The starting design says that an order can arrive at most one lease late. It could not guarantee that. If the liar alone completes the
 certificates that add and then remove a task, the two honest signers keep confirming leases, and the liar can deliver the first
 order at any later time. A manager now repeats the read wait four times a second, and confirms leases only within 2 s of the start
 of one that finished. The bound is a lease plus 2 s.

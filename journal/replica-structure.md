@@ -47,5 +47,5 @@ The starting design had two peers vouch for one digest. Then a liar's bad chunk 
 They now vouch for a list of chunk digests.
 
 Snapshots at fixed heights fit no load: a block holds between 0 and 6 MiB. They follow the chain's cumulative bytes, which all
-managers agree on. Two details were missing from the design. A slow transfer outlives the snapshot and the log behind it, so requests
+managers agree on. Two details were missing from the starting design. A slow transfer outlives the snapshot and the log behind it, so requests
 pin both. And a snapshot's block may be final only through a descendant, so the manager is not ready until the next commit.

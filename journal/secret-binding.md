@@ -22,7 +22,7 @@ Both were found by reasoning, before the code was written. `TestStoredBytesCanno
 The payload is not bound to the cluster ID, because a restore starts a new one and must keep the digests in task specs. It is not bound to the
 version, because the client does not know that number when it seals.
 
-The design asks for a commitment to each share. There is one commitment, to the data key, and the worker tries the at most six pairs against it.
+The starting design asks for a commitment to each share. There is one commitment, to the data key, and the worker tries the at most six pairs against it.
 Commitments to shares would change at every resharing, so they could not be part of the digest in the certified task spec, and the worker would
 need a second certified path to them.
 
