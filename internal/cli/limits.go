@@ -18,7 +18,7 @@ const (
 	blockedTimeout = 5 * time.Second
 	// stabilityPeriod is how long tasks with a real command must stay up before a service counts as converged.
 	stabilityPeriod = time.Second
-	// The interval between progress reads doubles from minPollInterval to maxPollInterval.
+	// The interval between progress reads grows by a quarter each time, from minPollInterval to maxPollInterval.
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
 	// maxPolledGoals is the most services or workers whose progress is read at once.

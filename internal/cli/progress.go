@@ -149,7 +149,7 @@ func followGoals(ctx context.Context, observers []observer, display *progressDis
 				if wait.Sleep(ctx, interval) != nil {
 					return ctx.Err()
 				}
-				interval = min(2*interval, maxPollInterval)
+				interval = min(interval+interval/4, maxPollInterval)
 				break
 			}
 			display.finish()
