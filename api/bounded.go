@@ -30,12 +30,26 @@ func DecodeBounded(encoded []byte, message GeneratedMessage) error {
 	return message.UnmarshalVT(encoded)
 }
 
+// FieldSummary describes the fields of an encoding, nested ones included.
+type FieldSummary struct {
+	Count int
+	// UnknownFieldError names the first field that the schema does not define. It is nil if there is none.
+	UnknownFieldError error
+}
+
+// DecodeSummarized is UnmarshalVT for an encoding of at most limit fields, and returns their summary.
+func DecodeSummarized(encoded []byte, message GeneratedMessage, limit int) (FieldSummary, error) {
+	summary, err := summarizeFields(encoded, message, limit)
+	if err != nil {
+		return FieldSummary{}, err
+	}
+	return summary, message.UnmarshalVT(encoded)
+}
+
 // DecodeCounted is DecodeBounded that also returns the number of fields, for a message that stays in memory.
 func DecodeCounted(encoded []byte, message GeneratedMessage) (fieldCount int, err error) {
-	if fieldCount, err = countFields(encoded, message, MaxMessageFields); err != nil {
-		return 0, err
-	}
-	return fieldCount, message.UnmarshalVT(encoded)
+	summary, err := DecodeSummarized(encoded, message, MaxMessageFields)
+	return summary.Count, err
 }
 
 // EstimateMemory returns the bytes to charge for a decoded message whose encoding has size bytes and fieldCount fields.
@@ -47,36 +61,37 @@ func CheckFieldCount(encoded []byte, message GeneratedMessage, limit int) error 
 	if len(encoded) <= 2*limit {
 		return nil
 	}
-	_, err := countFields(encoded, message, limit)
+	_, err := summarizeFields(encoded, message, limit)
 	return err
 }
 
-func countFields(encoded []byte, message GeneratedMessage, limit int) (int, error) {
-	remaining, err := subtractFields(encoded, message.ProtoReflect().Descriptor(), limit)
-	if err == nil && remaining < 0 {
-		return 0, fmt.Errorf("message has more than %d fields", limit)
-	}
-	return limit - remaining, err
+func summarizeFields(encoded []byte, message GeneratedMessage, limit int) (summary FieldSummary, err error) {
+	err = summary.addFields(encoded, message.ProtoReflect().Descriptor(), limit)
+	return summary, err
 }
 
-// subtractFields subtracts the fields of encoded and its nested messages from budget, until that is negative.
-// The schema is not recursive, which bounds the depth.
-func subtractFields(encoded []byte, descriptor protoreflect.MessageDescriptor, budget int) (int, error) {
-	for len(encoded) > 0 && budget >= 0 {
-		budget--
+// addFields adds the fields of encoded and its nested messages. The schema is not recursive, which bounds the depth.
+func (s *FieldSummary) addFields(encoded []byte, descriptor protoreflect.MessageDescriptor, limit int) error {
+	for len(encoded) > 0 {
+		if s.Count++; s.Count > limit {
+			return fmt.Errorf("message has more than %d fields", limit)
+		}
 		number, wireType, length := protowire.ConsumeField(encoded)
 		if length < 0 {
-			return 0, protowire.ParseError(length)
+			return protowire.ParseError(length)
 		}
-		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
+		switch field := descriptor.Fields().ByNumber(number); {
+		case field == nil && s.UnknownFieldError == nil:
+			// The text is part of a command's hashed result.
+			s.UnknownFieldError = fmt.Errorf("field %d of %s is unknown", number, descriptor.Name())
+		case field != nil && field.Message() != nil && wireType == protowire.BytesType:
 			_, _, tagLength := protowire.ConsumeTag(encoded)
 			nested, _ := protowire.ConsumeBytes(encoded[tagLength:])
-			var err error
-			if budget, err = subtractFields(nested, field.Message(), budget); err != nil {
-				return 0, err
+			if err := s.addFields(nested, field.Message(), limit); err != nil {
+				return err
 			}
 		}
 		encoded = encoded[length:]
 	}
-	return budget, nil
+	return nil
 }

@@ -154,3 +154,26 @@ func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 		t.Errorf("got error %v, expected one about the number of fields", err)
 	}
 }
+
+func TestReportWithAnUnknownFieldIsInvalid(t *testing.T) {
+	chain := managertest.NewChain(t)
+	for messageName, selectMessage := range map[string]func(*api.Report) api.Message{
+		"Report":   func(report *api.Report) api.Message { return report },
+		"TaskFact": func(report *api.Report) api.Message { return report.Facts[0] },
+	} {
+		report := &api.Report{Sequence: 2, Facts: []*api.TaskFact{{TaskId: 1, Started: true}}}
+		addUnknownFields(t, selectMessage(report), 1)
+		signed, manager := signReport(chain, 1, api.Encode(report)), newDetachedManager(chain)
+		gossipError := manager.reports.addFromPeer(chain.Trust.Current(), signed)
+		_, _, payloadError := manager.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&api.Payload{Reports: []*api.SignedReport{signed}}))
+		expected := "field 15 of " + messageName + " is unknown"
+		for _, err := range []error{gossipError, payloadError} {
+			if err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("got error %v, expected one that contains %q", err, expected)
+			}
+		}
+		if block := checkOwnPayload(t, chain, manager); len(block.Reports) != 0 {
+			t.Errorf("the block has %d reports, expected 0", len(block.Reports))
+		}
+	}
+}

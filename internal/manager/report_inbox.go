@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -42,11 +43,9 @@ func (r *reportInbox) verify(managers *certificate.Managers, signed *api.SignedR
 		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())
 	}
 	body := &api.Report{}
-	err := api.CheckFieldCount(signed.Report, body, maxReportFields)
-	if err == nil {
-		err = body.UnmarshalVT(signed.Report)
-	}
-	if err != nil {
+	fields, err := api.DecodeSummarized(signed.Report, body, maxReportFields)
+	// An unknown field must stay out of the log, where a later release that defines it would act on it in a replay.
+	if err := cmp.Or(err, fields.UnknownFieldError); err != nil {
 		return nil, fmt.Errorf("report of manager %d: %w", signed.Signer, err)
 	}
 	if len(body.Facts) > witness.MaxReportFacts || max(len(body.SilentWorkers), len(body.HeardWorkers)) > witness.MaxReportWorkers {

@@ -28,6 +28,8 @@ type Command struct {
 	Body    *api.Command
 	// FieldCount is the number of fields in Body, nested ones included.
 	FieldCount int
+	// unknownFieldError is set if Body has a field that the schema does not define. Execution rejects such a command.
+	unknownFieldError error
 }
 
 // DecodeCommand checks the shape of signed. The caller must verify the signature before it passes the command
@@ -38,7 +40,7 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		return nil, fmt.Errorf("command has %d bytes, limit %d", len(encoded), api.MaxCommandBytes)
 	}
 	body := &api.Command{}
-	fieldCount, err := api.DecodeCounted(encoded, body)
+	fields, err := api.DecodeSummarized(encoded, body, api.MaxMessageFields)
 	if err != nil {
 		return nil, fmt.Errorf("command: %w", err)
 	}
@@ -61,8 +63,9 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		Session: SessionKey{Signer: signer, ID: [SessionIDSize]byte(body.SessionId), ExpiresAtMs: body.SessionExpiresAtMs},
 		Signer:  signer,
 		// The copy drops unknown fields, with which a relay could make an honest leader's payload exceed its limits.
-		Signed:     &api.SignedCommand{Command: encoded, Signature: signed.Signature},
-		Body:       body,
-		FieldCount: fieldCount,
+		Signed:            &api.SignedCommand{Command: encoded, Signature: signed.Signature},
+		Body:              body,
+		FieldCount:        fields.Count,
+		unknownFieldError: fields.UnknownFieldError,
 	}, nil
 }
