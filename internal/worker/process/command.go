@@ -41,7 +41,7 @@ func (d *Driver) startProcess(t *task, secrets [][]byte) error {
 	}
 	main := command{arguments: sleepCommand, environment: setVariables(d.createEnvironment(t), tokenVariable+"="+t.Token)}
 	if t.RunsCommand {
-		output, err := createLog(d.getLogPath(t.Service, t.ID))
+		output, err := d.createLog(d.getLogPath(t.Service, t.ID))
 		if err != nil {
 			return err
 		}

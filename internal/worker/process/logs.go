@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +24,9 @@ func (d *Driver) getLogPath(service string, taskID uint64) string {
 	return filepath.Join(d.config.Directory, "logs", fmt.Sprintf("%020d-%x.log", taskID, serviceHash[:16]))
 }
 
-func createLog(path string) (*os.File, error) {
+// createLog takes path out of the retired logs, because a restored cluster reuses task IDs.
+func (d *Driver) createLog(path string) (*os.File, error) {
+	d.retiredLogs = slices.DeleteFunc(d.retiredLogs, func(retired string) bool { return retired == path })
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o600)
 }
 

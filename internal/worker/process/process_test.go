@@ -261,6 +261,25 @@ func TestLogIsBoundedAndKeepsOffsetsAcrossRestart(t *testing.T) {
 	}
 }
 
+// A restored cluster assigns the tasks of its backup again, under their old IDs.
+func TestLogOfAReusedTaskIDIsNoLongerRetired(t *testing.T) {
+	f := openFixture(t, Config{AllowCommands: true})
+	runAndRemove := func(taskID uint64) {
+		f.startTask(taskID, createScriptSpec("true"))
+		f.expectExit(taskID, 0, "")
+		f.Remove(taskID)
+	}
+	runAndRemove(1)
+	f.startTask(1, createScriptSpec("echo restored; exec sleep 1000"))
+	f.waitForLine(1)
+	for index := range uint64(maxRetiredLogs) {
+		runAndRemove(2 + index)
+	}
+	if output := f.readLog(1); output != "restored\n" {
+		t.Errorf("the log of the running task is %q, expected %q", output, "restored\n")
+	}
+}
+
 // BenchmarkSleepingTasks starts b.N tasks, adopts them and stops them. Run it with -benchtime=15000x.
 func BenchmarkSleepingTasks(b *testing.B) {
 	f := openFixture(b, Config{})
