@@ -55,7 +55,7 @@ seeds and 2 million inputs of `FuzzExecute` passed.
 | A worker can send 32,768 facts about unknown tasks. Storing them holds the witness's mutex for 17 ms, and each report then takes 2.5 ms longer. | It is bounded for each worker, and ends with `quorate node rm`. Many stolen workers would delay status. A rate on facts is the next step. Listed in `docs/security.md`. |
 | A liar can put 512 KiB of useless facts in every block. | An honest report can be half that size, so no limit tells them apart. It adds latency. |
 | A liar with a join token can enrol a survivor's offered key as a worker, so that staging fails. | It takes two stolen credentials. The error names the worker, and the administrator removes it and the token. |
-| Service and worker specs keep unknown fields. A later release that defines such a field would encode the spec differently. | No release has one yet. The feature level that adds the first must normalize stored specs. |
+| Service and worker specs keep unknown fields. A later release that defines such a field would encode the spec differently. | Fixed later, as finding 16. |
 | Breaking a tie trusts the mark, so a key directory restored from a backup beside lost data now counts as the Byzantine fault. | Without it, one equivocation during a rejoin stops the cluster. The documents say so. |
 
 ## Checked and found sound
@@ -69,3 +69,60 @@ seeds and 2 million inputs of `FuzzExecute` passed.
 - **Libraries.** Pebble's `SyncData` is fdatasync. The TLS configuration requires version 1.3 and a client certificate, allows no resumption,
   and refuses keys of small order. HPKE is used in base mode, and nothing relies on it to authenticate a sender. Pebble and `renameio` were
   read in source. The use of `crypto/tls`, `crypto/hpke` and Ed25519 was read against their known contracts only.
+
+## Second review
+
+Another model that had written none of the code read what the first had left out: the cryptographic libraries in source, the raw
+system calls, the process driver, the dashboard's JavaScript, placement and rollouts, and three later changes (the order window,
+the thresholds that follow noise, and the salvage backup). This was one reading, with no fault runs. It found no break of P1 to P6.
+
+### Fixed
+
+Each test failed before its fix. Neither fix changes a stored format or the golden hashes.
+
+| # | who | finding | fix | test |
+| --- | --- | --- | --- | --- |
+| 16 | any key, liar | Commands and reports kept unknown fields. Specs stored them, a newer client's setting was silently ignored, and a release that defined the field would replay the log differently. | Execution rejects such a command as invalid, and consumes its sequence number. Such a report is refused in gossip and makes a block invalid. | `TestCommandWithAnUnknownFieldIsRejectedInSequence`, `TestReportWithAnUnknownFieldIsInvalid` |
+| 17 | nobody | A restored cluster runs a removed task again under its old ID. Its log was still listed as retired, so 32 removals later it was unlinked while the task wrote to it: unreadable, and never trimmed again. | Creating a log takes it off that list. | `TestLogOfAReusedTaskIDIsNoLongerRetired` |
+
+Finding 16 uses the pass that already counts fields. In three alternating runs on the shared machine, decoding a scale command took
+0.79 to 1.01 µs before and 1.02 to 1.09 µs after. Small reports used to skip that pass: one of 1,000 facts now takes 0.24 to 0.25 ms
+and not 0.11 to 0.12 ms, once on each receiving manager. A command gets a result because its sender waits for one, and its session would
+otherwise stall. A report has no result, so it can stay out of the log altogether.
+
+The rejection does not finish the job. A rejected command is still in the log, so the release that defines its field must repeat the
+same rejection below its feature level, and must still decode the command if the field's bytes do not fit the new type.
+`docs/operations.md` states the first duty. Keeping the descriptor of each level would meet both.
+
+### Not fixed
+
+| finding | reason |
+| --- | --- |
+| The order window's floor of 256 pushes in 100 ms holds only while the window is full. If workers that never acknowledge leave a few entries free, pushes proceed at that many for each round trip. | It needs almost exactly a third of the fleet, and at least about 2,000 workers, connected and not acknowledging. A worker also learns of a missed order from its next heartbeat reply, and reads it. Waiting for 256 free entries would fix it, but would push past the window on a slow link, which needs a new measurement. |
+| A salvage takes the second highest certificate, so a liar that reports an old one can hide blocks that only one honest manager holds. | A snapshot needs two witnesses in any case. The command promises only the newest state that two managers hold. |
+| A health check command that hangs while the agent is killed keeps running: it has no task token, so the next agent does not find it. | At most one process for each task and crash. With the token, recovery could mistake it for the main process. |
+| The name of a task's secrets directory shows its token to local users. | The token only selects processes to adopt or kill, and a forged one marks the forger's own process. |
+| A spec without secrets can set `QUORATE_SECRETS_DIR`. | It affects only that task's own environment. |
+| Builds with `-race` use ordinary socket calls, so those runs do not cover the raw ones. | The runs without `-race` do. |
+
+### Checked and found sound
+
+- **crypto/tls.** The server verifies the client's handshake signature under `RequireAnyClientCert`, but only after it has called
+  `VerifyConnection`. Ours checks only the protocol and the key's form there, and takes the peer's key after the handshake. A read
+  survives only a temporary `net.Error`, which is what `interruptReads` causes. The idle timeout is wrapped, and so is permanent.
+- **Raw system calls.** `RawConn` holds the descriptor's lock, checks the deadline and waits in the poller. The pointer is converted
+  inside the call's arguments, and `EINTR`, `EAGAIN`, partial writes and end of file are handled.
+- **crypto/hpke.** `Open` checks the length before it slices. `PrivateKey.Bytes` clamps a copy, so a stored key can differ in bytes
+  from the generated one, and is the same key.
+- **Ed25519.** Under ZIP 215 the batch and its fallback use the cofactored equation, and a malformed entry fails alone. That rule
+  accepts keys of small order, so `ParsePublicKey` has to refuse them, and does.
+- **circl.** A threshold of 1 means two shares, with IDs from 1. `Recover` panics on equal IDs, which ours cannot be: they are manager
+  indexes. Scalars are decoded strictly. The ristretto255 group ignores the reader that it is given and draws its own randomness, so
+  a seeded reader would not make shares reproducible.
+- **Process driver.** No signal can reach a reused PID, the first ledger entry is durable before the fork, and a spec's environment
+  reaches no process without `--allow-commands`.
+- **Dashboard.** Every remote string becomes a text node, under Trusted Types. A liar's repeated suspicions count as one accuser.
+- **Leader thresholds.** Noise raises only the threshold of suspicion and the probation deadline. It does not enter the view
+  timeout, on which P5 rests.
+- **Placement and rollouts.** Reading found no panic and no missed timer. Every worker is in exactly one spread group of a level,
+  and the quotas keep each count within its 20 bits of a rank.
