@@ -78,5 +78,6 @@ marks and reports together gave 4.5/13.2 before and 4.8/12.8 after: nothing. On 
 
 **A wrong guess about handovers.** With the whole lab on 8 cores, a replacement had a commit gap of 1.5 to 3.8 s. I blamed the 8,000
 worker handshakes, and made managers keep workers' old streams until the new epoch is ready. On 32 cores the gap was 234 to 252 ms
-before and 229 to 288 ms after, and the effect p99 around the handover rose from 1.2 to 1.6 s to 1.6 to 1.7 s. It can help only where
-the managers are short of CPU; see [the fault matrix](../docs/faults.md).
+before and 229 to 288 ms after, and the effect p99 around the handover rose from 1.2 to 1.6 s to 1.6 to 1.7 s. On 8 cores the four gaps were 1.5 to
+3.8 s before and 1.7 to 5.4 s after. The order of the handshakes is not the cause: there, one machine does both ends of all 8,000 on the
+cores that the managers use. On separate machines the gap was 313 ms. The change is commit c143cbb, and I removed it.

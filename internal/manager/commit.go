@@ -71,19 +71,11 @@ func (a application) Commit(blocks []replica.Committed) {
 
 // runReceiptLoop sends receipts. It also closes the streams that a commit has made invalid, after their receipts.
 func (m *Manager) runReceiptLoop(ctx context.Context) {
-	// Streams of epochs below these are closed.
-	clientEpoch := m.replica.GetStatus().Trust.Current().Epoch()
-	workerEpoch := clientEpoch
-	var workerDeadline time.Time
+	var epoch uint64
 	for m.receiptSignal.Wait(ctx) {
-		status, mustRecheckStreams := m.replica.GetStatus(), false
-		if epoch := status.Trust.Current().Epoch(); epoch != clientEpoch {
-			clientEpoch, workerDeadline, mustRecheckStreams = epoch, time.Now().Add(maxWorkerHandoverDelay), true
-			time.AfterFunc(maxWorkerHandoverDelay, m.receiptSignal.Notify)
-		}
-		if workerEpoch != clientEpoch && (status.Ready || !time.Now().Before(workerDeadline)) {
-			workerEpoch, mustRecheckStreams = clientEpoch, true
-		}
+		currentEpoch := m.replica.GetStatus().Trust.Current().Epoch()
+		mustRecheckStreams := currentEpoch != epoch
+		epoch = currentEpoch
 		for _, commit := range m.commits.drain() {
 			if commit.effects == nil {
 				m.pool.Install(commit.state)
@@ -95,7 +87,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 		}
 		if mustRecheckStreams {
 			m.verifiers.verifiers.Clear()
-			m.closeInvalidStreams(clientEpoch, workerEpoch)
+			m.closeInvalidStreams(epoch)
 		}
 		if m.witness.HasUnsettledWorkers() {
 			m.reportSignal.Notify()
@@ -114,14 +106,14 @@ func (m *Manager) finishBlock(commit queuedCommit) {
 
 // closeInvalidStreams ends the streams of revoked keys, and those bound to this manager's key of an earlier
 // epoch. Their dialers learn the handover when they reconnect.
-func (m *Manager) closeInvalidStreams(clientEpoch, workerEpoch uint64) {
+func (m *Manager) closeInvalidStreams(epoch uint64) {
 	for _, client := range m.clients.list() {
-		if client.epoch < clientEpoch || !m.canSignCommands(client.stream.PeerKey()) {
+		if client.epoch < epoch || !m.canSignCommands(client.stream.PeerKey()) {
 			client.stream.Close()
 		}
 	}
 	for _, worker := range m.workers.list() {
-		if index, err := m.findWorker(worker.stream.PeerKey()); worker.epoch < workerEpoch || err != nil || index != worker.index {
+		if index, err := m.findWorker(worker.stream.PeerKey()); worker.epoch < epoch || err != nil || index != worker.index {
 			worker.stream.Close()
 		}
 	}

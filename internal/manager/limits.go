@@ -38,10 +38,6 @@ const (
 	// maxLeaseStaleness is how long after the start of its last successful read wait a manager confirms leases.
 	maxLeaseStaleness = 2 * time.Second
 
-	// maxWorkerHandoverDelay is how long after a handover the workers' old streams stay open if the manager is not yet
-	// ready in the new epoch. The handshakes of a whole fleet would otherwise delay those of the peers and clients.
-	maxWorkerHandoverDelay = time.Second
-
 	// maxOperatorStreams bounds the open streams of one operator or join token.
 	maxOperatorStreams = 1024
 	// maxClientRequests bounds the unanswered requests of one client stream, commands aside.
