@@ -29,6 +29,14 @@ func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 func CreateDirectory(fs vfs.FS, directory string) error {
 	_, err := fs.Stat(directory)
 	parent := fs.PathDir(directory)
+	if err == nil && parent != directory {
+		// An earlier process may have died between creating directory and syncing parent. If this user cannot read
+		// parent, someone else provided directory.
+		if err = syncDirectory(fs, parent); errors.Is(err, os.ErrPermission) {
+			return nil
+		}
+		return err
+	}
 	if !errors.Is(err, os.ErrNotExist) || parent == directory {
 		return err
 	}
