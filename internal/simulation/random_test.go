@@ -65,3 +65,16 @@ func TestSeedDeterminesTheRun(t *testing.T) {
 		}
 	}
 }
+
+// Each of these schedules has exposed a fault that the first few hundred seeds do not reach.
+func TestSchedulesThatOnceFailed(t *testing.T) {
+	for seed, fault := range map[uint64]string{
+		276588: "a directory that a crashed process had created was never synced",
+		395684: "a restart after a crashed start found its data incomplete",
+		551609: "a snapshot became durable before the blocks below it",
+	} {
+		if _, err := Run(seed, getOptions()); err != nil {
+			t.Errorf("%v (earlier cause: %s)", err, fault)
+		}
+	}
+}

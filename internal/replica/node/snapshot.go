@@ -55,9 +55,14 @@ func (n *Node) startSnapshotJob() {
 	}
 	store.queued, store.isWriting = nil, true
 	n.runInBackground(func() func() {
-		err := store.writeFile(task.info.checkpoint.Height, task.info.offer, func(w io.Writer) error {
-			return n.config.Application.WriteSnapshot(task.state, w)
-		})
+		// A snapshot must not outlive the blocks below it in a power loss. If this is the only honest manager that has
+		// them, a peer cannot take the snapshot in their place, because that needs two vouchers.
+		err := n.log.records.Sync()
+		if err == nil {
+			err = store.writeFile(task.info.checkpoint.Height, task.info.offer, func(w io.Writer) error {
+				return n.config.Application.WriteSnapshot(task.state, w)
+			})
+		}
 		return func() {
 			if store.isWriting = false; err != nil {
 				// The log still holds everything, and the next snapshot tries again.
