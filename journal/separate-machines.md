@@ -67,6 +67,9 @@ maximum is 462 ms. Test: `TestOrderWithoutLeaseAdvancesHeartbeat`.
 - **The handover's commit gap is a matter of CPU.** It was 1.5 to 3.8 s with the whole lab on 8 cores, and at most 313 ms on 20 machines.
   Keeping the workers' old streams until the new epoch was ready did not help on 8 cores (1.7 to 5.4 s, `0f87aba`), and was reverted. On separate machines the effect
   latency still reaches 3.8 s, while every worker makes up to eight handshakes: four to learn the handover, and four with the new keys.
+- **A replacement can report an error although it succeeded. This is open.** `ReplaceManager` confirms the new epoch with a single read, which timed out in a
+  gap of 5.3 s (1 of 14 replacements on 8 cores). The lab also reported a manager that never became ready. From the code, that is the retired one, which
+  the lab keeps as a member after an error; the run kept no logs to confirm it. The read should be retried.
 - **A run can pass without its liar.** `manager --fault` has no default victim for `censor`, so that manager exited at once, and the
   checker passed the three others. I noticed its 0 MiB in the report, and ran the case again. The checker does not demand a history
   from each manager.
