@@ -252,3 +252,19 @@ func TestStoppingTaskIsListedUntilItsExitIsConfirmed(t *testing.T) {
 	result := s.fleet.Query(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: "web"}, "")
 	s.require(result.GetCode() == api.ResultCode_RESULT_CODE_NOT_FOUND && s.fleet.services.Len() == 0, "the service outlives its last task")
 }
+
+func TestEvictionByADrainNamesTheDrainDespiteALaterCommandInItsBlock(t *testing.T) {
+	s := newRegionalSimulation(t, 8)
+	s.deployService(makeServiceSpec("web", "v1", 8))
+	s.runUntilSettled()
+	s.setWorkersDown(true, 0)
+	var drainID []byte
+	effects := s.runBlock(func(f *Fleet) {
+		id := s.submitAvailability(f, "worker-0", drain)
+		drainID = id[:]
+		s.submitAvailability(f, "worker-0", api.Availability_AVAILABILITY_ACTIVE)
+	})
+	s.requireChanges(effects.TaskChanges, 1, 0, byCommand)
+	cause := effects.TaskChanges[0].Cause
+	s.require(slices.Equal(cause.GetCommandId(), drainID), "the cause is %v, expected the drain %x", cause, drainID)
+}

@@ -58,7 +58,10 @@ func (f *Fleet) UpdateWorker(commandID certificate.Hash, operation *api.UpdateWo
 	if next == w.workerStatus {
 		return nil
 	}
-	next.reviewCause = f.acceptCommand(commandID)
+	// An eviction that waits for its review keeps its cause: a later command does not undo it.
+	if cause := f.acceptCommand(commandID); !w.evicted || w.reviewCause == nil {
+		next.reviewCause = cause
+	}
 	f.setWorkerStatus(f.editWorker(w.index), next)
 	f.block.foregroundWorkers = append(f.block.foregroundWorkers, w.index)
 	return nil
