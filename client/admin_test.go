@@ -221,3 +221,19 @@ func TestManagerStatusesNeedNoQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestNewEpochIsConfirmedAfterAGapLongerThanTheReadyTimeout(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		answersFrom := time.Now().Add(2 * DefaultReadyTimeout)
+		f.setFilter(func(request *api.ClientRequest, _ *api.ClientResponse) bool {
+			return request.GetRead() == nil || time.Now().After(answersFrom)
+		}, 0, 1, 2, 3)
+		c := f.dial()
+		if _, err := c.GetCluster(t.Context()); err == nil {
+			t.Fatal("a single read succeeded during the gap")
+		}
+		if err := c.confirmEpoch(t.Context()); err != nil {
+			t.Errorf("the confirmation failed although the managers recovered: %v", err)
+		}
+	})
+}

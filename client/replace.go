@@ -62,11 +62,21 @@ func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) err
 		}
 	}
 	// A read by the new set shows both that the handover has happened and that the new epoch works.
-	if _, err := c.GetCluster(ctx); err != nil {
+	if err := c.confirmEpoch(ctx); err != nil {
 		return fmt.Errorf("the handover has committed, but the new manager set does not answer: %w", err)
 	}
 	r.Progress(fmt.Sprintf("epoch %d has begun; waiting %s for the old managers' leases to end", c.Trust().Current().Epoch(), api.LeaseDuration))
 	return wait.Sleep(ctx, api.LeaseDuration)
+}
+
+// confirmEpoch repeats a refused read, because the new managers can be busy with the whole fleet's reconnection for
+// longer than the ready timeout.
+func (c *Client) confirmEpoch(ctx context.Context) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if _, err := c.GetCluster(ctx); !errors.Is(err, ErrRefused) || ctx.Err() != nil || attemptCount >= maxAttempts {
+			return err
+		}
+	}
 }
 
 // isComplete reports whether the newest handover is this replacement.
