@@ -59,6 +59,22 @@ Two fsyncs for each signature are the price of telling a rolled-back log from a 
 | Send after the log's sync, and sync the mark behind it. | A power loss plus a disk that drops its last synced record then allows a double vote. That case is one of our tests. |
 | Log the intent to vote while the block executes. | Safe, but it hides only the shorter of the two: 0.3 ms without delay, 1 ms with it. Not built. |
 
+## The tail of effect latency is secrets
+
+With a liar, the effect p99 was 15 ms above the ack p99 on one seed and 39 ms on another, in the baseline too. I suspected the block
+budget, and then the pacing of orders. Neither was it: of 3,200 commands, none had a change deferred to a later block. The slowest 1%
+of task changes were all starts, and splitting the starts by service showed why:
+
+| from the first manager's commit until the start | starts | p50, ms | p99, ms |
+| --- | ---: | ---: | ---: |
+| without a secret | 2,517 | 16 | 37 |
+| with a secret | 324 | 59 | 102 |
+
+A worker asks for shares only after it has verified the order, and each manager then does the read wait. That is a round trip to the second
+nearest honest manager plus up to one view. The network floor of 136 ms leaves it out, and the p99 depends on whether a seed gives a
+secret to a hot service. The next step is to send each share with the order that first needs it. It is not built: it changes the rule
+for releasing shares, so it needs its own argument and review.
+
 ## Changes, each measured by itself
 
 No added delay, 10 s runs, effect p50/p99 in ms, busiest manager.

@@ -67,3 +67,15 @@ Seeds 0 to 149,999 took 34.8 CPU minutes, 14 ms each, on a shared machine. That 
 
 The simulator does not run the goroutine shell, the rate limits or the signature cache. A run commits 18 blocks on average, so it
 finds nothing that needs a long history.
+
+## The first million
+
+Two faults were too rare for 180,000 seeds. Both were in the product.
+
+| seeds | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 276,588 and 395,684 | A manager rejoined although it had lost nothing. | A process died between `mkdir` and the parent's fsync. The next start found the directory and trusted it, and a later power loss dropped it with its synced files. | `CreateDirectory` also syncs the parent of a directory that exists. |
+| 551,609 | Two honest managers never caught up. | The only honest holder of two blocks wrote a snapshot before its log was synced, and lost power. It could then offer only the snapshot, which needs a second voucher. | The log is synced before a snapshot is written. |
+
+One process on 32 cores reached about 400,000 seeds in 14 minutes, on 16 cores' worth of CPU. Thirty-two processes with `GOMAXPROCS=1`
+and `GOGC=800` ran the million in under 6 minutes.
