@@ -1,0 +1,22 @@
+# The baseline
+
+Commit `3f84250` is the baseline: the first that builds with the whole path from a signed command to a task, and with the lab that
+measures it. It uses gRPC, reports every 20 ms, and has the first leader policy.
+
+```sh
+git worktree add ../baseline 3f84250 && (cd ../baseline && go build -o bin/ ./cmd/quorate-lab)
+scripts/measure --lab ../baseline/bin/quorate-lab --seed 201 --duration 20s byzantine:manager:2:slow@5s
+```
+
+On 32-core AMD EPYC virtual machines, with the `memory` driver. Latencies are effect p50/p99 in ms. No run had a violation.
+
+| scenario | duration | baseline | cores | MiB |
+| --- | ---: | --- | --- | --- |
+| `byzantine:manager:2:slow@5s` | 20 s | 99/169, 100/183, 101/182 | 0.82 to 0.93 | 323 to 325 |
+| `peak` | 15 s | 78/120 | 0.72 | 296 |
+| `no-delay` | 10 s | 5.7/14.7, 5.7/15.5, 5.7/15.0 | 1.25 to 1.34 | 285 to 294 |
+| `rate=15000` | 8 s | p50 150; 2,379 of 120,000 refused | 2.85 | 487 |
+
+Later work did not improve the latency with a `slow` liar: on the same seeds, `2fb133f` gave 171, 184 and 174 ms over 60 s. The network and
+the fetch of secrets set that figure ([the manager](manager.md)). What improved is CPU (0.56 to 0.65 core in those runs), memory (239 MiB),
+the sustained rate, and the cost of a liar that inflates its round trips ([leader policy](leader-policy.md)).
