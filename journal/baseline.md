@@ -15,8 +15,10 @@ On 32-core AMD EPYC virtual machines, with the `memory` driver. Latencies are ef
 | `byzantine:manager:2:slow@5s` | 20 s | 99/169, 100/183, 101/182 | 0.82 to 0.93 | 323 to 325 |
 | `peak` | 15 s | 78/120 | 0.72 | 296 |
 | `no-delay` | 10 s | 5.7/14.7, 5.7/15.5, 5.7/15.0 | 1.25 to 1.34 | 285 to 294 |
+| `processes` (10,000 real processes) | 10 s | 83/126 | | |
+| `kill:manager:1@20s+10s`, on a saturated machine | 60 s | 138/499; all 24,000 applied | 0.65 | 347 |
 | `rate=15000` | 8 s | p50 150; 2,379 of 120,000 refused | 2.85 | 487 |
 
-Later work did not improve the latency with a `slow` liar: on the same seeds, `2fb133f` gave 171, 184 and 174 ms over 60 s. The network and
+Later work barely changed the latency with a `slow` liar: 160 to 184 ms over 60 s, against 167 to 188 ms over the baseline's shorter runs. The network and
 the fetch of secrets set that figure ([the manager](manager.md)). What improved is CPU (0.56 to 0.65 core in those runs), memory (239 MiB),
 the sustained rate, and the cost of a liar that inflates its round trips ([leader policy](leader-policy.md)).

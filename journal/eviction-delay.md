@@ -35,3 +35,10 @@ In the same run, 0 of 7,026 replacements went to the west, against 5,567 of 12,7
 are replaced after about 13.5 s instead of 10.5 s. A worker that returns within the delay keeps its tasks.
 
 Commands still place tasks on a failed worker during the 10 s before it is marked down. Those tasks move once.
+
+## A cause that a later command overwrote
+
+One run with a lost region failed the checker with a stop that nothing explained. A cut-off client had drained and then activated a worker, and both
+commands landed in one block while the worker was down. The drain evicted it, as intended, but the activation replaced the worker's pending
+cause. My first two small traces did not reproduce it, because the worker was not yet down. An eviction now keeps its cause until its review.
+The checker is unchanged, and the same seed passes.

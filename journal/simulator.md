@@ -79,3 +79,5 @@ Two faults were too rare for 180,000 seeds. Both were in the product.
 
 One process on 32 cores reached about 400,000 seeds in 14 minutes, on 16 cores' worth of CPU. Thirty-two processes with `GOMAXPROCS=1`
 and `GOGC=800` ran the million in under 6 minutes.
+
+With both fixes (`2fb133f`), seeds 0 to 999,999 all passed: 17.9 million final blocks and 348,000 handovers.
