@@ -297,11 +297,13 @@ func (x *WorkerRequest) GetRelay() *RelayMessage {
 
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
 type WorkerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heartbeat     *HeartbeatReply        `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Order         *Order                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
-	Secret        *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
-	Relay         *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeat *HeartbeatReply        `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Order     *Order                 `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	Secret    *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	Relay     *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Shares of secrets that the new tasks of order use. A worker requests those that are missing.
+	Shares        []*PushedShare `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,13 @@ func (x *WorkerResponse) GetSecret() *SecretReply {
 func (x *WorkerResponse) GetRelay() *RelayMessage {
 	if x != nil {
 		return x.Relay
+	}
+	return nil
+}
+
+func (x *WorkerResponse) GetShares() []*PushedShare {
+	if x != nil {
+		return x.Shares
 	}
 	return nil
 }
@@ -683,6 +692,75 @@ func (x *SecretReply) GetShare() []byte {
 	return nil
 }
 
+// PushedShare is a manager's share of a secret, sent without a request.
+type PushedShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Payload       *SecretPayload         `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Share         []byte                 `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushedShare) Reset() {
+	*x = PushedShare{}
+	mi := &file_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushedShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushedShare) ProtoMessage() {}
+
+func (x *PushedShare) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushedShare.ProtoReflect.Descriptor instead.
+func (*PushedShare) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PushedShare) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PushedShare) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PushedShare) GetPayload() *SecretPayload {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *PushedShare) GetShare() []byte {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
 // RelayMessage is an opaque request from an operator to a worker, or its answer.
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -697,7 +775,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +787,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +800,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayMessage) GetId() uint64 {
@@ -782,12 +860,13 @@ const file_worker_proto_rawDesc = "" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
 	"\x06secret\x18\x03 \x01(\v2\x19.quorate.v1.SecretRequestR\x06secret\x12.\n" +
-	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"\xd4\x01\n" +
+	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"\x85\x02\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
 	"\x05order\x18\x02 \x01(\v2\x11.quorate.v1.OrderR\x05order\x12/\n" +
 	"\x06secret\x18\x03 \x01(\v2\x17.quorate.v1.SecretReplyR\x06secret\x12.\n" +
-	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"7\n" +
+	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x12/\n" +
+	"\x06shares\x18\x05 \x03(\v2\x17.quorate.v1.PushedShareR\x06shares\"7\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\"\x80\x01\n" +
@@ -808,6 +887,11 @@ const file_worker_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
 	"\apayload\x18\x03 \x01(\v2\x19.quorate.v1.SecretPayloadR\apayload\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\fR\x05share\"\x86\x01\n" +
+	"\vPushedShare\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
+	"\apayload\x18\x03 \x01(\v2\x19.quorate.v1.SecretPayloadR\apayload\x12\x14\n" +
 	"\x05share\x18\x04 \x01(\fR\x05share\"`\n" +
 	"\fRelayMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -827,7 +911,7 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_worker_proto_goTypes = []any{
 	(*Assignment)(nil),        // 0: quorate.v1.Assignment
 	(*AssignedTask)(nil),      // 1: quorate.v1.AssignedTask
@@ -839,31 +923,34 @@ var file_worker_proto_goTypes = []any{
 	(*WorkerStatus)(nil),      // 7: quorate.v1.WorkerStatus
 	(*SecretRequest)(nil),     // 8: quorate.v1.SecretRequest
 	(*SecretReply)(nil),       // 9: quorate.v1.SecretReply
-	(*RelayMessage)(nil),      // 10: quorate.v1.RelayMessage
-	(*MerkleProof)(nil),       // 11: quorate.v1.MerkleProof
-	(*CommitCertificate)(nil), // 12: quorate.v1.CommitCertificate
-	(*TaskFact)(nil),          // 13: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 14: quorate.v1.SecretPayload
+	(*PushedShare)(nil),       // 10: quorate.v1.PushedShare
+	(*RelayMessage)(nil),      // 11: quorate.v1.RelayMessage
+	(*MerkleProof)(nil),       // 12: quorate.v1.MerkleProof
+	(*CommitCertificate)(nil), // 13: quorate.v1.CommitCertificate
+	(*TaskFact)(nil),          // 14: quorate.v1.TaskFact
+	(*SecretPayload)(nil),     // 15: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
-	11, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
-	12, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
+	12, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
+	13, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
 	5,  // 3: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
 	7,  // 4: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
 	8,  // 5: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	10, // 6: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	11, // 6: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
 	6,  // 7: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
 	2,  // 8: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
 	9,  // 9: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	10, // 10: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 11: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	14, // 12: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 10: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	10, // 11: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	14, // 12: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	15, // 13: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	15, // 14: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -880,7 +967,7 @@ func file_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

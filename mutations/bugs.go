@@ -177,10 +177,16 @@ var plantedBugs = []plantedBug{
 		test:        "internal/manager TestAssignmentReadWaitsForTheCommitOfTheLastVote",
 	},
 	{
-		name: "no read wait for a share", file: "internal/manager/worker_stream.go",
+		name: "no read wait for a share", file: "internal/manager/shares.go",
 		original:    "committed, err := m.waitForRead(ctx)",
 		replacement: "committed, err := m.history.getLatest(), ctx.Err()",
 		test:        "internal/manager TestShareWaitsForTheCommitOfTheLastVote",
+	},
+	{
+		name: "a pushed share ignores undecided votes", file: "internal/manager/history.go",
+		original:    "states = append(states, executed.state)",
+		replacement: "_ = executed",
+		test:        "internal/manager TestShareIsNotPushedAfterAVoteToRemoveItsTask",
 	},
 	{
 		name: "a lease needs no recent read wait", file: "internal/manager/freshness.go",
@@ -190,7 +196,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "a lease is confirmed while the epoch ends", file: "internal/manager/freshness.go",
-		original:    " || status.EpochEnding",
+		original:    " && !status.EpochEnding",
 		replacement: "",
 		test:        "internal/manager TestVoteForAHandoverEndsLeasesAtOnce",
 	},

@@ -42,7 +42,7 @@ func (q *commitQueue) drain() []queuedCommit {
 func (a application) Install(opaque replica.State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
 	installed := getState(opaque)
 	a.history.retain(checkpoint.Height, installed, time.Now())
-	a.history.publish(&committedState{installed, checkpoint, commit})
+	a.history.publish(&committedState{state: installed, checkpoint: checkpoint, certificate: commit})
 	a.commits.push(queuedCommit{state: installed})
 	a.receiptSignal.Notify()
 	for index := range installed.Fleet().ListWorkers() {
@@ -57,7 +57,7 @@ func (a application) Commit(blocks []replica.Committed) {
 		a.history.retain(block.Checkpoint.Height, getState(block.Execution.State), now)
 	}
 	last := blocks[len(blocks)-1]
-	a.history.publish(&committedState{getState(last.Execution.State), last.Checkpoint, last.Proof.Certificate})
+	a.history.publish(&committedState{state: getState(last.Execution.State), checkpoint: last.Checkpoint, certificate: last.Proof.Certificate})
 	for _, block := range blocks {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.
 		if executed, _ := block.Execution.Effects.(*blockEffects); executed != nil {

@@ -37,15 +37,20 @@ func (m *Manager) runFreshnessLoop(ctx context.Context) {
 	}
 }
 
-// confirmLease returns nil unless this manager can vouch that the stream's epoch is current, and that it knows the
-// outcome of all but its latest votes. Without the second condition a liar could keep two certificates to itself,
-// and deliver the older order at any later time.
-func (m *Manager) confirmLease(worker *workerStream, heartbeat *api.Heartbeat) *api.HeartbeatReply {
+// isCurrent reports whether this manager can vouch that epoch is current, and that it knows the outcome of all but
+// its latest votes.
+func (m *Manager) isCurrent(epoch uint64) bool {
 	if freshAt := m.freshAt.Load(); freshAt == nil || time.Since(*freshAt) > maxLeaseStaleness {
-		return nil
+		return false
 	}
 	status := m.replica.GetStatus()
-	if !status.Ready || status.EpochEnding || status.Trust.Current().Epoch() != worker.epoch {
+	return status.Ready && !status.EpochEnding && status.Trust.Current().Epoch() == epoch
+}
+
+// confirmLease returns nil unless isCurrent holds. If the epoch alone sufficed, a liar could keep two certificates to
+// itself, and deliver the older order at any later time.
+func (m *Manager) confirmLease(worker *workerStream, heartbeat *api.Heartbeat) *api.HeartbeatReply {
+	if !m.isCurrent(worker.epoch) {
 		return nil
 	}
 	return &api.HeartbeatReply{

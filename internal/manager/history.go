@@ -20,6 +20,9 @@ type committedState struct {
 	state       *state.State
 	checkpoint  certificate.Checkpoint
 	certificate *api.CommitCertificate
+	// openedShares maps a secretVersion to this manager's *api.PushedShare, so that a block that starts a service on
+	// many workers costs one decryption.
+	openedShares sync.Map
 }
 
 // isAnswerable reports whether a read or an order may be served from c.
@@ -41,6 +44,8 @@ type history struct {
 	// recent is in rising order of height.
 	recent []retainedState
 	pinned map[uint64]retainedState
+	// uncommitted holds every executed state above the height of latest, and so each that an undecided vote names.
+	uncommitted []retainedState
 	// changed is closed when latest changes. It is nil while nobody waits.
 	changed chan struct{}
 }
@@ -73,10 +78,30 @@ func (h *history) publish(latest *committedState) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.latest.Store(latest)
+	h.uncommitted = slices.DeleteFunc(h.uncommitted, func(executed retainedState) bool { return executed.height <= latest.checkpoint.Height })
 	if h.changed != nil {
 		close(h.changed)
 		h.changed = nil
 	}
+}
+
+// recordExecution keeps executed until height has committed. It precedes the vote for that block.
+func (h *history) recordExecution(height uint64, executed *state.State) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.uncommitted = append(h.uncommitted, retainedState{height: height, state: executed})
+}
+
+// listPossibleStates returns the latest committed state and all uncommitted ones. If this manager has signed the
+// cluster's newest certificate, the certified state is among them.
+func (h *history) listPossibleStates() []*state.State {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	states := []*state.State{h.latest.Load().state}
+	for _, executed := range h.uncommitted {
+		states = append(states, executed.state)
+	}
+	return states
 }
 
 func (h *history) prune(now time.Time) {

@@ -60,6 +60,8 @@ const (
 	// A window that stays full for stalledWindowTimeout admits stalledWindowBatch more workers.
 	stalledWindowTimeout = 100 * time.Millisecond
 	stalledWindowBatch   = 256
+	// maxPushedShareBytes bounds the secrets that travel with one order. The worker requests the others.
+	maxPushedShareBytes = 64 << 10
 	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.
 	maxWorkerRequests = 64
 	// maxWorkerRelays bounds the relayed requests that one worker has not answered.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wait"
 )
 
@@ -123,7 +124,13 @@ func (m *Manager) pushOrder(worker *workerStream) {
 	if worker.isOrderHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isOrderHeld {
 		return
 	}
-	worker.stream.Send(&api.WorkerResponse{Order: worker.buildOrder(committed)})
+	response := &api.WorkerResponse{}
+	// The tasks of a stream's first order are mostly running already.
+	if worker.sentSpecs != nil {
+		response.Shares = m.openSharesOfNewTasks(worker, committed)
+	}
+	response.Order = worker.buildOrder(committed)
+	worker.stream.Send(response)
 	m.orderWindow.update(worker)
 	m.metrics.orders.Inc()
 }
@@ -143,10 +150,12 @@ func (m *Manager) acknowledgeOrder(worker *workerStream, changeCounter uint64) {
 
 // canReceiveOrder reports whether committed is of the stream's epoch and still has the worker at its index.
 func (w *workerStream) canReceiveOrder(committed *committedState) bool {
-	if !committed.isAnswerable() || committed.checkpoint.Epoch != w.epoch {
-		return false
-	}
-	index, found := committed.state.Fleet().FindWorkerByKey(w.stream.PeerKey())
+	return committed.isAnswerable() && committed.checkpoint.Epoch == w.epoch && w.isMemberOf(committed.state)
+}
+
+// isMemberOf reports whether cluster has the worker's key at its index.
+func (w *workerStream) isMemberOf(cluster *state.State) bool {
+	index, found := cluster.Fleet().FindWorkerByKey(w.stream.PeerKey())
 	return found && index == w.index
 }
 
@@ -157,6 +166,7 @@ func (w *workerStream) buildOrder(committed *committedState) *api.Order {
 	specs := make([]certificate.Hash, len(assignment.Tasks))
 	for index, task := range assignment.Tasks {
 		specs[index] = certificate.Hash(task.SpecHash)
+		w.lastTaskID = max(w.lastTaskID, task.Id)
 	}
 	slices.SortFunc(specs, compareHashes)
 	specs = slices.Compact(specs)

@@ -5,8 +5,37 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
 )
+
+// orderStream is a worker's stream to one manager, which acknowledges orders only when the test says so.
+type orderStream struct {
+	transport.Stream
+	response   *api.WorkerResponse
+	assignment *api.Assignment
+}
+
+func (c *probedCluster) openOrderStream(index int) *orderStream {
+	stream := require.Value(link.Dial(c.t.Context(), transport.NewNetwork(nil), transport.ChannelWorker, c.workerKey, c.Trust, c.Managers[index].Identity))
+	c.t.Cleanup(stream.Close)
+	return &orderStream{Stream: stream}
+}
+
+func (s *orderStream) receiveOrder(t *testing.T) {
+	t.Helper()
+	s.response, s.assignment = &api.WorkerResponse{}, &api.Assignment{}
+	if err := s.Receive(s.response); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.assignment.UnmarshalVT(s.response.GetOrder().GetAssignment()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s *orderStream) acknowledgeOrder() {
+	s.Send(&api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: s.assignment.ChangeCounter}})
+}
 
 func TestOrdersCoalesceUntilTheWorkerAcknowledges(t *testing.T) {
 	t.Parallel()
@@ -14,31 +43,16 @@ func TestOrdersCoalesceUntilTheWorkerAcknowledges(t *testing.T) {
 	cluster := startProbedCluster(t)
 	cluster.Apply(newDeployOperation(1))
 	cluster.waitForAnswers(assignmentReadProbe)
-	stream, err := link.Dial(t.Context(), transport.NewNetwork(nil), transport.ChannelWorker, cluster.workerKey, cluster.Trust, cluster.Managers[0].Identity)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stream.Close()
-	receiveAssignment := func() *api.Assignment {
-		response, assignment := &api.WorkerResponse{}, &api.Assignment{}
-		if err := stream.Receive(response); err != nil {
-			t.Fatal(err)
-		}
-		if err := assignment.UnmarshalVT(response.GetOrder().GetAssignment()); err != nil {
-			t.Fatal(err)
-		}
-		return assignment
-	}
-
-	receiveAssignment()
+	stream := cluster.openOrderStream(0)
+	stream.receiveOrder(t)
 	cluster.Apply(newDeployOperation(2))
-	second := receiveAssignment()
+	stream.receiveOrder(t)
 	cluster.Apply(newDeployOperation(3))
 	cluster.Apply(newDeployOperation(replicaCount))
 	// Once the manager has answered a read, it has committed both changes.
 	cluster.waitForAnswers(readProbe)
-	stream.Send(&api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: second.ChangeCounter}})
-	if third := receiveAssignment(); len(third.Tasks) != replicaCount {
-		t.Errorf("the third order has %d tasks, expected the newest assignment, with %d", len(third.Tasks), replicaCount)
+	stream.acknowledgeOrder()
+	if stream.receiveOrder(t); len(stream.assignment.Tasks) != replicaCount {
+		t.Errorf("the third order has %d tasks, expected the newest assignment, with %d", len(stream.assignment.Tasks), replicaCount)
 	}
 }

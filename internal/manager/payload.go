@@ -34,6 +34,7 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	after, effects := parent.Execute(block)
 	a.metrics.validationSeconds.Observe(validated.Sub(start).Seconds())
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
+	a.history.recordExecution(height, after)
 
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isBlockFull(block.Commands)})
 	execution.ResultsRoot = effects.ResultsTree.Root()

@@ -27,7 +27,7 @@ type pendingSubmission struct {
 }
 
 func (w *stateWorkload) StartApplication(bool) consensus.Application {
-	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: newReportInbox()}
+	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: newReportInbox(), history: newHistory()}
 	manager.metrics = newMetrics(manager)
 	return &simulatedApplication{application: application{manager}, workload: w, pending: map[uint64]pendingSubmission{}}
 }

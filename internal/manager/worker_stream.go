@@ -14,7 +14,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
-	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -31,6 +30,8 @@ type workerStream struct {
 	// sentChangeCounter is that of the last order, previousChangeCounter that of the assignment sent before it, and
 	// acknowledgedChangeCounter the highest in the worker's statuses.
 	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
+	// lastTaskID is the highest task ID that an order has carried.
+	lastTaskID uint64
 	// isOrderHeld is set while a push waits for an acknowledgement.
 	isOrderHeld bool
 	// isInWindow and isClosed belong to orderWindow.
@@ -172,31 +173,4 @@ func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream
 		worker.stream.Send(&api.WorkerResponse{Heartbeat: reply, Order: worker.buildOrder(committed)})
 		m.orderWindow.update(worker)
 	}
-}
-
-func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream, request *api.SecretRequest) {
-	reply := &api.SecretReply{Id: request.Id}
-	var err error
-	if reply.Payload, reply.Share, err = m.openShare(ctx, worker, request); err != nil {
-		reply = &api.SecretReply{Id: request.Id, Error: err.Error()}
-	}
-	worker.stream.Send(&api.WorkerResponse{Secret: reply})
-}
-
-// openShare decrypts this manager's share only if, after the read wait, the worker has a task that uses the secret.
-func (m *Manager) openShare(ctx context.Context, worker *workerStream, request *api.SecretRequest) (*api.SecretPayload, []byte, error) {
-	committed, err := m.waitForRead(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	status := m.replica.GetStatus()
-	if !worker.canReceiveOrder(committed) || status.Index < 0 || status.Trust.Current().Epoch() != worker.epoch {
-		return nil, nil, errors.New("the worker was removed or the epoch has ended")
-	}
-	payload, sealed, err := committed.state.GetSecretForWorker(worker.index, request.Name, request.Version, status.Index)
-	if err != nil {
-		return nil, nil, err
-	}
-	share, err := secret.OpenShare(status.Keys.Sealing, status.Trust.Current(), status.Index, request.Name, secret.Digest(payload), sealed)
-	return payload, share, err
 }

@@ -45,6 +45,8 @@ type fakeManager struct {
 	// tamper may change or, by returning false, drop each response.
 	tamper       func(*api.WorkerResponse) bool
 	answerSecret func(*api.SecretRequest) *api.SecretReply
+	// pushedShares travel with each order of commitTasks.
+	pushedShares []*api.PushedShare
 
 	stream    transport.Stream
 	sentSpecs [][]byte
@@ -118,7 +120,7 @@ func (c *fakeCluster) commitTasks(tasks []testTask, indexes ...int) *api.Order {
 	c.configure(func() {
 		for _, index := range indexes {
 			c.managers[index].order = order
-			c.managers[index].send(&api.WorkerResponse{Order: order})
+			c.managers[index].send(&api.WorkerResponse{Order: order, Shares: c.managers[index].pushedShares})
 		}
 	})
 	return order

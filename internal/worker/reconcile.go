@@ -70,6 +70,7 @@ func (a *Agent) reconcile() {
 		}
 	}
 	a.isReconciling = false
+	a.discardPushedShares()
 }
 
 // callDriver is the only path to a call that starts, stops or removes a task. It runs call, without the mutex, only

@@ -3,6 +3,8 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -47,7 +49,9 @@ func (a *Agent) fetchSecrets(references []*api.SecretReference) []*secretFetch {
 			a.lastFetchID++
 			fetch = &secretFetch{id: a.lastFetchID, key: key, startedAt: time.Now()}
 			a.fetches[key] = fetch
-			a.requestShares(fetch, fetch.startedAt)
+			for index := range a.sessions {
+				a.collectShare(fetch, index)
+			}
 			a.retrySoon()
 		}
 		fetches = append(fetches, fetch)
@@ -69,14 +73,47 @@ func listSecretValues(fetches []*secretFetch) ([][]byte, error) {
 	return values, nil
 }
 
-// requestShares asks every manager that has not given its share and has no recent request outstanding.
-func (a *Agent) requestShares(fetch *secretFetch, now time.Time) {
-	request := &api.WorkerRequest{Secret: &api.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}}
-	for index, s := range a.sessions {
-		if s != nil && fetch.shares[index] == nil && now.Sub(fetch.requestedAt[index]) >= secretReplyTimeout {
-			fetch.requestedAt[index] = now
-			s.stream.Send(request)
+// collectShare takes the share that manager index has pushed. It asks for the share instead if the manager has sent
+// the order without it. A manager that has yet to send the order is asked by retryFetches. It may release the mutex.
+func (a *Agent) collectShare(fetch *secretFetch, index int) {
+	s := a.sessions[index]
+	if s == nil || fetch.isDone || fetch.shares[index] != nil {
+		return
+	}
+	if position := slices.IndexFunc(s.pushedShares, func(pushed *api.PushedShare) bool {
+		return pushed.Name == fetch.key.name && pushed.Version == fetch.key.version
+	}); position >= 0 {
+		a.addShare(fetch, index, s.pushedShares[position].Payload, s.pushedShares[position].Share)
+	} else if s.orderCounter >= a.guard.assignment.GetChangeCounter() {
+		s.requestShare(fetch, time.Now())
+	}
+}
+
+// receivePushedShares follows each order on s. It may release the mutex.
+func (a *Agent) receivePushedShares(s *session, shares []*api.PushedShare) {
+	s.pushedShares = shares
+	for _, fetch := range slices.Collect(maps.Values(a.fetches)) {
+		a.collectShare(fetch, s.index)
+	}
+	if !a.isReconciling {
+		s.pushedShares = nil
+	}
+}
+
+// discardPushedShares forgets the shares that no task needed, so that they do not outlive a task that has started.
+func (a *Agent) discardPushedShares() {
+	for _, s := range a.sessions {
+		if s != nil {
+			s.pushedShares = nil
 		}
+	}
+}
+
+// requestShare asks the manager, unless it has given its share or has a recent request outstanding.
+func (s *session) requestShare(fetch *secretFetch, now time.Time) {
+	if fetch.shares[s.index] == nil && now.Sub(fetch.requestedAt[s.index]) >= secretReplyTimeout {
+		fetch.requestedAt[s.index] = now
+		s.stream.Send(&api.WorkerRequest{Secret: &api.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}})
 	}
 }
 
@@ -91,7 +128,11 @@ func (a *Agent) retryFetches(now time.Time) {
 			fetch.startedAt = now
 		}
 		if now.Sub(fetch.startedAt) < secretTimeout {
-			a.requestShares(fetch, now)
+			for _, s := range a.sessions {
+				if s != nil {
+					s.requestShare(fetch, now)
+				}
+			}
 			continue
 		}
 		fetch.isDone, fetch.err = true, fmt.Errorf("%w within %v%s", secret.ErrTooFewShares, secretTimeout, fetch.refusal)
@@ -99,7 +140,7 @@ func (a *Agent) retryFetches(now time.Time) {
 	}
 }
 
-// receiveSecretReply accepts one reply per request, and hashes and decrypts without the mutex.
+// receiveSecretReply accepts one reply per request.
 func (a *Agent) receiveSecretReply(s *session, reply *api.SecretReply) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -112,16 +153,21 @@ func (a *Agent) receiveSecretReply(s *session, reply *api.SecretReply) {
 		fetch.refusal = "; a manager says " + link.QuoteRemoteText(reply.Error)
 		return
 	}
+	a.addShare(fetch, s.index, reply.Payload, reply.Share)
+}
+
+// addShare completes fetch once two shares are valid. It releases the mutex while it hashes and decrypts.
+func (a *Agent) addShare(fetch *secretFetch, index int, claimedPayload *api.SecretPayload, share []byte) {
 	if fetch.payload == nil {
 		a.mutex.Unlock()
-		digest := secret.Digest(reply.Payload)
+		digest := secret.Digest(claimedPayload)
 		a.mutex.Lock()
 		if string(digest[:]) != fetch.key.digest {
 			return
 		}
-		fetch.payload = reply.Payload
+		fetch.payload = claimedPayload
 	}
-	fetch.shares[s.index] = reply.Share
+	fetch.shares[index] = share
 	payload, shares := fetch.payload, fetch.shares
 	a.mutex.Unlock()
 	value, err := secret.Combine(fetch.key.name, payload, []byte(fetch.key.digest), shares)

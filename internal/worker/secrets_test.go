@@ -70,6 +70,38 @@ func TestSecretIsCombinedDespiteLiarAndDelaysNoOtherTask(t *testing.T) {
 	}
 }
 
+func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		spec, answers := c.createSecret("correct")
+		_, forgedAnswers := c.createSecret("forged")
+		answers[0] = forgedAnswers[0]
+		for index, answer := range answers {
+			reply := answer(&api.SecretRequest{})
+			c.managers[index].pushedShares = []*api.PushedShare{{Name: "password", Version: 1, Payload: reply.Payload, Share: reply.Share}}
+		}
+		c.startAgent()
+		order := c.commitTasks([]testTask{{1, 1, spec}}, 0, 1)
+		c.expectStarts()
+		for _, manager := range c.managers[2:] {
+			c.configure(func() { manager.send(&api.WorkerResponse{Order: order, Shares: manager.pushedShares}) })
+			c.expectStarts(1)
+		}
+		if values := c.driver.secrets[1]; !slices.Equal(values, []string{"correct"}) {
+			t.Errorf("the task got %q", values)
+		}
+		c.agent.mutex.Lock()
+		defer c.agent.mutex.Unlock()
+		for index, s := range c.agent.sessions {
+			if slices.ContainsFunc(c.listRequests(index), func(request *api.WorkerRequest) bool { return request.Secret != nil }) {
+				t.Errorf("the agent asked manager %d for its share", index)
+			}
+			if s.pushedShares != nil {
+				t.Errorf("the agent still holds the share of manager %d", index)
+			}
+		}
+	})
+}
+
 func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		spec, _ := c.createSecret("value")

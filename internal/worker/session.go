@@ -22,6 +22,10 @@ type session struct {
 	// specs holds the encoded specs that the stream's last order refers to, under hashes that the agent computed.
 	// Only the stream's goroutine replaces the map, and it never modifies a published one.
 	specs map[certificate.Hash][]byte
+	// orderCounter is the change counter that the stream's last order claimed.
+	orderCounter uint64
+	// pushedShares came with an order that a pass has yet to act on.
+	pushedShares []*api.PushedShare
 
 	lastHeartbeatNumber uint64
 	heartbeats          [heartbeatWindow]sentHeartbeat
@@ -132,7 +136,11 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 	a.scheduleMarkWrite()
 	if errors.Is(err, errStaleOrder) {
 		a.counters.staleOrders++
-		return nil
+		err = nil
+	}
+	if err == nil && order != nil {
+		s.orderCounter = order.assignment.ChangeCounter
+		a.receivePushedShares(s, response.Shares)
 	}
 	return err
 }

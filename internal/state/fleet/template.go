@@ -136,6 +136,19 @@ func (f *Fleet) WorkerUsesSecret(index uint32, name string, version uint64) bool
 	})
 }
 
+// ListSecretsOfNewTasks returns the secret references of the worker's assigned tasks with an ID above lastTaskID.
+// They may repeat, and must not be modified.
+func (f *Fleet) ListSecretsOfNewTasks(index uint32, lastTaskID uint64) (references []*api.SecretReference) {
+	if w := f.workers.Get(index); w != nil {
+		for _, t := range w.tasks {
+			if t.id > lastTaskID && !t.isStopping() {
+				references = append(references, t.template.spec.GetSecrets()...)
+			}
+		}
+	}
+	return references
+}
+
 // IsSecretVersionUsed reports whether a current spec, the target of an automatic rollback or an assigned task
 // refers to this version of the secret.
 func (f *Fleet) IsSecretVersionUsed(name string, version uint64) bool {

@@ -1,0 +1,92 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// This file holds both ways in which a share leaves a manager. Each releases it only for an assigned task that no
+// earlier vote of this manager may have removed.
+
+type secretVersion struct {
+	name    string
+	version uint64
+}
+
+var errWorkerOutdated = errors.New("the worker was removed or the epoch has ended")
+
+// answerSecretRequest learns the outcome of this manager's votes from the read wait.
+func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream, request *api.SecretRequest) {
+	reply := &api.SecretReply{Id: request.Id}
+	var opened *api.PushedShare
+	committed, err := m.waitForRead(ctx)
+	if err == nil {
+		opened, err = m.openShare(worker, committed, secretVersion{request.Name, request.Version})
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	} else {
+		reply.Payload, reply.Share = opened.Payload, opened.Share
+	}
+	worker.stream.Send(&api.WorkerResponse{Secret: reply})
+}
+
+// openSharesOfNewTasks returns the shares for the tasks of committed that no order on the stream has carried. In
+// place of the read wait, it requires the task in every state that a vote of this process may have certified.
+// isCurrent implies that a read wait has decided the votes from before a restart. The caller holds orderMutex.
+func (m *Manager) openSharesOfNewTasks(worker *workerStream, committed *committedState) (shares []*api.PushedShare) {
+	references := committed.state.Fleet().ListSecretsOfNewTasks(worker.index, worker.lastTaskID)
+	if len(references) == 0 || !m.isCurrent(worker.epoch) {
+		return nil
+	}
+	possibleStates, visited, byteCount := m.history.listPossibleStates(), map[secretVersion]bool{}, 0
+	for _, reference := range references {
+		used := secretVersion{reference.Name, reference.Version}
+		if visited[used] {
+			continue
+		}
+		visited[used] = true
+		if slices.ContainsFunc(possibleStates, func(possible *state.State) bool {
+			return !worker.isMemberOf(possible) || !possible.Fleet().WorkerUsesSecret(worker.index, used.name, used.version)
+		}) {
+			continue
+		}
+		// After an error the worker requests the share, and gets the error in the reply.
+		opened, err := m.openShare(worker, committed, used)
+		if err != nil {
+			continue
+		}
+		if byteCount += opened.SizeVT(); byteCount > maxPushedShareBytes {
+			break
+		}
+		shares = append(shares, opened)
+	}
+	return shares
+}
+
+// openShare decrypts this manager's share only if, in committed, the worker has a task that uses the secret.
+func (m *Manager) openShare(worker *workerStream, committed *committedState, used secretVersion) (*api.PushedShare, error) {
+	status := m.replica.GetStatus()
+	if !worker.canReceiveOrder(committed) || status.Index < 0 || status.Trust.Current().Epoch() != worker.epoch {
+		return nil, errWorkerOutdated
+	}
+	payload, sealed, err := committed.state.GetSecretForWorker(worker.index, used.name, used.version, status.Index)
+	if err != nil {
+		return nil, err
+	}
+	if opened, found := committed.openedShares.Load(used); found {
+		return opened.(*api.PushedShare), nil
+	}
+	share, err := secret.OpenShare(status.Keys.Sealing, status.Trust.Current(), status.Index, used.name, secret.Digest(payload), sealed)
+	if err != nil {
+		return nil, err
+	}
+	opened := &api.PushedShare{Name: used.name, Version: used.version, Payload: payload, Share: share}
+	committed.openedShares.Store(used, opened)
+	return opened, nil
+}

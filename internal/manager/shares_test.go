@@ -1,0 +1,80 @@
+package manager_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/quorate/quorate/certificate"
+)
+
+func (c *probedCluster) scaleService(replicaCount uint32) {
+	if err := c.Client.ScaleService(c.t.Context(), "web", replicaCount).Err; err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func TestShareTravelsOnlyWithTheOrderThatAddsATask(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deploySecretConsumer()
+	cluster.waitForAnswers(assignmentReadProbe)
+	stream := cluster.openOrderStream(0)
+	if stream.receiveOrder(t); len(stream.response.Shares) != 0 {
+		t.Errorf("the first order of a stream has the shares %v", stream.response.Shares)
+	}
+	// A manager that is briefly not current pushes no share, so the step repeats.
+	replicaCount := uint32(1)
+	cluster.WaitUntil(func(context.Context) error {
+		stream.acknowledgeOrder()
+		replicaCount += 2
+		cluster.scaleService(replicaCount)
+		if stream.receiveOrder(t); len(stream.response.Shares) != 1 || stream.response.Shares[0].Name != "db" {
+			return fmt.Errorf("the order that adds two tasks has the shares %v, expected one of secret db", stream.response.Shares)
+		}
+		return nil
+	})
+	stream.acknowledgeOrder()
+	cluster.scaleService(1)
+	if stream.receiveOrder(t); len(stream.response.Shares) != 0 {
+		t.Errorf("an order that only removes tasks has the shares %v", stream.response.Shares)
+	}
+}
+
+// The removal may have committed at a liar, which has shown the receipt to the client.
+func TestShareIsNotPushedAfterAVoteToRemoveItsTask(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deploySecretConsumer()
+	cluster.waitForAnswers(assignmentReadProbe)
+	var streams [certificate.ManagerCount]*orderStream
+	for index := range streams {
+		streams[index] = cluster.openOrderStream(index)
+		streams[index].receiveOrder(t)
+	}
+	cluster.scaleService(2)
+	for _, stream := range streams {
+		stream.receiveOrder(t)
+	}
+	// Two orders are unacknowledged, so the managers hold the one with the third task.
+	cluster.scaleService(3)
+	cluster.waitForAnswers(readProbe)
+	var assignmentsRoot certificate.Hash
+	cluster.setRule(func(checkpoint certificate.Checkpoint) bool {
+		if assignmentsRoot == (certificate.Hash{}) {
+			assignmentsRoot = checkpoint.AssignmentsRoot
+		}
+		return checkpoint.AssignmentsRoot != assignmentsRoot
+	})
+	cluster.scaleService(3)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	removal := make(chan struct{})
+	defer func() { cancel(); <-removal }()
+	go func() { defer close(removal); cluster.Client.ScaleService(ctx, "web", 0) }()
+	stream := streams[cluster.waitForVoter(cluster.Cluster)]
+	stream.acknowledgeOrder()
+	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 3 || len(stream.response.Shares) != 0 {
+		t.Errorf("the held order has %d tasks and %d shares, expected 3 and 0", len(stream.assignment.Tasks), len(stream.response.Shares))
+	}
+}
