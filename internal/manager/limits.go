@@ -7,9 +7,6 @@ const (
 	clockReportInterval = 250 * time.Millisecond
 	// factReportInterval is the shortest time between two reports.
 	factReportInterval = 50 * time.Millisecond
-	// largeReportFacts is the size above which a report is not superseded early: the next one waits for its commit, or
-	// for clockReportInterval.
-	largeReportFacts = 1024
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
 	// holds one needs no second verification.
 	recentReportCount = 8

@@ -29,6 +29,10 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	if err != nil {
 		return replica.Execution{}, err
 	}
+	// The next report is signed during the execution, in time for the next block.
+	if a.reports.recordProposal(managers.Epoch(), block.Reports) {
+		a.reportSignal.Notify()
+	}
 	block.Height = height
 	validated := time.Now()
 	after, effects := parent.Execute(block)

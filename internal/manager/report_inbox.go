@@ -25,6 +25,8 @@ type reportInbox struct {
 	epoch uint64
 	// ownIndex is the signer of this manager's reports, or -1 before the first of the epoch.
 	ownIndex int
+	// proposedSequence is that of this manager's newest report that a valid block has held.
+	proposedSequence uint64
 	// recent is in rising order of sequence.
 	recent [certificate.ManagerCount][]verifiedReport
 }
@@ -102,6 +104,25 @@ func (r *reportInbox) add(epoch uint64, signed *api.SignedReport, body *api.Repo
 		recent = recent[:len(recent)-1]
 	}
 	r.recent[signed.Signer] = append(recent[max(0, len(recent)+1-recentReportCount):], verifiedReport{signed, body, time.Now()})
+}
+
+// recordProposal notes the reports of a valid block of epoch, and reports whether this manager's is among them.
+func (r *reportInbox) recordProposal(epoch uint64, reports []state.Report) (hasOwnReport bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, report := range reports {
+		if epoch == r.epoch && report.Signer == r.ownIndex {
+			r.proposedSequence = max(r.proposedSequence, report.Body.Sequence)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reportInbox) getProposedSequence() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.proposedSequence
 }
 
 // listPending returns each manager's newest report, unless parent has applied it, in order of signers.

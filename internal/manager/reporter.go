@@ -6,17 +6,18 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wait"
 )
 
-// runReportLoop signs a report when there is a new fact, at most every factReportInterval, and otherwise every
-// clockReportInterval.
+// runReportLoop signs a report every clockReportInterval. It signs one sooner, but at most every factReportInterval,
+// when facts are waiting and a block has held the last report with facts, which the new one need not repeat.
 func (m *Manager) runReportLoop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var sequence uint64
-	lastFactCount := 0
+	var sequence, lastFactSequence uint64
 	for {
 		isDue := false
 		select {
@@ -31,15 +32,20 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		if !status.Ready || status.Index < 0 || committed == nil {
 			continue
 		}
-		if !isDue && lastFactCount > largeReportFacts && committed.state.GetReportSequence(status.Index) < sequence {
-			// A new report would mostly repeat the last. Its commit signals this loop.
+		committedSequence := committed.state.GetReportSequence(status.Index)
+		proposedSequence := max(committedSequence, m.reports.getProposedSequence())
+		if !isDue && proposedSequence < lastFactSequence {
+			// The validation of that block signals this loop.
 			continue
 		}
-		if facts, hasNewFact := m.witness.CollectFacts(committed.state, status.Index); isDue || hasNewFact {
-			// The clock keeps the sequence above uncommitted reports that were signed before a restart.
-			sequence = max(sequence+1, committed.state.GetReportSequence(status.Index)+1, uint64(max(0, m.config.Now().UnixMicro())))
+		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
+		sequence = max(sequence+1, committedSequence+1, uint64(max(0, m.config.Now().UnixMicro())))
+		facts := m.witness.CollectFacts(witness.Draft{Committed: committed.state, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence})
+		if len(facts) > 0 {
+			lastFactSequence = sequence
+		}
+		if isDue || len(facts) > 0 {
 			m.publishReport(status, &api.Report{Sequence: sequence, Facts: facts, Height: committed.checkpoint.Height})
-			lastFactCount = len(facts)
 			timer.Reset(clockReportInterval)
 		}
 		select {
@@ -47,6 +53,16 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		case <-time.After(factReportInterval):
 		}
 	}
+}
+
+// waitForFactRate blocks while the worker with key, which has just sent status, is above its rate of facts.
+func (m *Manager) waitForFactRate(ctx context.Context, key certificate.PublicKey, status *api.WorkerStatus) error {
+	if len(status.GetFacts()) > 0 {
+		if delay := m.witness.GetStatusDelay(key, time.Now()); delay > 0 {
+			return wait.Sleep(ctx, delay)
+		}
+	}
+	return nil
 }
 
 // publishReport completes and signs report, and gives it to this manager and its peers.

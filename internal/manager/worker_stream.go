@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,9 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 	trust, key := m.replica.GetStatus().Trust, stream.PeerKey()
 	worker := &workerStream{stream: stream, epoch: trust.Current().Epoch()}
 	if err := link.Accept(stream, trust, func() (err error) {
-		worker.index, err = m.findWorker(key)
+		if worker.index, err = m.findWorker(key); err == nil && m.witness.GetStatusDelay(key, time.Now()) > 0 {
+			return errors.New("the worker has exceeded its rate of task facts")
+		}
 		return err
 	}); err != nil {
 		return err
@@ -123,7 +126,7 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 		if err := m.handleWorkerRequest(worker, request, requests); err != nil {
 			return err
 		}
-		if err := limiter.Wait(ctx); err != nil {
+		if err := cmp.Or(limiter.Wait(ctx), m.waitForFactRate(ctx, key, request.Status)); err != nil {
 			return err
 		}
 	}
@@ -135,7 +138,7 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 		if m.workers.find(worker.index) != worker {
 			return errors.New("the worker has opened a newer stream")
 		}
-		if err := m.witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
+		if err := m.witness.RecordStatus(worker.stream.PeerKey(), request.Status, time.Now()); err != nil {
 			return err
 		}
 		m.reportSignal.Notify()

@@ -14,9 +14,13 @@ const (
 	MaxReportWorkers = 16384
 	// maxReportFactBytes leaves room in api.MaxReportBytes for both lists of workers.
 	maxReportFactBytes = api.MaxReportBytes / 2
+	// factFramingBytes covers the tag and the length of a fact in a report.
+	factFramingBytes = 3
 
 	// maxWorkerTasks bounds the facts and the live task IDs held for one worker.
 	maxWorkerTasks = 1 << 15
+	// factCost limits a worker to 4,000 facts a second, after a burst of maxWorkerTasks.
+	factCost = 250 * time.Microsecond
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
 	recentHeartbeatAge = 2 * api.HeartbeatInterval

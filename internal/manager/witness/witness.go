@@ -1,7 +1,7 @@
 // Package witness turns what one manager hears from workers into the content of its reports.
 //
-// Heartbeats only update a timestamp here. A report holds just what the committed state lacks, so a steady
-// fleet adds nothing to consensus.
+// Heartbeats only update a timestamp here. A report holds just what the committed state and the blocks in progress
+// lack, so a steady fleet adds nothing to consensus.
 package witness
 
 import (
@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state"
 )
 
 // pendingFact is a fact that the committed state may still need.
@@ -20,7 +19,13 @@ type pendingFact struct {
 	// changeCounter is the worker's when it sent the fact. Until the committed state has reached it, the state
 	// may not know the task.
 	changeCounter uint64
-	reported      bool
+	// sequence is that of the report that carries the fact, or 0.
+	sequence uint64
+	// isQueued is set while the task is in observation.queuedTasks. A fact that is neither queued nor in a report is
+	// deferred until the committed change counter rises.
+	isQueued bool
+	// isRepeated is set once a proposed report with the fact has failed to commit.
+	isRepeated bool
 }
 
 // observation is what the manager has heard from one worker.
@@ -32,14 +37,26 @@ type observation struct {
 	changeCounter uint64
 	liveTasks     map[uint64]struct{}
 	facts         map[uint64]pendingFact
+	// queuedTasks holds the keys of the facts that the next report examines.
+	queuedTasks []uint64
+	// examinedCounter is the committed change counter at the last examination.
+	examinedCounter uint64
+	// isQueued is set while the worker is in Witness.queue.
+	isQueued bool
+	// index is the worker's index at the last lookup.
+	index uint32
+	// chargedUntil is when the facts sent so far are paid for, at factCost each.
+	chargedUntil time.Time
 }
 
 // Witness is safe for concurrent use.
 type Witness struct {
 	mutex        sync.Mutex
 	observations map[certificate.PublicKey]*observation
-	// unsettled holds the workers whose newest status is not yet fully in the committed state.
-	unsettled map[*observation]struct{}
+	// queue holds, in order of arrival, the workers that have queued facts or are ahead of the committed state.
+	queue []*observation
+	// reports holds the uncommitted reports that carry facts, in rising order of sequence.
+	reports []sentReport
 
 	scannedAt, graceStartedAt   time.Time
 	silentWorkers, heardWorkers []uint32
@@ -47,7 +64,7 @@ type Witness struct {
 
 // New returns a witness that has heard nothing.
 func New() *Witness {
-	return &Witness{observations: map[certificate.PublicKey]*observation{}, unsettled: map[*observation]struct{}{}}
+	return &Witness{observations: map[certificate.PublicKey]*observation{}}
 }
 
 func (w *Witness) getObservation(key certificate.PublicKey) *observation {
@@ -66,16 +83,28 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, now time.Time) {
 	w.getObservation(key).heardAt = now
 }
 
-// RecordStatus stores the facts of the worker with key. A status past a limit changes nothing.
-func (w *Witness) RecordStatus(key certificate.PublicKey, status *api.WorkerStatus) error {
+// GetStatusDelay returns how long the manager must not read from the worker with key, which has exceeded its rate of
+// facts. The delay outlasts a reconnection.
+func (w *Witness) GetStatusDelay(key certificate.PublicKey, now time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return max(0, w.getObservation(key).chargedUntil.Add(-maxWorkerTasks*factCost).Sub(now))
+}
+
+// RecordStatus stores the facts of the worker with key. A status past a limit is only charged to the worker's rate.
+func (w *Witness) RecordStatus(key certificate.PublicKey, status *api.WorkerStatus, now time.Time) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	observed := w.getObservation(key)
+	if observed.chargedUntil.Before(now) {
+		observed.chargedUntil = now
+	}
+	observed.chargedUntil = observed.chargedUntil.Add(time.Duration(len(status.Facts)) * factCost)
 	for _, fact := range status.Facts {
 		if len(fact.Message) > api.MaxFactMessageBytes {
 			return fmt.Errorf("fact of task %d has a message of %d bytes, limit %d", fact.TaskId, len(fact.Message), api.MaxFactMessageBytes)
 		}
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	observed := w.getObservation(key)
 	isFirst := status.Complete || observed.facts == nil
 	taskCount := len(status.Facts)
 	if !isFirst {
@@ -86,77 +115,42 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *api.WorkerStat
 	}
 	if isFirst {
 		observed.facts, observed.liveTasks = map[uint64]pendingFact{}, map[uint64]struct{}{}
+		observed.queuedTasks = nil
 	}
 	observed.changeCounter = status.ChangeCounter
 	for _, fact := range status.Facts {
 		// The copy drops unknown fields, through which a worker could inflate the report.
-		observed.facts[fact.TaskId] = pendingFact{changeCounter: status.ChangeCounter, fact: &api.TaskFact{
+		observed.addFact(&api.TaskFact{
 			TaskId: fact.TaskId, Started: fact.Started, Healthy: fact.Healthy,
 			Exited: fact.Exited, ExitCode: fact.ExitCode, Message: fact.Message,
-		}}
+		})
 		if fact.Started && !fact.Exited {
 			observed.liveTasks[fact.TaskId] = struct{}{}
 		} else {
 			delete(observed.liveTasks, fact.TaskId)
 		}
 	}
-	w.unsettled[observed] = struct{}{}
+	w.enqueueWorker(observed)
 	return nil
 }
 
-// HasUnsettledWorkers reports whether CollectFacts may have something to return.
-func (w *Witness) HasUnsettledWorkers() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return len(w.unsettled) > 0
+// addFact replaces the pending fact of a task. Facts are cumulative, so the newest one suffices.
+func (o *observation) addFact(fact *api.TaskFact) {
+	pending := o.facts[fact.TaskId]
+	pending.fact, pending.changeCounter = fact, o.changeCounter
+	o.enqueueFact(pending)
 }
 
-// CollectFacts returns the facts that committed needs from manager signer, up to the limits of one report, and
-// whether any of them is returned for the first time.
-func (w *Witness) CollectFacts(committed *state.State, signer int) (facts []*api.TaskFact, hasNewFact bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	byteCount := 0
-	for observed := range w.unsettled {
-		workerIndex, found := committed.Fleet().FindWorkerByKey(observed.key)
-		if !found {
-			delete(w.unsettled, observed)
-			continue
-		}
-		committedCounter := committed.Fleet().GetChangeCounter(workerIndex)
-		observed.inferExits(committed, signer, workerIndex)
-		for taskID, pending := range observed.facts {
-			if !committed.NeedsFact(signer, workerIndex, pending.fact) {
-				if pending.changeCounter <= committedCounter {
-					delete(observed.facts, taskID)
-				}
-				continue
-			}
-			if byteCount += pending.fact.SizeVT() + 3; byteCount > maxReportFactBytes || len(facts) == MaxReportFacts {
-				return facts, hasNewFact
-			}
-			facts = append(facts, pending.fact)
-			if !pending.reported {
-				pending.reported, hasNewFact = true, true
-				observed.facts[taskID] = pending
-			}
-		}
-		if len(observed.facts) == 0 && observed.changeCounter <= committedCounter {
-			delete(w.unsettled, observed)
-		}
+func (o *observation) enqueueFact(pending pendingFact) {
+	if !pending.isQueued {
+		o.queuedTasks = append(o.queuedTasks, pending.fact.TaskId)
 	}
-	return facts, hasNewFact
+	pending.isQueued, pending.sequence = true, 0
+	o.facts[pending.fact.TaskId] = pending
 }
 
-// inferExits adds an exit for each stopping task that the worker knows to be removed and does not run. A worker
-// that never saw the task, or has forgotten it, sends no fact of its own.
-func (o *observation) inferExits(committed *state.State, signer int, workerIndex uint32) {
-	for taskID, removedAtCounter := range committed.Fleet().ListStoppingTasks(workerIndex) {
-		if _, isLive := o.liveTasks[taskID]; isLive || removedAtCounter > o.changeCounter || o.facts[taskID].fact.GetExited() {
-			continue
-		}
-		if exit := (&api.TaskFact{TaskId: taskID, Exited: true}); committed.NeedsFact(signer, workerIndex, exit) {
-			o.facts[taskID] = pendingFact{fact: exit, changeCounter: o.changeCounter}
-		}
+func (w *Witness) enqueueWorker(observed *observation) {
+	if !observed.isQueued {
+		observed.isQueued, w.queue = true, append(w.queue, observed)
 	}
 }

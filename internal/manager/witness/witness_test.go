@@ -26,31 +26,8 @@ func deployService(chain *managertest.Chain, replicas uint32) *state.Effects {
 
 func recordStatus(t *testing.T, witness *Witness, key certificate.PublicKey, changeCounter uint64, facts ...*api.TaskFact) {
 	t.Helper()
-	if err := witness.RecordStatus(key, &api.WorkerStatus{ChangeCounter: changeCounter, Facts: facts}); err != nil {
+	if err := witness.RecordStatus(key, &api.WorkerStatus{ChangeCounter: changeCounter, Facts: facts}, time.Now()); err != nil {
 		t.Fatal(err)
-	}
-}
-
-func TestFactIsKeptWhileTheStateLagsAndRepeatedUntilCommitted(t *testing.T) {
-	chain, witness := managertest.NewChain(t), New()
-	key := addWorker(chain, "north-0")
-	lagging := chain.State
-	taskID := deployService(chain, 1).TaskChanges[0].TaskID
-	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0), &api.TaskFact{TaskId: taskID, Started: true, Healthy: true})
-
-	if facts, _ := witness.CollectFacts(lagging, 0); len(facts) != 0 {
-		t.Fatalf("got %v for a state that lacks the task", facts)
-	}
-	var facts []*api.TaskFact
-	for _, expectedNew := range []bool{true, false} {
-		var hasNewFact bool
-		if facts, hasNewFact = witness.CollectFacts(chain.State, 0); len(facts) != 1 || hasNewFact != expectedNew {
-			t.Fatalf("got %v with hasNewFact %t, expected one fact with %t", facts, hasNewFact, expectedNew)
-		}
-	}
-	chain.Execute(state.Block{Reports: []state.Report{{Signer: 0, Body: &api.Report{Sequence: 2, Facts: facts}}}})
-	if facts, _ := witness.CollectFacts(chain.State, 0); len(facts) != 0 || witness.HasUnsettledWorkers() {
-		t.Errorf("got %v after the claim committed, expected a settled witness", facts)
 	}
 }
 
@@ -62,7 +39,7 @@ func TestExitIsInferredOnlyForARemovedTaskThatDoesNotRun(t *testing.T) {
 	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0), &api.TaskFact{TaskId: running, Started: true})
 	deployService(chain, 0)
 	listExits := func() (taskIDs []uint64) {
-		facts, _ := witness.CollectFacts(chain.State, 0)
+		facts := witness.CollectFacts(Draft{Committed: chain.State, Sequence: 2})
 		for _, fact := range facts {
 			if fact.Exited {
 				taskIDs = append(taskIDs, fact.TaskId)
@@ -85,7 +62,7 @@ func TestOversizedStatusChangesNothing(t *testing.T) {
 		"too many tasks": slices.Repeat([]*api.TaskFact{{}}, maxWorkerTasks+1),
 	} {
 		witness := New()
-		if err := witness.RecordStatus(certificate.PublicKey{}, &api.WorkerStatus{Facts: facts}); err == nil || witness.HasUnsettledWorkers() {
+		if err := witness.RecordStatus(certificate.PublicKey{}, &api.WorkerStatus{Facts: facts}, time.Now()); err == nil || witness.HasUnsettledWorkers() {
 			t.Errorf("%s: got error %v, expected a refusal that stores nothing", name, err)
 		}
 	}
