@@ -27,9 +27,12 @@ const (
 
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = 500 * time.Millisecond
-	// minReopenDelay and maxReopenDelay bound the pause after a disk failure or a divergence.
+	// minReopenDelay and maxReopenDelay bound the pause after a disk failure, which counts toward the 10 s of P5.
 	minReopenDelay = 250 * time.Millisecond
-	maxReopenDelay = time.Minute
+	maxReopenDelay = 2 * time.Second
+	// maxExecutionRetryDelay replaces maxReopenDelay after a divergence or an unsupported block. Such a failure tends
+	// to repeat, and each rejoin costs the peers a snapshot transfer.
+	maxExecutionRetryDelay = time.Minute
 	// describeInterval is the age that Describe and the metrics may have.
 	describeInterval = 50 * time.Millisecond
 )

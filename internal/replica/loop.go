@@ -19,7 +19,7 @@ import (
 func (r *Replica) Run(ctx context.Context) error {
 	statistics := &consensus.Statistics{}
 	var failure error
-	for delay, isFirst := minReopenDelay, true; ; delay, isFirst = min(2*delay, maxReopenDelay), false {
+	for delay, isFirst := time.Duration(0), true; ; isFirst = false {
 		startedAt := time.Now()
 		loop := &eventLoop{replica: r, ctx: ctx, statistics: statistics}
 		failure = loop.openNode(errors.Is(failure, consensus.ErrDiverged))
@@ -32,14 +32,24 @@ func (r *Replica) Run(ctx context.Context) error {
 		if failure == nil {
 			return nil
 		}
-		if time.Since(startedAt) > maxReopenDelay {
-			delay = minReopenDelay
+		if time.Since(startedAt) > maxExecutionRetryDelay {
+			delay = 0
 		}
+		delay = computeReopenDelay(delay, failure)
 		r.config.Logger.Error("the replica has stopped voting", "error", failure, "retry_after", delay)
 		if wait.Sleep(ctx, delay) != nil {
 			return nil
 		}
 	}
+}
+
+// computeReopenDelay returns the pause after failure. previousDelay is 0 for the first failure of a series.
+func computeReopenDelay(previousDelay time.Duration, failure error) time.Duration {
+	limit := maxReopenDelay
+	if errors.Is(failure, consensus.ErrDiverged) || errors.Is(failure, ErrUnsupported) {
+		limit = maxExecutionRetryDelay
+	}
+	return min(max(2*previousDelay, minReopenDelay), limit)
 }
 
 func (r *Replica) reportStop(failure error) {

@@ -3,15 +3,18 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/simulation/ledger"
@@ -156,4 +159,17 @@ func TestHandoverToNewcomerErasesOldKeys(t *testing.T) {
 	}
 	cluster.startManagers(1, 4)
 	cluster.commitCommands(5, 1, 2, 4)
+}
+
+// P5 gives a manager 10 s from the moment at which its disk works again, and it needs most of them to catch up.
+func TestReopenDelayAfterADiskFailureLeavesTimeToCatchUp(t *testing.T) {
+	for failure, expected := range map[error]time.Duration{unix.ENOSPC: 2 * time.Second, consensus.ErrDiverged: time.Minute, ErrUnsupported: time.Minute} {
+		var delay time.Duration
+		for range 20 {
+			delay = computeReopenDelay(delay, fmt.Errorf("wrapped: %w", failure))
+		}
+		if delay != expected {
+			t.Errorf("after repeated failures with %q the delay is %v, expected %v", failure, delay, expected)
+		}
+	}
 }
