@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quorate/quorate/internal/require"
 )
@@ -19,6 +21,32 @@ func TestCreateDirectorySyncsWhatAnEarlierProcessLeftUnsynced(t *testing.T) {
 		require.NoError(t, WriteFile(fs, "/data/replica/log/file", []byte("synced")))
 		if _, err := ReadFile(fs.CrashClone(vfs.CrashCloneCfg{}), "/data/replica/log/file"); err != nil {
 			t.Errorf("with %s left unsynced, a power loss dropped a synced file: %v", unsynced, err)
+		}
+	}
+}
+
+func TestCreateDirectorySyncsTheParentOfAPathWithATrailingSlash(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	require.NoError(t, fs.MkdirAll("/keys", 0o700))
+	require.NoError(t, CreateDirectory(fs, "/keys/"))
+	if _, err := fs.CrashClone(vfs.CrashCloneCfg{}).Stat("/keys"); err != nil {
+		t.Errorf("a power loss dropped the directory: %v", err)
+	}
+}
+
+// A data directory can be a mount point in a read-only image, such as squashfs, which has no fsync.
+func TestCreateDirectoryAcceptsAnExistingOneUnderAReadOnlyParent(t *testing.T) {
+	for syncError, isAccepted := range map[error]bool{syscall.EINVAL: true, syscall.EROFS: true, syscall.EIO: false} {
+		memory := vfs.NewMem()
+		require.NoError(t, memory.MkdirAll("/data", 0o700))
+		fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync {
+				return syncError
+			}
+			return nil
+		}))
+		if err := CreateDirectory(fs, "/data"); (err == nil) != isAccepted {
+			t.Errorf("with a sync that fails with %q, the error is %v", syncError, err)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -27,12 +28,14 @@ func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 
 // CreateDirectory durably creates directory and its missing parents, with mode 0700.
 func CreateDirectory(fs vfs.FS, directory string) error {
+	directory = fs.PathJoin(directory) // PathDir of a path with a trailing slash is that directory itself.
 	_, err := fs.Stat(directory)
 	parent := fs.PathDir(directory)
 	if err == nil && parent != directory {
 		// An earlier process may have died between creating directory and syncing parent. If this user cannot read
-		// parent, someone else provided directory.
-		if err = syncDirectory(fs, parent); errors.Is(err, os.ErrPermission) {
+		// parent, or its file system is read-only, someone else provided directory.
+		err = syncDirectory(fs, parent)
+		if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 			return nil
 		}
 		return err
