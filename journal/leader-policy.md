@@ -29,8 +29,9 @@ vote, its blocks lock but never commit, and the other two followers see nothing 
 **Only the application's work blames a leader.** The liar can start the timer at the followers alone, by showing only them a rejoin
 nonce or a vote. They still skip, but suspect nobody.
 
-**Voters relay blocks up to 1 MiB.** My first limit was 64 KiB, to save bandwidth. A liar can pad its block past such a limit,
-withhold it from the next leader, and make that one look late by a fetch. Above 1 MiB this attack remains.
+**Voters relay blocks of every size.** My first limit was 64 KiB, to save bandwidth, and my second 1 MiB. A liar can pad its block past
+such a limit, withhold it from the next leader, and make that one look late by a fetch. Above 1 MiB
+[one voter relays](protocol-and-security-review.md#third-review) and not two.
 
 ## What was wrong at first
 

@@ -28,8 +28,8 @@ const (
 	// overlapSyncBytes is the payload size from which a block is synced during its execution. A smaller one shares
 	// the sync of the vote.
 	overlapSyncBytes = 128 << 10
-	// maxRelayBytes is the largest payload that a voter relays to the next leader, who fetches a larger one.
-	maxRelayBytes = 1 << 20
+	// maxDoubleRelayBytes is the largest payload that both other followers relay to the next leader. One relays a larger one.
+	maxDoubleRelayBytes = 1 << 20
 	// minRelayRoundTrip is the round trip below which a fetch costs less than relaying every block.
 	minRelayRoundTrip = 4 * time.Millisecond
 	// fetchDelay and fetchDelayPerByte give a proposal in transit the time to arrive before it is requested.
@@ -69,12 +69,12 @@ const (
 	maxOmissionScore = 20 * time.Millisecond
 	// noiseHalfLife is how fast a leader's delays stop raising the thresholds of the others.
 	noiseHalfLife = 5 * time.Second
-	// scoreDecay is what each timely view takes off the accumulated delay.
+	// scoreDecay is what each timely view takes off the accumulated delay or, once that is 0, off the penalty.
 	scoreDecay = 2 * time.Millisecond
 	// The first suspicion lasts minSuspicion, and each later one suspicionBackoff times as long, up to maxOffenseLevel.
 	minSuspicion     = 2 * time.Second
 	suspicionBackoff = 8
 	maxOffenseLevel  = 3
-	// probationDuration is how long after the end of a suspicion the offense is remembered.
+	// probationDuration is how long after the end of a suspicion the offense is remembered at most.
 	probationDuration = 2 * time.Minute
 )

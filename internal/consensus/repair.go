@@ -17,7 +17,7 @@ func (c *Core) requestBlocks() {
 		if missing.neededAt.IsZero() {
 			missing.neededAt = c.now
 		}
-		if !c.isDue(missing.neededAt.Add(fetchDelay + time.Duration(missing.header.PayloadSize)*fetchDelayPerByte)) {
+		if !c.isDue(missing.neededAt.Add(c.getFetchDelay(missing))) {
 			continue
 		}
 		if missing.requestedAt.IsZero() {
@@ -32,6 +32,15 @@ func (c *Core) requestBlocks() {
 			missing.requested |= unasked
 		}
 	}
+}
+
+// getFetchDelay returns how long a proposal in transit may take. The next leader does not wait for the transfer of a
+// locked block: its peers have received and executed it, and already count the time until its own proposal.
+func (c *Core) getFetchDelay(missing *block) time.Duration {
+	if certificate.GetLeader(missing.view+1) == c.self && c.findLock(missing) != nil {
+		return fetchDelay
+	}
+	return fetchDelay + time.Duration(missing.header.PayloadSize)*fetchDelayPerByte
 }
 
 // serveBlock sends a block to one peer at most once in a base timeout.
