@@ -11,8 +11,8 @@ const (
 	// enrolmentProbeTimeout is how long a repeated join waits for managers to accept the key of the earlier one.
 	enrolmentProbeTimeout = 2 * time.Second
 
-	// Loopback ports are drawn below Linux's ephemeral range, so that no outgoing connection takes the port of a
-	// stopped manager.
+	// Loopback ports are drawn below Linux's default ephemeral range, because a development cluster needs them again
+	// after the process that reserved them has exited.
 	minLoopbackPort   = 12000
 	maxLoopbackPort   = 32000
 	maxListenAttempts = 100

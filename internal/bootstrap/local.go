@@ -2,10 +2,7 @@ package bootstrap
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
-	"sync"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -68,26 +65,4 @@ func locateLocalCluster(directory string) *LocalCluster {
 		cluster.DataDirectories[index] = filepath.Join(directory, GetLocalManagerName(index), "data")
 	}
 	return cluster
-}
-
-// portReservations keeps the UDP sockets of ListenOnLoopback from the garbage collector, which would close them.
-var portReservations sync.Map
-
-// ListenOnLoopback listens on a random free port of 127.0.0.1 that is outside the ephemeral range, so that a
-// restarted manager can bind it again. It holds the UDP port of the same number until the process exits, so that no
-// other call, in any process, takes the port while the listener is closed.
-func ListenOnLoopback() (listener net.Listener, err error) {
-	for range maxListenAttempts {
-		address := fmt.Sprintf("127.0.0.1:%d", minLoopbackPort+rand.IntN(maxLoopbackPort-minLoopbackPort))
-		var reservation net.PacketConn
-		if reservation, err = net.ListenPacket("udp", address); err != nil {
-			continue
-		}
-		if listener, err = net.Listen("tcp", address); err == nil {
-			portReservations.Store(address, reservation)
-			return listener, nil
-		}
-		_ = reservation.Close()
-	}
-	return nil, fmt.Errorf("no free loopback port in %d attempts: %w", maxListenAttempts, err)
 }
