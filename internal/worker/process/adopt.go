@@ -24,6 +24,9 @@ func (d *Driver) adoptTasks(entries map[uint64]entry) error {
 		}
 		d.tasks[id] = t
 	}
+	if err := d.killLeftoverProbes(); err != nil {
+		return err
+	}
 	var orphaned []*task
 	for _, t := range d.tasks {
 		if t.Exited {
@@ -64,14 +67,35 @@ func (d *Driver) recoverTask(t *task, processes []processStat) error {
 			return err
 		}
 	}
+	killProcesses(processes)
+	d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "exited while the agent was not running"})
+	return nil
+}
+
+// killLeftoverProbes kills the health probes of an earlier agent. It must precede the first new probe.
+func (d *Driver) killLeftoverProbes() (err error) {
+	var processesByToken map[string][]processStat
+	for _, t := range d.tasks {
+		if len(t.spec.GetHealthCheck().GetCommand()) == 0 {
+			continue
+		}
+		if processesByToken == nil {
+			if processesByToken, err = listProcessesByToken(); err != nil {
+				return err
+			}
+		}
+		killProcesses(processesByToken[t.getProbeToken()])
+	}
+	return nil
+}
+
+func killProcesses(processes []processStat) {
 	for _, stat := range processes {
 		if leftover, err := openProcess(stat.pid, stat.startTicks); err == nil {
 			_ = leftover.sendSignal(syscall.SIGKILL, 0)
 			leftover.release()
 		}
 	}
-	d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "exited while the agent was not running"})
-	return nil
 }
 
 func (d *Driver) adoptProcess(t *task, pid int, startTicks uint64) error {

@@ -3,19 +3,25 @@ package process
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
-const crashDirectoryVariable = "QUORATE_TEST_CRASH_DIRECTORY"
+const (
+	crashDirectoryVariable = "QUORATE_TEST_CRASH_DIRECTORY"
+	probeFileVariable      = "QUORATE_TEST_PROBE_FILE"
+)
 
-// TestMain lets the test binary act as an agent that starts three tasks and is then killed.
+// TestMain lets the test binary act as an agent that starts tasks and is then killed.
 func TestMain(m *testing.M) {
 	directory := os.Getenv(crashDirectoryVariable)
 	if directory == "" {
@@ -25,21 +31,54 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	opened.Start(createTask(1, createScriptSpec("echo $$; exec sleep 1000")))
-	opened.Start(createTask(2, createScriptSpec("echo $$; exec sleep 1000")))
-	opened.Start(createTask(3, createScriptSpec("sleep 1000 & echo $!; wait")))
+	if path := os.Getenv(probeFileVariable); path != "" {
+		startHungProbe(opened, path)
+	} else {
+		opened.Start(createTask(1, createScriptSpec("echo $$; exec sleep 1000")))
+		opened.Start(createTask(2, createScriptSpec("echo $$; exec sleep 1000")))
+		opened.Start(createTask(3, createScriptSpec("sleep 1000 & echo $!; wait")))
+	}
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	select {}
 }
 
-func TestTasksOfKilledAgentAreAdoptedAndNeverRunTwice(t *testing.T) {
+// startHungProbe starts a task whose first probe hangs, and waits until path holds the PIDs of that probe and its child.
+func startHungProbe(opened *Driver, path string) {
+	spec := createScriptSpec("exec sleep 1000")
+	spec.HealthCheck = &api.HealthCheck{Command: []string{"sh", "-c", `[ -e "$0" ] && exit; sleep 100 & echo $$ $! > "$0"; wait`, path}}
+	opened.Start(createTask(1, spec))
+	for content, deadline := []byte(nil), time.Now().Add(testTimeout); len(content) == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		content, _ = os.ReadFile(path)
+	}
+}
+
+// openAfterCrash runs the agent of TestMain with variables, and opens its directory.
+func openAfterCrash(t *testing.T, variables ...string) *fixture {
+	t.Helper()
 	directory := t.TempDir()
 	agent := exec.Command(os.Args[0])
-	agent.Env = append(os.Environ(), crashDirectoryVariable+"="+directory)
+	agent.Env = slices.Concat(os.Environ(), variables, []string{crashDirectoryVariable + "=" + directory})
 	if output, err := agent.CombinedOutput(); agent.ProcessState.ExitCode() != -1 {
 		t.Fatalf("the agent returned %v, expected death by signal: %s", err, output)
 	}
-	f := openFixture(t, Config{Directory: directory, AllowCommands: true})
+	return openFixture(t, Config{Directory: directory, AllowCommands: true})
+}
+
+func TestProbeOfKilledAgentIsKilledAndItsTaskAdopted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "probe")
+	f := openAfterCrash(t, probeFileVariable+"="+path)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	pids := strings.Fields(string(content))
+	waitUntil(t, "the probe and its child exit", func() bool { return !isRunning(pids[0]) && !isRunning(pids[1]) })
+	waitUntil(t, "the task passes a new probe", func() bool { return f.getStatus(1).Healthy })
+	if !isRunning(strconv.Itoa(f.getEntry(1).PID)) {
+		t.Errorf("the task has the status %+v, expected a running process", f.getStatus(1))
+	}
+}
+
+func TestTasksOfKilledAgentAreAdoptedAndNeverRunTwice(t *testing.T) {
+	f := openAfterCrash(t)
 	if _, err := Open(f.config); err == nil {
 		t.Fatal("a second driver has opened the directory")
 	}

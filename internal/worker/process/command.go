@@ -17,6 +17,7 @@ import (
 const (
 	defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 	tokenVariable     = "QUORATE_TASK_TOKEN"
+	secretsVariable   = "QUORATE_SECRETS_DIR"
 )
 
 // sleepCommand runs for 68 years. Not every sleep accepts "infinity".
@@ -39,7 +40,7 @@ func (d *Driver) startProcess(t *task, secrets [][]byte) error {
 	if err := writeSecrets(t.SecretsPath, t.spec.Secrets, secrets); err != nil {
 		return err
 	}
-	main := command{arguments: sleepCommand, environment: setVariables(d.createEnvironment(t), tokenVariable+"="+t.Token)}
+	main := command{arguments: sleepCommand, environment: d.createEnvironment(t, t.Token)}
 	if t.RunsCommand {
 		output, err := d.createLog(d.getLogPath(t.Service, t.ID))
 		if err != nil {
@@ -61,18 +62,21 @@ func (d *Driver) startProcess(t *task, secrets [][]byte) error {
 }
 
 // createEnvironment takes nothing from the agent's own environment.
-func (d *Driver) createEnvironment(t *task) []string {
+func (d *Driver) createEnvironment(t *task, token string) []string {
 	environment := []string{"PATH=" + defaultSearchPath}
 	// A variable such as LD_PRELOAD would make even the sleeping process run arbitrary code.
 	if d.config.AllowCommands {
-		environment = setVariables(environment, t.spec.Env...)
+		environment = slices.DeleteFunc(setVariables(environment, t.spec.Env...), func(variable string) bool {
+			return strings.HasPrefix(variable, secretsVariable+"=")
+		})
 	}
 	environment = setVariables(environment,
+		tokenVariable+"="+token,
 		"QUORATE_SERVICE="+t.Service,
 		"QUORATE_TASK_ID="+strconv.FormatUint(t.ID, 10),
 		"QUORATE_TASK_SLOT="+strconv.FormatUint(uint64(t.Slot), 10))
 	if t.SecretsPath != "" {
-		environment = setVariables(environment, "QUORATE_SECRETS_DIR="+t.SecretsPath)
+		environment = setVariables(environment, secretsVariable+"="+t.SecretsPath)
 	}
 	return environment
 }

@@ -41,6 +41,9 @@ type entry struct {
 	Message  string `json:"message,omitzero"`
 }
 
+// getProbeToken returns the token of the task's health probes, which recovery must not mistake for its main process.
+func (e *entry) getProbeToken() string { return e.Token + "-probe" }
+
 func (e *entry) getStatus() driver.Status {
 	return driver.Status{
 		TaskID: e.ID, Started: e.Started, Healthy: e.Healthy, Exited: e.Exited, ExitCode: e.ExitCode, Message: e.Message,

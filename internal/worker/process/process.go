@@ -164,7 +164,8 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 		RunsCommand: d.config.AllowCommands && len(request.Spec.Command) > 0,
 	}}
 	if len(request.Spec.Secrets) > 0 {
-		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, "quorate-"+t.Token)
+		// Other users can list this name, so it is not the token.
+		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, "quorate-"+rand.Text())
 	}
 	d.tasks[t.ID] = t
 	err := d.writeEntry(&t.entry, true)
@@ -192,7 +193,7 @@ func (d *Driver) superviseTask(t *task) {
 	ctx, t.stopSupervision = context.WithCancel(context.Background())
 	d.background.Go(func() { d.trimLogPeriodically(ctx, d.getLogPath(t.Service, t.ID)) })
 	if isProbed {
-		isHealthy, environment := t.Healthy, d.createEnvironment(t)
+		isHealthy, environment := t.Healthy, d.createEnvironment(t, t.getProbeToken())
 		d.background.Go(func() {
 			err := runHealthCheck(ctx, t.spec, environment, isHealthy, func() { d.markHealthy(t) })
 			if err != nil {

@@ -202,6 +202,9 @@ func TestSecretsAreFilesOnTmpfsUntilTheExit(t *testing.T) {
 		t.Error("the secret is in the driver's directory")
 	}
 	path := f.getEntry(1).SecretsPath
+	if strings.Contains(path, f.getEntry(1).Token) {
+		t.Errorf("the path %s shows the task's token to other users", path)
+	}
 	f = f.reopen()
 	if content, err := os.ReadFile(filepath.Join(path, "db.txt")); string(content) != value {
 		t.Errorf("after a restart the file holds %q (error %v)", content, err)
@@ -209,6 +212,16 @@ func TestSecretsAreFilesOnTmpfsUntilTheExit(t *testing.T) {
 	require.NoError(t, f.StopAll(t.Context()))
 	if _, err := os.Stat(path); !os.IsNotExist(err) {
 		t.Errorf("after the exit, the secrets directory gives %v", err)
+	}
+}
+
+func TestSpecCannotSetTheSecretsDirectory(t *testing.T) {
+	f := openFixture(t, Config{AllowCommands: true})
+	spec := createScriptSpec("echo ${QUORATE_SECRETS_DIR-unset}")
+	spec.Env = []string{"QUORATE_SECRETS_DIR=/forged"}
+	f.startTask(1, spec)
+	if line := f.waitForLine(1); line != "unset" {
+		t.Errorf("a task without secrets has QUORATE_SECRETS_DIR %q", line)
 	}
 }
 
