@@ -27,6 +27,31 @@ type account struct {
 	honestManager string
 }
 
+// checkManagerHistories requires for each index a history that reaches the final read, unless a fault had stopped that
+// manager. Three managers converge without the fourth, so a run could otherwise pass without its liar.
+func (c *checker) checkManagerHistories() {
+	if c.final == nil {
+		return
+	}
+	end := interval{start: c.finalAt.Add(-maxManagerSilence), end: c.finalAt}
+	var lastTimes [certificate.ManagerCount]clock.Time
+	for s, record := range c.listRecords(history.KindManager) {
+		if s.ManagerIndex >= 0 && s.ManagerIndex < len(lastTimes) {
+			lastTimes[s.ManagerIndex] = max(lastTimes[s.ManagerIndex], record.Time)
+		}
+	}
+	for index, lastTime := range lastTimes {
+		switch {
+		case c.timeline.wasStopped(index, end):
+		case lastTime == 0:
+			c.addViolation(RuleIncomplete, "manager index %d has no history", index)
+		case lastTime < end.start:
+			c.addViolation(RuleIncomplete, "the history of manager index %d ends at %.0f ms, and the final read is at %.0f ms",
+				index, c.getRunMs(lastTime), c.getRunMs(c.finalAt))
+		}
+	}
+}
+
 func (c *checker) collectAccounts() map[uint64][]*account {
 	accounts := map[uint64][]*account{}
 	for s, record := range c.listRecords(history.KindManager) {

@@ -86,6 +86,7 @@ func Check(input Input) (*Report, error) {
 		return nil, err
 	}
 	c.buildTimeline()
+	c.checkManagerHistories()
 	c.agreeOnBlocks()
 	c.checkReceipts()
 	c.checkExecution()

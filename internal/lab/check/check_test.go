@@ -99,6 +99,16 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 				manager.Records = slices.Delete(manager.Records, 2, 3)
 			}
 		}},
+		{"one manager's history is missing", RuleIncomplete, (*fixture).removeManagerHistory},
+		{"one manager's history ends early", RuleIncomplete, (*fixture).truncateManagerHistory},
+		{"liar's history ends early", RuleIncomplete, func(f *fixture) {
+			f.addFault(trace.ActionByzantine, "manager:2", 0, 0)
+			f.truncateManagerHistory()
+		}},
+		{"killed manager never restarts", RuleIncomplete, func(f *fixture) {
+			f.addFault(trace.ActionKill, "manager:2", 150, 1000)
+			f.truncateManagerHistory()
+		}},
 		{"fleet history is missing", RuleIncomplete, func(f *fixture) { f.fleet.Records = f.fleet.Records[:1] }},
 		{"part failed", RuleProcessFailure, func(f *fixture) { addRecord(f.fleet, 1, history.Record{Failure: "no descriptors"}) }},
 	} {
@@ -139,6 +149,18 @@ func TestFaultsExplainWhatTheyCause(t *testing.T) {
 		},
 		"three managers keep only digests": func(f *fixture) {
 			f.changeBlock(3, 2, func(b *history.Block) { *b = history.Block{Height: 2, Digest: b.ComputeDigest(), IsDigestOnly: true} })
+		},
+		"manager destroyed with its history": func(f *fixture) {
+			f.addFault(trace.ActionKill, "manager:2", 150, 0)
+			f.removeManagerHistory()
+		},
+		"region paused until just before the end": func(f *fixture) {
+			f.addFault(trace.ActionPause, "region:c", 150, 59_000)
+			f.truncateManagerHistory()
+		},
+		"successor of a manager whose history is lost": func(f *fixture) {
+			f.removeManagerHistory()
+			addRecord(f.addFile(history.KindManager, "m4", 2), 59_000, history.Record{Sample: &history.Sample{}})
 		},
 		"a file is given twice": func(f *fixture) { f.Files = append(f.Files, f.fleet) },
 	} {

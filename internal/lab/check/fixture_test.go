@@ -149,6 +149,9 @@ func newFixture(t *testing.T) *fixture {
 	f.addWorkerEvent(370, history.WorkerEvent{OrderHeight: 3})
 	f.final = &history.Final{IsConverged: true, Height: 3, Services: []history.Service{newService(1, 3)}, Tasks: []history.Task{{ID: 1, Service: "web"}}}
 	addRecord(f.replay, 60_000, history.Record{Final: f.final})
+	for _, manager := range f.managers {
+		addRecord(manager, 59_500, history.Record{Sample: &history.Sample{}})
+	}
 	return f
 }
 
@@ -158,6 +161,14 @@ func (f *fixture) changeBlock(managerCount int, height uint64, change func(*hist
 		change(manager.Records[height].Block)
 	}
 }
+
+// removeManagerHistory leaves out the file of manager 2.
+func (f *fixture) removeManagerHistory() {
+	f.Files = slices.DeleteFunc(f.Files, func(file *history.File) bool { return file == f.managers[2] })
+}
+
+// truncateManagerHistory ends the file of manager 2 after height 1.
+func (f *fixture) truncateManagerHistory() { f.managers[2].Records = f.managers[2].Records[:2] }
 
 // delayLastReceipt makes the last command wait 15 s for its receipt.
 func (f *fixture) delayLastReceipt() {

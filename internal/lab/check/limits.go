@@ -11,6 +11,8 @@ const (
 	inFlightAllowance = time.Second
 	// lateStartAllowance is added to the lease, for the time that an agent needs to start the tasks of an order.
 	lateStartAllowance = 2 * time.Second
+	// maxManagerSilence is how long before the final read a manager's history may end. It records a sample each second.
+	maxManagerSilence = 10 * time.Second
 	// clockWindow is how far from a record a clock sample may be. Clocks drift by about 1 ms in that time.
 	clockWindow = 15 * time.Second
 

@@ -188,6 +188,15 @@ func (t *timeline) wasHit(endpoint trace.Endpoint, at clock.Time, actions ...str
 	})
 }
 
+// wasStopped reports whether a fault kept the process of manager index from running during some part of window.
+func (t *timeline) wasStopped(index int, window interval) bool {
+	actions := []string{trace.ActionKill, trace.ActionPause, trace.ActionWipe, trace.ActionRollback}
+	return slices.ContainsFunc(t.faults, func(fault *timedFault) bool {
+		return fault.start < window.end && window.start < fault.end &&
+			slices.Contains(actions, fault.Action) && fault.Target.Contains(t.fleet.GetManagerEndpoint(index))
+	})
+}
+
 // checkCommitGap finds the longest time in which connected clients had commands outstanding and got no receipt.
 func (c *checker) checkCommitGap() {
 	var outstanding []interval

@@ -19,6 +19,7 @@ import (
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/lab/check"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/require"
 )
 
 // asLabVariable makes the test binary behave as quorate-lab, so that the run command can start it as its parts.
@@ -196,9 +197,14 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	runLab(t, directory, "generate trace.jsonl.gz --preset small --workers 4 --tasks 20 --rate 10 --duration 2s --mix scale=1")
 	runLab(t, directory, fmt.Sprintf("prepare trace.jsonl.gz --plan plan --managers %s --clock %s", strings.Join(addresses, ","), clockSocket.LocalAddr()))
 	const shared = " --plan plan --output-directory output"
+	const censor = " --fault byzantine:manager:3:censor"
+	output, err := newLabCommand(t, directory, "manager --number 4 --index 3 --data-directory unused"+censor+":nobody"+shared).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), `"nobody", which sends no command`) {
+		t.Errorf("a manager with an unknown victim returned %v: %s", err, output)
+	}
 	var servers []*exec.Cmd
 	for number := range certificate.ManagerCount {
-		servers = append(servers, startLab(t, directory, fmt.Sprintf("manager --number %d --data-directory manager-%d --digest-only=%t"+shared, number, number, number >= 2)))
+		servers = append(servers, startLab(t, directory, fmt.Sprintf("manager --number %d --data-directory manager-%d --digest-only=%t"+censor+shared, number, number, number >= 2)))
 	}
 	for slice := range 2 {
 		servers = append(servers, startLab(t, directory, fmt.Sprintf("fleet --slice %d --slice-count 2 --data-directory workers"+shared, slice)))
@@ -215,6 +221,10 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	runLab(t, directory, "check output --plan plan --report report.json")
 	if report := loadReport(t, directory); report.Commands.Applied != 20 {
 		t.Errorf("commands = %+v, expected 20 applied", report.Commands)
+	}
+	require.NoError(t, os.Remove(filepath.Join(directory, "output", "manager4.0.history")))
+	if output, err := newLabCommand(t, directory, "check output --plan plan").CombinedOutput(); err == nil || !strings.Contains(string(output), "index 3 has no history") {
+		t.Errorf("the check without the liar's history returned %v: %s", err, output)
 	}
 }
 

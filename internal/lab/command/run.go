@@ -109,6 +109,13 @@ func newRunCommand() *cobra.Command {
 			return err
 		}
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		operators := workload.ListOperators()
+		for _, fault := range workload.ListFaults() {
+			// The trace format allows any name, so this is no error.
+			if err := fault.CheckVictim(operators); err != nil {
+				options.Logger.Warn("a fault will censor nothing", "reason", err)
+			}
+		}
 		report, err := runTrace(command.Context(), workload, options, output.historyPath)
 		if err != nil {
 			return err

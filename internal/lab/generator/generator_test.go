@@ -101,6 +101,7 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		"unknown type":  func(o *Options) { o.Mix = map[string]int{"reboot": 1} },
 		"excess drains": func(o *Options) { o.Bulk.DrainWorkers = o.Workers + 1 },
 		"empty mix":     func(o *Options) { o.Mix = nil },
+		"bad victim":    func(o *Options) { o.Faults = []string{"byzantine:leader:censor:nobody"} },
 		"bad target":    func(o *Options) { o.Faults = []string{"kill:manager:9@1s"} },
 	} {
 		options, _ := GetPreset("small")

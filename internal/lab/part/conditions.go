@@ -156,7 +156,14 @@ func (p *Process) parseFaults(kind history.Kind) ([]trace.Event, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := fault.Validate(&p.Plan.Fleet, p.Plan.Fleet.IndexWorkers()); err != nil {
+		if fault.Behavior == trace.BehaviorCensor && fault.Victim == "" && len(p.Plan.Operators) > 0 {
+			fault.Victim = p.Plan.Operators[0]
+		}
+		err = fault.Validate(&p.Plan.Fleet, p.Plan.Fleet.IndexWorkers())
+		if _, isKnown := p.Plan.ResolveVictim(fault.Victim); err == nil && !isKnown {
+			err = fault.CheckVictim(p.Plan.Operators)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("fault %q: %w", text, err)
 		}
 		if !slices.Contains(actions, fault.Action) || fault.Target.ResolveView(0) != fault.Target {

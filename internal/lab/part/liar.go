@@ -24,7 +24,7 @@ func (m *managerPart) attachLiar(config *manager.Config) (err error) {
 			if isMember && fault.Action == trace.ActionByzantine && fault.Target == trace.NewManagerTarget(m.options.Index) {
 				behavior = liar.Behavior{Name: fault.Behavior, Delay: fault.Delay()}
 				if fault.Victim != "" {
-					behavior.Victim = m.Plan.DeriveOperatorKey(fault.Victim).Public()
+					behavior.Victim, _ = m.Plan.ResolveVictim(fault.Victim)
 				}
 			}
 		}

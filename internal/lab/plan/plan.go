@@ -42,6 +42,8 @@ type Plan struct {
 	Seed  certificate.Hash   `json:"seed"`
 	Fleet trace.Fleet        `json:"fleet"`
 	Trust *certificate.Trust `json:"trust"`
+	// Operators lists those that send commands, the busiest first.
+	Operators []string `json:"operators"`
 	// BlocksLinks is set if a fault of the trace needs connections that can be blocked.
 	BlocksLinks bool `json:"blocks_links"`
 	// MayLie is set for each manager index that a byzantine fault of the trace can hit.
@@ -55,7 +57,7 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 	if len(options.ManagerAddresses) < certificate.ManagerCount {
 		return nil, fmt.Errorf("got %d manager addresses, expected at least %d", len(options.ManagerAddresses), certificate.ManagerCount)
 	}
-	p := &Plan{Version: formatVersion, Options: options, Fleet: workload.Fleet, Directory: directory}
+	p := &Plan{Version: formatVersion, Options: options, Fleet: workload.Fleet, Operators: workload.ListOperators(), Directory: directory}
 	rand.Read(p.Seed[:])
 	faults := workload.ListFaults()
 	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
@@ -148,4 +150,14 @@ func (p *Plan) DeriveWorkerKey(name string) *certificate.PrivateKey {
 // DeriveOperatorKey returns the key of the operator called name.
 func (p *Plan) DeriveOperatorKey(name string) *certificate.PrivateKey {
 	return certificate.NewKeyFromSeed(certificate.HashTagged("quorate-lab/operator-key/v1", p.Seed[:], []byte(name)))
+}
+
+// ResolveVictim returns the key that victim stands for. It is an operator of the trace, or the public key of a client
+// from outside it. isKnown is false for any other name, whose key signs nothing.
+func (p *Plan) ResolveVictim(victim string) (key certificate.PublicKey, isKnown bool) {
+	isOperator := slices.Contains(p.Operators, victim)
+	if !isOperator && key.UnmarshalText([]byte(victim)) == nil {
+		return key, true
+	}
+	return p.DeriveOperatorKey(victim).Public(), isOperator
 }

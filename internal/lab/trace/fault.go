@@ -77,6 +77,14 @@ func (f *Fault) Validate(fleet *Fleet, workers WorkerIndexes) error {
 	return checkMilliseconds("duration_ms", f.DurationMs)
 }
 
+// CheckVictim fails for a censor whose victim is not one of operators, because it would censor nothing.
+func (f *Fault) CheckVictim(operators []string) error {
+	if f.Behavior == BehaviorCensor && !slices.Contains(operators, f.Victim) {
+		return fmt.Errorf("the victim of %s is %q, which sends no command in the trace", f.Behavior, f.Victim)
+	}
+	return nil
+}
+
 // ParseFault parses ACTION:TARGET[:BEHAVIOR[:DELAY_OR_VICTIM]][@START[+DURATION]], for example
 // byzantine:manager:2:slow@10s+0. A fault without START belongs to the setup phase.
 // The caller validates the result.

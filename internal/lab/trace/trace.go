@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -77,6 +78,19 @@ func (t *Trace) ListFaults() []Event {
 		}
 	}
 	return faults
+}
+
+// ListOperators returns the operators that send commands, the busiest first.
+func (t *Trace) ListOperators() []string {
+	commandCounts := map[string]int{}
+	for i := range t.Events {
+		if t.Events[i].IsCommand() {
+			commandCounts[t.Events[i].Operator]++
+		}
+	}
+	return slices.SortedFunc(maps.Keys(commandCounts), func(a, b string) int {
+		return cmp.Or(commandCounts[b]-commandCounts[a], strings.Compare(a, b))
+	})
 }
 
 // ReadLines calls visit with each line of a JSON Lines file that is not blank.

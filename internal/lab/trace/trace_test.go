@@ -82,6 +82,21 @@ func TestLoadNamesTheCauseOfAnError(t *testing.T) {
 	}
 }
 
+func TestVictimMustSendACommand(t *testing.T) {
+	workload := &Trace{Events: []Event{
+		{Type: TypeScale, Operator: "ann"}, {Type: TypeScale, Operator: "bob"}, {Type: TypeRemove, Operator: "bob"}, {Type: TypeRead, Operator: "eve"},
+	}}
+	operators := workload.ListOperators()
+	if !reflect.DeepEqual(operators, []string{"bob", "ann"}) {
+		t.Errorf("operators = %q, expected bob and then ann", operators)
+	}
+	for victim, isValid := range map[string]bool{"ann": true, "eve": false, "nobody": false} {
+		if err := (&Fault{Behavior: BehaviorCensor, Victim: victim}).CheckVictim(operators); (err == nil) != isValid {
+			t.Errorf("victim %q gave the error %v", victim, err)
+		}
+	}
+}
+
 func TestParseFault(t *testing.T) {
 	for text, expected := range map[string]Event{
 		"byzantine:manager:2:slow:80ms@10s+0": {Phase: PhaseRun, AtMs: 10000, Fault: Fault{Action: ActionByzantine, Target: "manager:2", Behavior: "slow", DelayMs: 80}},
