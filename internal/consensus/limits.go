@@ -71,6 +71,8 @@ const (
 	noiseHalfLife = 5 * time.Second
 	// scoreDecay is what each timely view takes off the accumulated delay or, once that is 0, off the penalty.
 	scoreDecay = 2 * time.Millisecond
+	// persistentLateCount is by how many a leader's late views must outnumber its timely ones to rule out a stall.
+	persistentLateCount = 3
 	// The first suspicion lasts minSuspicion, and each later one suspicionBackoff times as long, up to maxOffenseLevel.
 	minSuspicion     = 2 * time.Second
 	suspicionBackoff = 8

@@ -12,7 +12,7 @@ import (
 // measureLocalDelay notes how long the last execution or sync took, and whether this manager was not scheduled.
 func (c *Core) measureLocalDelay() {
 	if !c.busySince.IsZero() {
-		c.policy.recordLocalCost(c.now.Sub(c.busySince))
+		c.policy.recordLocalCost(c.now, c.now.Sub(c.busySince))
 		c.busySince = time.Time{}
 	}
 	if !c.idleUntil.IsZero() && c.now.Sub(c.idleUntil) > stallThreshold && c.stalledAt.IsZero() {
@@ -55,13 +55,8 @@ func (c *Core) endRound(current *round) {
 		return
 	}
 	c.statistics.SkippedViews++
-	if !c.isMeasurable(current) || current.validBlock != nil {
-		return
-	}
-	if leader := certificate.GetLeader(current.view); current.hasTimedOut {
-		c.policy.SuspectPeer(c.now, leader, "timed out as leader")
-	} else if !current.startedAt.IsZero() {
-		c.policy.recordDelay(c.now, leader, delayProposal, c.now.Sub(current.startedAt))
+	if c.isMeasurable(current) && current.validBlock == nil && !current.startedAt.IsZero() {
+		c.policy.recordSkippedView(c.now, certificate.GetLeader(current.view), c.now.Sub(current.startedAt), current.hasTimedOut)
 	}
 }
 

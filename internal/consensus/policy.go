@@ -2,29 +2,12 @@ package consensus
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
-
-// delayKind is a way in which a leader can cost time.
-type delayKind int
-
-const (
-	delayProposal delayKind = iota
-	delayOmission
-	delayVote
-	delayKindCount
-)
-
-var delayReasons = [delayKindCount]string{
-	delayProposal: "proposes later than its round trip explains",
-	delayOmission: "omits commands that it had time to include",
-	delayVote:     "withholds its vote for its own blocks",
-}
 
 const (
 	noPeer   = -1
@@ -56,16 +39,7 @@ type peerRecord struct {
 	windowStartedAt time.Time
 
 	turnaround time.Duration
-	// excess is the smoothed delay beyond the round trip, and scores accumulate the part beyond the slack.
-	excess, scores [delayKindCount]time.Duration
-
-	// noise is the sum of all delays beyond the slack, decayed up to noiseAt. A suspicion does not reset it.
-	noise   time.Duration
-	noiseAt time.Time
-
-	offenseLevel   int
-	suspectedUntil time.Time
-	reason         string
+	delayRecord
 }
 
 // NewLeaderPolicy returns the policy of manager self, which is -1 outside the manager set.
@@ -163,15 +137,13 @@ func (p *LeaderPolicy) getCommitGrace() time.Duration {
 	return min(p.getMedianRoundTrip()+p.localCost+baseSlack, p.maxTimeout/2)
 }
 
-func (p *LeaderPolicy) recordLocalCost(cost time.Duration) {
-	p.localCost = max(min(cost, p.maxTimeout), smoothSample(p.localCost, cost))
-}
-
-func (p *LeaderPolicy) findSuspect(now time.Time) int {
-	if p.suspect != noPeer && !now.Before(p.peers[p.suspect].suspectedUntil) {
-		p.suspect = noPeer
+// recordLocalCost notes the duration of an execution or a sync. A sudden rise is a stall like those of the leaders.
+func (p *LeaderPolicy) recordLocalCost(now time.Time, cost time.Duration) {
+	cost = min(cost, p.maxTimeout)
+	if unexplained := cost - p.localCost - baseSlack; unexplained > 0 && p.self >= 0 {
+		p.recordNoise(now, p.self, unexplained)
 	}
-	return p.suspect
+	p.localCost = max(cost, smoothSample(p.localCost, cost))
 }
 
 // selectSkippedLeader returns the one peer whose views are skipped without waiting, or noPeer.
@@ -186,100 +158,6 @@ func (p *LeaderPolicy) selectSkippedLeader(now time.Time) int {
 		return unavailable
 	}
 	return p.findSuspect(now)
-}
-
-func (p *LeaderPolicy) getOffenseLevel(now time.Time, peer int) int {
-	if peer == noPeer || now.Sub(p.peers[peer].suspectedUntil) > probationDuration {
-		return 0
-	}
-	return p.peers[peer].offenseLevel
-}
-
-// getThreshold returns the score at which peer becomes the suspect. Honest jitter must not free a known liar.
-//
-// The threshold rises with the recent delays of the other leaders, so that a peer is suspected only if it stands out.
-// Unlike the slack, it excuses a liar once and not in every view.
-func (p *LeaderPolicy) getThreshold(now time.Time, peer int) time.Duration {
-	var noise time.Duration
-	for index := range p.peers {
-		if index != peer {
-			noise += p.peers[index].getNoise(now)
-		}
-	}
-	switch level := p.getOffenseLevel(now, peer); {
-	case level < p.getOffenseLevel(now, p.findSuspect(now)):
-		return displacementThreshold + noise
-	case level > 0:
-		return probationThreshold + noise
-	}
-	return suspicionThreshold + noise
-}
-
-func (r *peerRecord) getNoise(now time.Time) time.Duration {
-	return time.Duration(float64(r.noise) * math.Exp2(-max(0, now.Sub(r.noiseAt).Seconds())/noiseHalfLife.Seconds()))
-}
-
-// getProbationDeadline returns, for a peer on probation, the delay that would make it the suspect again.
-func (p *LeaderPolicy) getProbationDeadline(now time.Time, peer int) time.Duration {
-	if p.getOffenseLevel(now, peer) == 0 {
-		return infinity
-	}
-	return p.getDistance(peer) + p.getSlack(peer, delayProposal) + p.getThreshold(now, peer)
-}
-
-func (p *LeaderPolicy) recordDelay(now time.Time, peer int, kind delayKind, delay time.Duration) {
-	record := &p.peers[peer]
-	excess := min(max(delay, 0), p.maxTimeout)
-	if kind == delayProposal {
-		record.turnaround = smoothSample(record.turnaround, excess)
-	}
-	if kind != delayVote {
-		// The leader's vote travels the same way as its proposal, so distance does not delay it.
-		excess = max(excess-p.getDistance(peer), 0)
-	}
-	record.excess[kind] = smoothSample(record.excess[kind], excess)
-	if unexplained := excess - p.getSlack(peer, kind); unexplained > 0 {
-		if kind == delayOmission {
-			unexplained = min(unexplained, maxOmissionScore)
-		}
-		record.scores[kind] += unexplained
-		record.noise, record.noiseAt = record.getNoise(now)+unexplained, now
-	} else {
-		record.scores[kind] = max(record.scores[kind]-scoreDecay, 0)
-	}
-	if record.scores[kind] > p.getThreshold(now, peer) {
-		p.SuspectPeer(now, peer, delayReasons[kind])
-	}
-}
-
-// SuspectPeer makes peer the suspect, in place of any other. It ignores an index that is not a peer's.
-func (p *LeaderPolicy) SuspectPeer(now time.Time, peer int, reason string) {
-	if peer == p.self || peer >= certificate.ManagerCount {
-		return
-	}
-	record := &p.peers[peer]
-	if p.findSuspect(now) != peer {
-		record.offenseLevel = min(p.getOffenseLevel(now, peer)+1, maxOffenseLevel)
-		p.statistics.Suspicions++
-	}
-	duration := minSuspicion
-	for range record.offenseLevel - 1 {
-		duration *= suspicionBackoff
-	}
-	p.suspect, record.suspectedUntil, record.reason = peer, now.Add(duration), reason
-	record.scores, record.excess = [delayKindCount]time.Duration{}, [delayKindCount]time.Duration{}
-}
-
-// recordOutcome drops the suspicion when two of four consecutive views have not committed. Otherwise three honest
-// managers that suspect each other would leave the liar as the only leader.
-func (p *LeaderPolicy) recordOutcome(hasCommitted bool) {
-	p.failedViews = p.failedViews << 1 & (1<<certificate.ManagerCount - 1)
-	if !hasCommitted {
-		p.failedViews |= 1
-	}
-	if bits.OnesCount8(p.failedViews) >= 2 {
-		p.suspect, p.failedViews = noPeer, 0
-	}
 }
 
 // DescribePeers returns what this manager observes of each peer.
