@@ -14,7 +14,7 @@ import (
 	"github.com/quorate/quorate/client"
 )
 
-const shortFilter = `^(wipe\+equivocate|forge-orders|stale-read|kill-two|restart-everything|replace\+.*)$`
+const shortFilter = `^(wipe\+equivocate|censor|forge-orders|stale-read|kill-two|restart-everything|replace\+.*)$`
 
 // TestPromisesHoldAndEachCheckDetectsCorruption records a short run, which must pass. It then corrupts copies of the record.
 func TestPromisesHoldAndEachCheckDetectsCorruption(t *testing.T) {

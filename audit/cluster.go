@@ -153,8 +153,8 @@ func (c *cluster) startLiar(index int, behavior string) error {
 
 var liePattern = regexp.MustCompile(`lie,action=([a-z -]+)`)
 
-// takeLies returns the names of the lie counters in the liar's histories, and deletes the histories.
-func (c *cluster) takeLies() ([]string, error) {
+// listLies returns the names of the lie counters in the liar's histories.
+func (c *cluster) listLies() ([]string, error) {
 	var lies []string
 	err := visitFiles(c.getPath("liar"), func(_ string, content []byte) {
 		for _, match := range liePattern.FindAllSubmatch(content, -1) {
@@ -162,7 +162,7 @@ func (c *cluster) takeLies() ([]string, error) {
 		}
 	})
 	slices.Sort(lies)
-	return slices.Compact(lies), errors.Join(err, os.RemoveAll(c.getPath("liar")))
+	return slices.Compact(lies), err
 }
 
 func (c *cluster) startWorker(worker *node) error {

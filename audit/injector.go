@@ -30,6 +30,8 @@ type injector struct {
 	recorder *recorder
 	admin    *client.Client
 	random   *rand.Rand
+	// victimKey is the key whose commands the behavior censor drops.
+	victimKey certificate.PublicKey
 	// liarIndex is the only manager that may lie in the current epoch, as the threat model requires.
 	liarIndex int
 	// liar is the node that lies in the current step, if it has a behavior.
@@ -57,9 +59,9 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 		err = i.cluster.startManager(liar)
 	}
 	var readErr error
-	lie.Lies, readErr = i.cluster.takeLies()
+	lie.Lies, readErr = i.cluster.listLies()
 	i.endFault(lie)
-	if err := errors.Join(err, readErr); err != nil {
+	if err := errors.Join(err, readErr, os.RemoveAll(i.cluster.getPath("liar"))); err != nil {
 		return err
 	}
 	return i.waitForRecovery(ctx)
@@ -71,6 +73,11 @@ func (i *injector) runLiar(ctx context.Context) error {
 	}
 	if i.step.fault == "" {
 		sleepFor(ctx, lieDuration)
+		if i.step.behavior == behaviorCensor {
+			if err := waitUntil(ctx, i.checkCensoring); err != nil {
+				return err
+			}
+		}
 		return i.recorder.waitForReceipts(ctx)
 	}
 	sleepFor(ctx, lieDuration/4)
@@ -81,6 +88,15 @@ func (i *injector) runLiar(ctx context.Context) error {
 		return err
 	}
 	return i.recorder.waitForReceipts(ctx)
+}
+
+// checkCensoring fails until the liar has dropped a command, so that the victim's next result shows something.
+func (i *injector) checkCensoring() error {
+	lies, err := i.cluster.listLies()
+	if err == nil && !slices.ContainsFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, "censored commands") }) {
+		return fmt.Errorf("the liar has counted %q, expected censored commands", lies)
+	}
+	return err
 }
 
 // injectRejoin makes an honest manager rejoin during a lie. A liar that signs outside its log can rejoin after each of
@@ -136,8 +152,8 @@ func (i *injector) startManager(index int) error {
 	if i.step.behavior == "" || i.cluster.managers[index] != i.liar {
 		return i.cluster.startManager(i.cluster.managers[index])
 	}
-	if i.step.behavior == "censor" {
-		return i.cluster.startLiar(index, "censor:admin")
+	if i.step.behavior == behaviorCensor {
+		return i.cluster.startLiar(index, behaviorCensor+":"+i.victimKey.String())
 	}
 	return i.cluster.startLiar(index, i.step.behavior)
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/quorate/quorate/client"
 )
 
-const readerCount = 3
+const (
+	readerCount = 3
+	// victimSession is the index of the session that the behavior censor targets.
+	victimSession = 1
+)
 
 // sessionOptions lists the options of each client that sends commands throughout the load.
 var sessionOptions = [][]client.Option{
@@ -47,6 +51,8 @@ type run struct {
 	config   client.Config
 	admin    *client.Client
 	clients  []*client.Client
+	// victimKey is the key of the session that the behavior censor targets.
+	victimKey certificate.PublicKey
 }
 
 // recordRun starts a cluster, loads it while it injects faults, and returns the record.
@@ -131,6 +137,9 @@ func (r *run) dialSessions(ctx context.Context) ([]*client.Client, error) {
 				return nil, err
 			}
 		}
+		if index == victimSession {
+			r.victimKey = config.Key.Public()
+		}
 		session, err := r.dial(ctx, config, append([]client.Option{client.WithReadyTimeout(clientTimeout)}, options...)...)
 		if err != nil {
 			return nil, err
@@ -203,7 +212,9 @@ func (r *run) runLoad(ctx context.Context) error {
 
 // runSchedule stops at the first step from which the cluster does not recover, and records that as a failure.
 func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
-	faults := &injector{cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, liarIndex: random.IntN(certificate.ManagerCount)}
+	faults := &injector{
+		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, victimKey: r.victimKey, liarIndex: random.IntN(certificate.ManagerCount),
+	}
 	deadline := time.Now().Add(r.duration)
 	for isFirst := true; isFirst || time.Now().Before(deadline); isFirst = false {
 		for _, next := range drawRound(random, isFirst, r.filter) {

@@ -8,7 +8,7 @@ import (
 
 // behaviors lists the lies of docs/liar.md.
 var behaviors = []string{
-	"slow", "slow-unsuspected", "censor", "equivocate", "view-change-flood", "frame-peers", "withhold-block",
+	"slow", "slow-unsuspected", behaviorCensor, "equivocate", "view-change-flood", "frame-peers", "withhold-block",
 	"forge-commands", "forge-orders", "replay-orders", "forge-status", "drop-status", "stale-read", "forge-receipts",
 	"skew-clock", "silent",
 }
@@ -17,6 +17,7 @@ var behaviors = []string{
 var unloggedBehaviors = []string{"equivocate", "view-change-flood", "frame-peers", "forge-commands"}
 
 const (
+	behaviorCensor  = "censor"
 	faultReplace    = "replace"
 	faultLongOutage = "long-outage"
 )
