@@ -102,9 +102,10 @@ func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) er
 	stagedHash := staged.Hash()
 	complete := &api.CompleteReplacement{ManagerSetHash: stagedHash[:]}
 	return retryConflict(ctx, func() error {
-		// The recovery key is verified, so only a writer that meant to can cause this. It must not keep the old manager in.
+		// The recovery key is verified, so such a version was unreadable already, or its writer meant to cause this.
+		// It must not keep the old manager in.
 		count, err := c.reshareSecrets(ctx, r.RecoveryKey, staged, func(err error) {
-			r.Progress(fmt.Sprintf("warning: %v: its writer stored it malformed, and no new task can read it after the handover", err))
+			r.Progress(fmt.Sprintf("warning: %v, and no new task can read it after the handover", err))
 		})
 		if err != nil {
 			return err

@@ -99,6 +99,7 @@ func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey
 
 // splitSecrets returns an operation for each version that lacks shares for managers, and an error for those that
 // cannot be split. If onMalformed is not nil, it receives those errors instead, and the versions get void shares.
+// So does a superseded version, without an error: a new value is the only remedy, and it has one.
 func (c *Client) splitSecrets(
 	secrets []*api.SecretInfo, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error),
 ) ([]*api.Operation, error) {
@@ -106,7 +107,7 @@ func (c *Client) splitSecrets(
 	var failures []error
 	setHash := managers.Hash()
 	for _, info := range secrets {
-		for _, version := range info.Versions {
+		for index, version := range info.Versions {
 			if slices.ContainsFunc(version.ManagerSetHashes, func(hash []byte) bool { return bytes.Equal(hash, setHash[:]) }) {
 				continue
 			}
@@ -114,12 +115,14 @@ func (c *Client) splitSecrets(
 				return nil, err
 			}
 			shares, err := secret.Reshare(recoveryKey, info.Name, version, managers)
-			if err != nil && onMalformed == nil {
-				failures = append(failures, fmt.Errorf("%w: its writer stored it malformed, so remove it", err))
-				continue
-			}
 			if err != nil {
-				onMalformed(err)
+				err = fmt.Errorf("%w: it is malformed, or sealed to an earlier recovery key", err)
+				if onMalformed != nil {
+					onMalformed(err)
+				} else if index == len(info.Versions)-1 {
+					failures = append(failures, fmt.Errorf("%w, so update or remove it", err))
+					continue
+				}
 				shares = secret.CreateVoidShares(managers)
 			}
 			reshare := &api.ReshareSecret{Name: info.Name, Version: version.Version, Shares: shares, Digest: version.Digest}

@@ -91,5 +91,5 @@ the demo now read the event trail.
   keys is part of the safety argument, so key directories must not be backed up.
 - A join token's holder chooses the worker's name and capacity, and so can attract tasks and their secrets. Only labels are safe to
   constrain on.
-- The recovery key cannot be changed, and a restore keeps it. Its theft needs a new cluster.
+- The recovery key cannot be changed in a running cluster. Its theft needs a restore with a new one, and new secret values.
 - A restore makes the restoring key the administrator. After the theft of that key, restoring with it would let the thief back in.

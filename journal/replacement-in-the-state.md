@@ -49,5 +49,5 @@ not do, since the liar could be one of them, and two honest managers would then 
 ## Restore
 
 A restore keeps the workload, the secrets and the operators below `admin`. It drops the administrators, since a restore may
-follow a takeover, and refuses the old managers' keys. It refuses another recovery key while secrets exist, because none
-of them could be reshared.
+follow a takeover, and refuses the old managers' keys. At first it refused another recovery key while secrets existed, because none
+of them could be reshared. That left no way out of a [stolen or lost key](protocol-and-security-review.md#third-review).

@@ -5,6 +5,7 @@
 package bootstrap
 
 import (
+	"crypto/hpke"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -78,22 +79,34 @@ func validateManagers(managers []*api.Manager) error {
 // CreateCluster generates an administrator key and a recovery key for a new cluster of managers, and writes the
 // administrator's files to directory. It overwrites nothing.
 func CreateCluster(directory, adminName string, managers []*api.Manager) (*certificate.Trust, error) {
-	recoveryKey, err := secret.GenerateSealingKey()
-	if err != nil {
-		return nil, err
+	return createAdminDirectory(directory, adminName, certificate.GenerateKey(), managers, nil, nil)
+}
+
+// createAdminDirectory defines a cluster and writes the administrator's files. If recoveryPublicKey is nil, it
+// generates a recovery key and writes that too.
+func createAdminDirectory(
+	directory, adminName string, adminKey *certificate.PrivateKey, managers []*api.Manager, recoveryPublicKey, restoredDigest []byte,
+) (trust *certificate.Trust, err error) {
+	fileNames := []string{AdminConfigFile, TrustFile}
+	var generatedKey hpke.PrivateKey
+	if recoveryPublicKey == nil {
+		if generatedKey, err = secret.GenerateSealingKey(); err != nil {
+			return nil, err
+		}
+		recoveryPublicKey, fileNames = generatedKey.PublicKey().Bytes(), append(fileNames, RecoveryKeyFile)
 	}
-	adminKey := certificate.GenerateKey()
 	adminPublicKey := adminKey.Public()
 	admin := &api.Administrator{Name: adminName, Key: adminPublicKey[:]}
-	trust, err := NewTrust(managers, admin, recoveryKey.PublicKey().Bytes(), nil)
-	if err != nil {
+	if trust, err = NewTrust(managers, admin, recoveryPublicKey, restoredDigest); err != nil {
 		return nil, err
 	}
-	if err := PrepareDirectory(directory, AdminConfigFile, RecoveryKeyFile, TrustFile); err != nil {
+	if err := PrepareDirectory(directory, fileNames...); err != nil {
 		return nil, err
 	}
-	if err := SaveRecoveryKey(filepath.Join(directory, RecoveryKeyFile), recoveryKey); err != nil {
-		return nil, err
+	if generatedKey != nil {
+		if err := SaveRecoveryKey(filepath.Join(directory, RecoveryKeyFile), generatedKey); err != nil {
+			return nil, err
+		}
 	}
 	return trust, saveAdminFiles(directory, adminName, adminKey, trust)
 }

@@ -32,32 +32,34 @@ func VerifyBackup(path string, snapshot io.Writer) (*client.BackupInfo, error) {
 	return info, nil
 }
 
-// CreateRestoredCluster defines a new cluster of managers that starts from backup, with the old cluster's recovery key
-// and with admin as an administrator. It writes the administrator's files to directory and returns the new
-// configuration. If directory already holds that cluster, it returns the existing configuration.
-func CreateRestoredCluster(directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager) (client.Config, error) {
-	configPath := filepath.Join(directory, AdminConfigFile)
+// CreateRestoredCluster defines a new cluster of managers that starts from backup, with admin as an administrator. It
+// writes the administrator's files to directory and returns the new configuration. If directory already holds that
+// cluster, it returns the existing configuration.
+//
+// With replacesRecoveryKey it generates a recovery key, which opens none of the backup's secrets. Otherwise the old
+// cluster's key stays.
+func CreateRestoredCluster(
+	directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager, replacesRecoveryKey bool,
+) (client.Config, error) {
+	configPath, recoveryKey := filepath.Join(directory, AdminConfigFile), backup.Trust.Genesis().RecoveryKey
 	existing, err := client.LoadConfig(configPath)
 	if err == nil {
 		genesis := existing.Trust.Genesis()
 		if !bytes.Equal(genesis.RestoredSnapshotDigest, backup.Digest[:]) || !slices.EqualFunc(genesis.Managers.Managers, managers, (*api.Manager).EqualVT) {
 			return client.Config{}, fmt.Errorf("%s belongs to another cluster and is not overwritten", configPath)
 		}
+		if bytes.Equal(genesis.RecoveryKey, recoveryKey) == replacesRecoveryKey {
+			return client.Config{}, fmt.Errorf("%s belongs to a restore with another choice of recovery key and is not overwritten", configPath)
+		}
 		return existing, nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return client.Config{}, err
 	}
-	adminKey := admin.Key.Public()
-	administrator := &api.Administrator{Name: admin.Name, Key: adminKey[:]}
-	trust, err := NewTrust(managers, administrator, backup.Trust.Genesis().RecoveryKey, backup.Digest[:])
-	if err != nil {
-		return client.Config{}, err
+	if replacesRecoveryKey {
+		recoveryKey = nil
 	}
-	if err := PrepareDirectory(directory, TrustFile); err != nil {
-		return client.Config{}, err
-	}
-	if err := saveAdminFiles(directory, admin.Name, admin.Key, trust); err != nil {
+	if _, err := createAdminDirectory(directory, admin.Name, admin.Key, managers, recoveryKey, backup.Digest[:]); err != nil {
 		return client.Config{}, err
 	}
 	return client.LoadConfig(configPath)

@@ -3,14 +3,18 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/hpke"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/docker/go-units"
 	"github.com/spf13/cobra"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
@@ -111,16 +115,20 @@ func (a *app) newBackupRestoreCommand() *cobra.Command {
 		Short: "Restore a backup onto four new managers",
 		Long: "Restore a backup onto four new managers, with the old cluster's administrator configuration and recovery key.\n" +
 			"It defines a cluster with a new identity, waits until its managers run, and gives them shares of every secret.\n" +
+			"With --new-recovery-key it needs no recovery key, and each secret is unreadable until it gets a new value.\n" +
 			"Run it again with the same arguments to resume.",
 		Args: cobra.ExactArgs(1),
 	}
 	loadIdentities, verify := addIdentityFlag(command), addSignerFlag(command)
 	flags := command.Flags()
 	recoveryKeyPath := flags.String("recovery-key", "", "the old cluster's recovery key `file`, which stays the recovery key")
+	replacesRecoveryKey := flags.Bool("new-recovery-key", false, "for a stolen or lost recovery key: generate a new one, and restore no secret's value")
 	directory := flags.StringP("output-dir", "o", "", "`directory` for the new cluster's configuration and trust file")
 	detach := flags.BoolP("detach", "d", false, "only write those files; secrets stay unreadable until a run without --detach")
 	waitTimeout := addWaitTimeoutFlag(command, "the wait for the new managers")
-	requireFlags(command, "recovery-key", "output-dir")
+	requireFlags(command, "output-dir")
+	command.MarkFlagsOneRequired("recovery-key", "new-recovery-key")
+	command.MarkFlagsMutuallyExclusive("recovery-key", "new-recovery-key")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		oldConfig, err := a.loadConfig()
 		if err != nil {
@@ -128,16 +136,25 @@ func (a *app) newBackupRestoreCommand() *cobra.Command {
 		}
 		info, verifyErr := verify(paths[0], oldConfig)
 		identities, identityErr := loadIdentities()
-		recoveryKey, keyErr := bootstrap.LoadRecoveryKey(*recoveryKeyPath, oldConfig.Trust)
+		var recoveryKey hpke.PrivateKey
+		var keyErr error
+		if !*replacesRecoveryKey {
+			recoveryKey, keyErr = bootstrap.LoadRecoveryKey(*recoveryKeyPath, oldConfig.Trust)
+		}
 		if err := cmp.Or(verifyErr, identityErr, keyErr); err != nil {
 			return err
 		}
-		config, err := bootstrap.CreateRestoredCluster(*directory, oldConfig, info, identities)
+		config, err := bootstrap.CreateRestoredCluster(*directory, oldConfig, info, identities, *replacesRecoveryKey)
 		if err != nil {
 			return err
 		}
 		trustPath := filepath.Join(*directory, bootstrap.TrustFile)
 		document := object{"cluster_id": config.Trust.ClusterID(), "config": config.Path, "trust": trustPath, "complete": !*detach}
+		if *replacesRecoveryKey {
+			path := filepath.Join(*directory, bootstrap.RecoveryKeyFile)
+			document["recovery_key"] = path
+			printLine(a.stderr, "The new recovery key is %s: store it offline.", path)
+		}
 		instruction := fmt.Sprintf("Copy %s and %s to each new manager, run `quorate manager init %s --backup %s` there, and start it.",
 			trustPath, paths[0], bootstrap.TrustFile, filepath.Base(paths[0]))
 		if *detach {
@@ -152,14 +169,35 @@ func (a *app) newBackupRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer s.client.Close()
-		count, err := s.client.ReshareSecrets(ctx, recoveryKey)
+		summary, err := restoreSecrets(ctx, s.client, recoveryKey, document)
 		if err != nil {
 			return fmt.Errorf("the restore is incomplete, and the same command resumes it: %w", err)
 		}
-		document["reshared_secret_versions"] = count
 		return a.printLines(document,
-			fmt.Sprintf("Restored as cluster %s, with new shares of %d secret versions. The administrator's configuration is %s.", config.Trust.ClusterID(), count, config.Path),
+			fmt.Sprintf("Restored as cluster %s. The administrator's configuration is %s.", config.Trust.ClusterID(), config.Path), summary,
 			fmt.Sprintf("Restart each worker with `--trust %s`; it keeps its tasks.", bootstrap.TrustFile))
 	}
 	return command
+}
+
+// restoreSecrets reshares the secrets or, if recoveryKey is nil, finds those that need a new value. It adds the outcome
+// to document, and returns it as a sentence.
+func restoreSecrets(ctx context.Context, c *client.Client, recoveryKey hpke.PrivateKey, document object) (string, error) {
+	if recoveryKey != nil {
+		count, err := c.ReshareSecrets(ctx, recoveryKey)
+		document["reshared_secret_versions"] = count
+		return fmt.Sprintf("The managers have new shares of %d secret versions.", count), err
+	}
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
+	names := []string{}
+	for _, info := range result.GetSecrets() {
+		if !slices.ContainsFunc(info.Versions, func(version *api.SecretVersionInfo) bool { return len(version.ManagerSetHashes) > 0 }) {
+			names = append(names, info.Name)
+		}
+	}
+	document["unreadable_secrets"] = names
+	if len(names) == 0 {
+		return "No secret needs a new value.", err
+	}
+	return "No task can start with these secrets until `quorate secret update` gives them new values: " + strings.Join(names, ", "), err
 }

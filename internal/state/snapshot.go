@@ -113,7 +113,7 @@ func (s *State) rebuildIndexes() (err error) {
 //
 // Services, tasks, workers, secrets, events and operators below the role admin are kept. Managers and
 // administrators come from the genesis. Sessions, join tokens, unconfirmed claims and secret shares are dropped:
-// the administrator reshares the secrets with the recovery key.
+// the administrator reshares the secrets with the recovery key or, if the genesis has a new one, gives them new values.
 func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	genesis, hasher := trust.Genesis(), sha256.New()
 	old, err := ReadSnapshot(io.TeeReader(backup, hasher))
@@ -122,9 +122,6 @@ func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	}
 	if digest := hasher.Sum(nil); !bytes.Equal(digest, genesis.RestoredSnapshotDigest) {
 		return nil, fmt.Errorf("the backup snapshot has digest %x, and the genesis names %x", digest, genesis.RestoredSnapshotDigest)
-	}
-	if old.secrets.Len() > 0 && !bytes.Equal(old.membership.RecoveryKey, genesis.RecoveryKey) {
-		return nil, fmt.Errorf("the backup's secrets are sealed to recovery key %x, and the genesis has %x", old.membership.RecoveryKey, genesis.RecoveryKey)
 	}
 	s := old.fork()
 	s.header.Height = 0

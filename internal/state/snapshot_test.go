@@ -42,7 +42,6 @@ func TestRestoreStartsANewClusterWithTheSameWorkload(t *testing.T) {
 	genesis.RestoredSnapshotDigest = digest[:]
 	for messagePart, mutate := range map[string]func(*api.Genesis){
 		"the genesis names":    func(genesis *api.Genesis) { genesis.RestoredSnapshotDigest[0]++ },
-		"recovery key":         func(genesis *api.Genesis) { genesis.RecoveryKey[0]++ },
 		"a manager of epoch 2": func(genesis *api.Genesis) { genesis.Managers.Managers[0] = deriveManager("m0", 2) },
 		`worker "w0"`:          func(genesis *api.Genesis) { genesis.Administrators[0].Key = derivePublicKey("w0") },
 	} {
