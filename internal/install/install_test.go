@@ -44,6 +44,10 @@ func TestPackageRunsMainJob(t *testing.T) {
 	for _, component := range []string{"manager", "worker"} {
 		checkUnit(outside, filepath.Join(root, "lib/systemd/system", "quorate-"+component+".service"), binaryPath)
 	}
+	if _, err := exec.LookPath("systemd-analyze"); err == nil {
+		// The worker's unit has no such sandbox, because its tasks would inherit it.
+		outside.runProgram("systemd-analyze", "security", "--offline=true", "--threshold=20", "root/lib/systemd/system/quorate-manager.service")
+	}
 	outside.runProgram("grep", "-qx", "KillMode=process", "root/lib/systemd/system/quorate-worker.service")
 	runMainJob(t, binaryPath)
 }
