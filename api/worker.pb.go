@@ -162,7 +162,8 @@ type Order struct {
 	Assignment  []byte             `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	Path        *MerkleProof       `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Certificate *CommitCertificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// The encoded TaskSpecs of the assignment that the previous order on this stream did not refer to.
+	// The encoded TaskSpecs of the tasks above WorkerStatus.last_started_task_id, except those that the stream has
+	// carried and that each order since has referred to.
 	Specs         [][]byte `protobuf:"bytes,4,rep,name=specs,proto3" json:"specs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -226,20 +227,103 @@ func (x *Order) GetSpecs() [][]byte {
 	return nil
 }
 
+// OrderDelta is an Order, expressed against the previous order on the stream. Package orderdelta defines the patches.
+// The worker rebuilds the Order and then verifies it like any other.
+type OrderDelta struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	AssignmentPatch []byte                 `protobuf:"bytes,1,opt,name=assignment_patch,json=assignmentPatch,proto3" json:"assignment_patch,omitempty"`
+	// Patches MerkleProof.siblings. The index stays.
+	SiblingsPatch   []byte       `protobuf:"bytes,2,opt,name=siblings_patch,json=siblingsPatch,proto3" json:"siblings_patch,omitempty"`
+	CheckpointPatch []byte       `protobuf:"bytes,3,opt,name=checkpoint_patch,json=checkpointPatch,proto3" json:"checkpoint_patch,omitempty"`
+	Signatures      []*Signature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Specs           [][]byte     `protobuf:"bytes,5,rep,name=specs,proto3" json:"specs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OrderDelta) Reset() {
+	*x = OrderDelta{}
+	mi := &file_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderDelta) ProtoMessage() {}
+
+func (x *OrderDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderDelta.ProtoReflect.Descriptor instead.
+func (*OrderDelta) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OrderDelta) GetAssignmentPatch() []byte {
+	if x != nil {
+		return x.AssignmentPatch
+	}
+	return nil
+}
+
+func (x *OrderDelta) GetSiblingsPatch() []byte {
+	if x != nil {
+		return x.SiblingsPatch
+	}
+	return nil
+}
+
+func (x *OrderDelta) GetCheckpointPatch() []byte {
+	if x != nil {
+		return x.CheckpointPatch
+	}
+	return nil
+}
+
+func (x *OrderDelta) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *OrderDelta) GetSpecs() [][]byte {
+	if x != nil {
+		return x.Specs
+	}
+	return nil
+}
+
 // WorkerRequest is a message from a worker. Any combination of fields may be set.
 type WorkerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heartbeat     *Heartbeat             `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Status        *WorkerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Secret        *SecretRequest         `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
-	Relay         *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeat *Heartbeat             `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Status    *WorkerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Secret    *SecretRequest         `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	Relay     *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Set in the first request of a stream by a worker that handles order_delta and probe.
+	SupportsDeltasAndProbes bool `protobuf:"varint,5,opt,name=supports_deltas_and_probes,json=supportsDeltasAndProbes,proto3" json:"supports_deltas_and_probes,omitempty"`
+	// Echoes WorkerResponse.probe.
+	ProbeReply    uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerRequest) Reset() {
 	*x = WorkerRequest{}
-	mi := &file_worker_proto_msgTypes[3]
+	mi := &file_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +335,7 @@ func (x *WorkerRequest) String() string {
 func (*WorkerRequest) ProtoMessage() {}
 
 func (x *WorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[3]
+	mi := &file_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +348,7 @@ func (x *WorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRequest.ProtoReflect.Descriptor instead.
 func (*WorkerRequest) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{3}
+	return file_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerRequest) GetHeartbeat() *Heartbeat {
@@ -295,6 +379,20 @@ func (x *WorkerRequest) GetRelay() *RelayMessage {
 	return nil
 }
 
+func (x *WorkerRequest) GetSupportsDeltasAndProbes() bool {
+	if x != nil {
+		return x.SupportsDeltasAndProbes
+	}
+	return false
+}
+
+func (x *WorkerRequest) GetProbeReply() uint64 {
+	if x != nil {
+		return x.ProbeReply
+	}
+	return 0
+}
+
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
 type WorkerResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -303,14 +401,18 @@ type WorkerResponse struct {
 	Secret    *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	Relay     *RelayMessage          `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Shares of secrets that the new tasks of order use. A worker requests those that are missing.
-	Shares        []*PushedShare `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	Shares []*PushedShare `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	// Replaces order.
+	OrderDelta *OrderDelta `protobuf:"bytes,6,opt,name=order_delta,json=orderDelta,proto3" json:"order_delta,omitempty"`
+	// If not zero, the worker echoes it at once, with or without a lease. It measures the manager's link.
+	Probe         uint64 `protobuf:"fixed64,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerResponse) Reset() {
 	*x = WorkerResponse{}
-	mi := &file_worker_proto_msgTypes[4]
+	mi := &file_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +424,7 @@ func (x *WorkerResponse) String() string {
 func (*WorkerResponse) ProtoMessage() {}
 
 func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[4]
+	mi := &file_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +437,7 @@ func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerResponse.ProtoReflect.Descriptor instead.
 func (*WorkerResponse) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{4}
+	return file_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerResponse) GetHeartbeat() *HeartbeatReply {
@@ -373,19 +475,39 @@ func (x *WorkerResponse) GetShares() []*PushedShare {
 	return nil
 }
 
+func (x *WorkerResponse) GetOrderDelta() *OrderDelta {
+	if x != nil {
+		return x.OrderDelta
+	}
+	return nil
+}
+
+func (x *WorkerResponse) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
 // Heartbeat shows that the worker is up, and asks for a lease.
 type Heartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Asks for the read wait, and for an order with all its specs in the same response as the reply.
-	Read          bool `protobuf:"varint,2,opt,name=read,proto3" json:"read,omitempty"`
+	// Asks for the read wait, and for an order in the same response as the reply. Only a worker without
+	// supports_deltas_and_probes gets all specs again.
+	Read bool `protobuf:"varint,2,opt,name=read,proto3" json:"read,omitempty"`
+	// How long the last reply on this stream took, or how long the worker has been waiting for one if that is longer.
+	ReplyDelayMs uint32 `protobuf:"varint,3,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
+	// Set with read by a worker that holds a lease and only lacks an order. The manager may then reply at once, and push
+	// the order when its link allows.
+	AcceptsPush   bool `protobuf:"varint,4,opt,name=accepts_push,json=acceptsPush,proto3" json:"accepts_push,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +519,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +532,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{5}
+	return file_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -423,6 +545,20 @@ func (x *Heartbeat) GetNumber() uint64 {
 func (x *Heartbeat) GetRead() bool {
 	if x != nil {
 		return x.Read
+	}
+	return false
+}
+
+func (x *Heartbeat) GetReplyDelayMs() uint32 {
+	if x != nil {
+		return x.ReplyDelayMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAcceptsPush() bool {
+	if x != nil {
+		return x.AcceptsPush
 	}
 	return false
 }
@@ -441,7 +577,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +589,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +602,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{6}
+	return file_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatReply) GetNumber() uint64 {
@@ -507,13 +643,17 @@ type WorkerStatus struct {
 	// that says started has been sent on this stream, here or earlier; otherwise managers report it as exited.
 	ChangeCounter uint64      `protobuf:"varint,2,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
 	Facts         []*TaskFact `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if no task of that assignment waits for its start. The worker then needs no other copy of the order.
+	HasStartedAll bool `protobuf:"varint,4,opt,name=has_started_all,json=hasStartedAll,proto3" json:"has_started_all,omitempty"`
+	// Every assigned task up to this ID has been started, so the worker needs neither its spec nor its secrets.
+	LastStartedTaskId uint64 `protobuf:"varint,5,opt,name=last_started_task_id,json=lastStartedTaskId,proto3" json:"last_started_task_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +665,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +678,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{7}
+	return file_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkerStatus) GetComplete() bool {
@@ -562,6 +702,20 @@ func (x *WorkerStatus) GetFacts() []*TaskFact {
 	return nil
 }
 
+func (x *WorkerStatus) GetHasStartedAll() bool {
+	if x != nil {
+		return x.HasStartedAll
+	}
+	return false
+}
+
+func (x *WorkerStatus) GetLastStartedTaskId() uint64 {
+	if x != nil {
+		return x.LastStartedTaskId
+	}
+	return 0
+}
+
 // SecretRequest asks for a manager's share of a secret that an assigned task uses.
 type SecretRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +728,7 @@ type SecretRequest struct {
 
 func (x *SecretRequest) Reset() {
 	*x = SecretRequest{}
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +740,7 @@ func (x *SecretRequest) String() string {
 func (*SecretRequest) ProtoMessage() {}
 
 func (x *SecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +753,7 @@ func (x *SecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRequest.ProtoReflect.Descriptor instead.
 func (*SecretRequest) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8}
+	return file_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SecretRequest) GetId() uint64 {
@@ -636,7 +790,7 @@ type SecretReply struct {
 
 func (x *SecretReply) Reset() {
 	*x = SecretReply{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +802,7 @@ func (x *SecretReply) String() string {
 func (*SecretReply) ProtoMessage() {}
 
 func (x *SecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +815,7 @@ func (x *SecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReply.ProtoReflect.Descriptor instead.
 func (*SecretReply) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SecretReply) GetId() uint64 {
@@ -705,7 +859,7 @@ type PushedShare struct {
 
 func (x *PushedShare) Reset() {
 	*x = PushedShare{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +871,7 @@ func (x *PushedShare) String() string {
 func (*PushedShare) ProtoMessage() {}
 
 func (x *PushedShare) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +884,7 @@ func (x *PushedShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushedShare.ProtoReflect.Descriptor instead.
 func (*PushedShare) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PushedShare) GetName() string {
@@ -775,7 +929,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +941,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +954,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayMessage) GetId() uint64 {
@@ -855,30 +1009,49 @@ const file_worker_proto_rawDesc = "" +
 	"assignment\x12+\n" +
 	"\x04path\x18\x02 \x01(\v2\x17.quorate.v1.MerkleProofR\x04path\x12?\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12\x14\n" +
-	"\x05specs\x18\x04 \x03(\fR\x05specs\"\xd9\x01\n" +
+	"\x05specs\x18\x04 \x03(\fR\x05specs\"\xd6\x01\n" +
+	"\n" +
+	"OrderDelta\x12)\n" +
+	"\x10assignment_patch\x18\x01 \x01(\fR\x0fassignmentPatch\x12%\n" +
+	"\x0esiblings_patch\x18\x02 \x01(\fR\rsiblingsPatch\x12)\n" +
+	"\x10checkpoint_patch\x18\x03 \x01(\fR\x0fcheckpointPatch\x125\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
+	"signatures\x12\x14\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xb7\x02\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
 	"\x06secret\x18\x03 \x01(\v2\x19.quorate.v1.SecretRequestR\x06secret\x12.\n" +
-	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\"\x85\x02\n" +
+	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x12;\n" +
+	"\x1asupports_deltas_and_probes\x18\x05 \x01(\bR\x17supportsDeltasAndProbes\x12\x1f\n" +
+	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
+	"probeReply\"\xd4\x02\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
 	"\x05order\x18\x02 \x01(\v2\x11.quorate.v1.OrderR\x05order\x12/\n" +
 	"\x06secret\x18\x03 \x01(\v2\x17.quorate.v1.SecretReplyR\x06secret\x12.\n" +
 	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x12/\n" +
-	"\x06shares\x18\x05 \x03(\v2\x17.quorate.v1.PushedShareR\x06shares\"7\n" +
+	"\x06shares\x18\x05 \x03(\v2\x17.quorate.v1.PushedShareR\x06shares\x127\n" +
+	"\vorder_delta\x18\x06 \x01(\v2\x16.quorate.v1.OrderDeltaR\n" +
+	"orderDelta\x12\x14\n" +
+	"\x05probe\x18\a \x01(\x06R\x05probe\"\x80\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04read\x18\x02 \x01(\bR\x04read\"\x80\x01\n" +
+	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
+	"\x0ereply_delay_ms\x18\x03 \x01(\rR\freplyDelayMs\x12!\n" +
+	"\faccepts_push\x18\x04 \x01(\bR\vacceptsPush\"\x80\x01\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0echange_counter\x18\x03 \x01(\x04R\rchangeCounter\x12\x19\n" +
-	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\"}\n" +
+	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\"\xd6\x01\n" +
 	"\fWorkerStatus\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12*\n" +
-	"\x05facts\x18\x03 \x03(\v2\x14.quorate.v1.TaskFactR\x05facts\"M\n" +
+	"\x05facts\x18\x03 \x03(\v2\x14.quorate.v1.TaskFactR\x05facts\x12&\n" +
+	"\x0fhas_started_all\x18\x04 \x01(\bR\rhasStartedAll\x12/\n" +
+	"\x14last_started_task_id\x18\x05 \x01(\x04R\x11lastStartedTaskId\"M\n" +
 	"\rSecretRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -911,46 +1084,50 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_worker_proto_goTypes = []any{
 	(*Assignment)(nil),        // 0: quorate.v1.Assignment
 	(*AssignedTask)(nil),      // 1: quorate.v1.AssignedTask
 	(*Order)(nil),             // 2: quorate.v1.Order
-	(*WorkerRequest)(nil),     // 3: quorate.v1.WorkerRequest
-	(*WorkerResponse)(nil),    // 4: quorate.v1.WorkerResponse
-	(*Heartbeat)(nil),         // 5: quorate.v1.Heartbeat
-	(*HeartbeatReply)(nil),    // 6: quorate.v1.HeartbeatReply
-	(*WorkerStatus)(nil),      // 7: quorate.v1.WorkerStatus
-	(*SecretRequest)(nil),     // 8: quorate.v1.SecretRequest
-	(*SecretReply)(nil),       // 9: quorate.v1.SecretReply
-	(*PushedShare)(nil),       // 10: quorate.v1.PushedShare
-	(*RelayMessage)(nil),      // 11: quorate.v1.RelayMessage
-	(*MerkleProof)(nil),       // 12: quorate.v1.MerkleProof
-	(*CommitCertificate)(nil), // 13: quorate.v1.CommitCertificate
-	(*TaskFact)(nil),          // 14: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 15: quorate.v1.SecretPayload
+	(*OrderDelta)(nil),        // 3: quorate.v1.OrderDelta
+	(*WorkerRequest)(nil),     // 4: quorate.v1.WorkerRequest
+	(*WorkerResponse)(nil),    // 5: quorate.v1.WorkerResponse
+	(*Heartbeat)(nil),         // 6: quorate.v1.Heartbeat
+	(*HeartbeatReply)(nil),    // 7: quorate.v1.HeartbeatReply
+	(*WorkerStatus)(nil),      // 8: quorate.v1.WorkerStatus
+	(*SecretRequest)(nil),     // 9: quorate.v1.SecretRequest
+	(*SecretReply)(nil),       // 10: quorate.v1.SecretReply
+	(*PushedShare)(nil),       // 11: quorate.v1.PushedShare
+	(*RelayMessage)(nil),      // 12: quorate.v1.RelayMessage
+	(*MerkleProof)(nil),       // 13: quorate.v1.MerkleProof
+	(*CommitCertificate)(nil), // 14: quorate.v1.CommitCertificate
+	(*Signature)(nil),         // 15: quorate.v1.Signature
+	(*TaskFact)(nil),          // 16: quorate.v1.TaskFact
+	(*SecretPayload)(nil),     // 17: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
-	12, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
-	13, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
-	5,  // 3: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	7,  // 4: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	8,  // 5: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	11, // 6: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	6,  // 7: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 8: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
-	9,  // 9: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	11, // 10: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	10, // 11: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	14, // 12: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	15, // 13: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	15, // 14: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
+	14, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
+	15, // 3: quorate.v1.OrderDelta.signatures:type_name -> quorate.v1.Signature
+	6,  // 4: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	8,  // 5: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	9,  // 6: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	12, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	7,  // 8: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 9: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
+	10, // 10: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	12, // 11: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	11, // 12: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 13: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
+	16, // 14: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	17, // 15: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	17, // 16: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -967,7 +1144,7 @@ func file_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -104,6 +105,53 @@ func (m *Order) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *OrderDelta) CloneVT() *OrderDelta {
+	if m == nil {
+		return (*OrderDelta)(nil)
+	}
+	r := new(OrderDelta)
+	if rhs := m.AssignmentPatch; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AssignmentPatch = tmpBytes
+	}
+	if rhs := m.SiblingsPatch; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SiblingsPatch = tmpBytes
+	}
+	if rhs := m.CheckpointPatch; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CheckpointPatch = tmpBytes
+	}
+	if rhs := m.Signatures; rhs != nil {
+		tmpContainer := make([]*Signature, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Signatures = tmpContainer
+	}
+	if rhs := m.Specs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Specs = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OrderDelta) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	if m == nil {
 		return (*WorkerRequest)(nil)
@@ -113,6 +161,8 @@ func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	r.Status = m.Status.CloneVT()
 	r.Secret = m.Secret.CloneVT()
 	r.Relay = m.Relay.CloneVT()
+	r.SupportsDeltasAndProbes = m.SupportsDeltasAndProbes
+	r.ProbeReply = m.ProbeReply
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -133,6 +183,8 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 	r.Order = m.Order.CloneVT()
 	r.Secret = m.Secret.CloneVT()
 	r.Relay = m.Relay.CloneVT()
+	r.OrderDelta = m.OrderDelta.CloneVT()
+	r.Probe = m.Probe
 	if rhs := m.Shares; rhs != nil {
 		tmpContainer := make([]*PushedShare, len(rhs))
 		for k, v := range rhs {
@@ -158,6 +210,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.Number = m.Number
 	r.Read = m.Read
+	r.ReplyDelayMs = m.ReplyDelayMs
+	r.AcceptsPush = m.AcceptsPush
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -196,6 +250,8 @@ func (m *WorkerStatus) CloneVT() *WorkerStatus {
 	r := new(WorkerStatus)
 	r.Complete = m.Complete
 	r.ChangeCounter = m.ChangeCounter
+	r.HasStartedAll = m.HasStartedAll
+	r.LastStartedTaskId = m.LastStartedTaskId
 	if rhs := m.Facts; rhs != nil {
 		tmpContainer := make([]*TaskFact, len(rhs))
 		for k, v := range rhs {
@@ -406,6 +462,57 @@ func (this *Order) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *OrderDelta) EqualVT(that *OrderDelta) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.AssignmentPatch) != string(that.AssignmentPatch) {
+		return false
+	}
+	if string(this.SiblingsPatch) != string(that.SiblingsPatch) {
+		return false
+	}
+	if string(this.CheckpointPatch) != string(that.CheckpointPatch) {
+		return false
+	}
+	if len(this.Signatures) != len(that.Signatures) {
+		return false
+	}
+	for i, vx := range this.Signatures {
+		vy := that.Signatures[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Signature{}
+			}
+			if q == nil {
+				q = &Signature{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Specs) != len(that.Specs) {
+		return false
+	}
+	for i, vx := range this.Specs {
+		vy := that.Specs[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OrderDelta) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OrderDelta)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 	if this == that {
 		return true
@@ -422,6 +529,12 @@ func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 		return false
 	}
 	if !this.Relay.EqualVT(that.Relay) {
+		return false
+	}
+	if this.SupportsDeltasAndProbes != that.SupportsDeltasAndProbes {
+		return false
+	}
+	if this.ProbeReply != that.ProbeReply {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -469,6 +582,12 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 			}
 		}
 	}
+	if !this.OrderDelta.EqualVT(that.OrderDelta) {
+		return false
+	}
+	if this.Probe != that.Probe {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -489,6 +608,12 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.Read != that.Read {
+		return false
+	}
+	if this.ReplyDelayMs != that.ReplyDelayMs {
+		return false
+	}
+	if this.AcceptsPush != that.AcceptsPush {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -557,6 +682,12 @@ func (this *WorkerStatus) EqualVT(that *WorkerStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.HasStartedAll != that.HasStartedAll {
+		return false
+	}
+	if this.LastStartedTaskId != that.LastStartedTaskId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -860,6 +991,81 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *OrderDelta) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OrderDelta) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OrderDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Specs) > 0 {
+		for iNdEx := len(m.Specs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Specs[iNdEx])
+			copy(dAtA[i:], m.Specs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Specs[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if len(m.Signatures) > 0 {
+		for iNdEx := len(m.Signatures) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Signatures[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.CheckpointPatch) > 0 {
+		i -= len(m.CheckpointPatch)
+		copy(dAtA[i:], m.CheckpointPatch)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckpointPatch)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.SiblingsPatch) > 0 {
+		i -= len(m.SiblingsPatch)
+		copy(dAtA[i:], m.SiblingsPatch)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SiblingsPatch)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.AssignmentPatch) > 0 {
+		i -= len(m.AssignmentPatch)
+		copy(dAtA[i:], m.AssignmentPatch)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AssignmentPatch)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *WorkerRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -889,6 +1095,22 @@ func (m *WorkerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProbeReply != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProbeReply))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.SupportsDeltasAndProbes {
+		i--
+		if m.SupportsDeltasAndProbes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Relay != nil {
 		size, err := m.Relay.MarshalToSizedBufferVT(dAtA[:i])
@@ -962,6 +1184,22 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Probe != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Probe))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.OrderDelta != nil {
+		size, err := m.OrderDelta.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.Shares) > 0 {
 		for iNdEx := len(m.Shares) - 1; iNdEx >= 0; iNdEx-- {
@@ -1047,6 +1285,21 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsPush {
+		i--
+		if m.AcceptsPush {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ReplyDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyDelayMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Read {
 		i--
@@ -1148,6 +1401,21 @@ func (m *WorkerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastStartedTaskId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastStartedTaskId))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.HasStartedAll {
+		i--
+		if m.HasStartedAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Facts) > 0 {
 		for iNdEx := len(m.Facts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1487,6 +1755,40 @@ func (m *Order) SizeVT() (n int) {
 	return n
 }
 
+func (m *OrderDelta) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.AssignmentPatch)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.SiblingsPatch)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.CheckpointPatch)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Signatures) > 0 {
+		for _, e := range m.Signatures {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Specs) > 0 {
+		for _, b := range m.Specs {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *WorkerRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1508,6 +1810,12 @@ func (m *WorkerRequest) SizeVT() (n int) {
 	if m.Relay != nil {
 		l = m.Relay.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupportsDeltasAndProbes {
+		n += 2
+	}
+	if m.ProbeReply != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1541,6 +1849,13 @@ func (m *WorkerResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OrderDelta != nil {
+		l = m.OrderDelta.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Probe != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1555,6 +1870,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
 	if m.Read {
+		n += 2
+	}
+	if m.ReplyDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplyDelayMs))
+	}
+	if m.AcceptsPush {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1600,6 +1921,12 @@ func (m *WorkerStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasStartedAll {
+		n += 2
+	}
+	if m.LastStartedTaskId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastStartedTaskId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2182,6 +2509,225 @@ func (m *Order) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *OrderDelta) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OrderDelta: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OrderDelta: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignmentPatch", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AssignmentPatch = append(m.AssignmentPatch[:0], dAtA[iNdEx:postIndex]...)
+			if m.AssignmentPatch == nil {
+				m.AssignmentPatch = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiblingsPatch", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SiblingsPatch = append(m.SiblingsPatch[:0], dAtA[iNdEx:postIndex]...)
+			if m.SiblingsPatch == nil {
+				m.SiblingsPatch = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointPatch", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckpointPatch = append(m.CheckpointPatch[:0], dAtA[iNdEx:postIndex]...)
+			if m.CheckpointPatch == nil {
+				m.CheckpointPatch = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signatures", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signatures = append(m.Signatures, &Signature{})
+			if err := m.Signatures[len(m.Signatures)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Specs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Specs = append(m.Specs, make([]byte, postIndex-iNdEx))
+			copy(m.Specs[len(m.Specs)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -2355,6 +2901,36 @@ func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsDeltasAndProbes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsDeltasAndProbes = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeReply", wireType)
+			}
+			m.ProbeReply = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProbeReply = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2584,6 +3160,52 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OrderDelta == nil {
+				m.OrderDelta = &OrderDelta{}
+			}
+			if err := m.OrderDelta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+			}
+			m.Probe = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Probe = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2674,6 +3296,45 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Read = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyDelayMs", wireType)
+			}
+			m.ReplyDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPush", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPush = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2925,6 +3586,45 @@ func (m *WorkerStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStartedAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStartedAll = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStartedTaskId", wireType)
+			}
+			m.LastStartedTaskId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastStartedTaskId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -171,7 +171,7 @@ var plantedBugs = []plantedBug{
 		test:        "internal/manager TestReadWaitsForTheCommitOfTheLastVote",
 	},
 	{
-		name: "no read wait for an assignment", file: "internal/manager/worker_stream.go",
+		name: "no read wait for an assignment", file: "internal/manager/orders.go",
 		original:    "_, err := m.waitForRead(ctx); err != nil",
 		replacement: "err := ctx.Err(); err != nil",
 		test:        "internal/manager TestAssignmentReadWaitsForTheCommitOfTheLastVote",

@@ -50,13 +50,15 @@ const (
 
 	// A worker stream is read no faster than this many messages a second.
 	workerMessagesPerSecond = 500
-	// Pushes wait while 1/orderWindowDivisor of the workers, and at least minOrderWindow, have an unacknowledged order.
-	// That bounds the queue on the manager's link, and a lost region, a quarter of the fleet, does not fill the window.
-	orderWindowDivisor = 3
-	minOrderWindow     = 2048
-	// A window that stays full for stalledWindowTimeout admits stalledWindowBatch more workers.
-	stalledWindowTimeout = 100 * time.Millisecond
-	stalledWindowBatch   = 256
+	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
+	freeBytesPerOrderGoroutine = 256 << 10
+	// A heartbeat reply that takes lateReplyDelay is late. The manager's link counts as overloaded if two workers, and
+	// 1/lateWorkerDivisor of the fleet, have reported a late reply within lateReportDuration. It also does if the
+	// last heartbeat of most workers, within lateMajorityDuration, has reported one.
+	lateReplyDelay       = time.Second
+	lateWorkerDivisor    = 8
+	lateReportDuration   = 5 * time.Second
+	lateMajorityDuration = 10 * time.Minute
 	// maxPushedShareBytes bounds the secrets that travel with one order. The worker requests the others.
 	maxPushedShareBytes = 64 << 10
 	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.

@@ -19,6 +19,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/manager/pacer"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
@@ -77,7 +78,8 @@ type Manager struct {
 
 	commits        commitQueue
 	changedWorkers workerSet
-	orderWindow    orderWindow
+	pacer          *pacer.Pacer
+	replyDelays    replyDelayTable
 	// Each signal wakes one of the loops that Run starts.
 	receiptSignal, orderSignal, reportSignal, statusSignal wait.Signal
 }
@@ -119,10 +121,10 @@ func New(config Config) (*Manager, error) {
 		workers:       newWorkerRegistry(),
 		receiptSignal: wait.NewSignal(),
 		orderSignal:   wait.NewSignal(),
-		orderWindow:   orderWindow{released: wait.NewSignal()},
 		reportSignal:  wait.NewSignal(),
 		statusSignal:  wait.NewSignal(),
 	}
+	m.pacer = pacer.New(m.workers.count)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{
 		Keys:          keys,
@@ -188,6 +190,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			m.history.prune(now)
 			m.backup.closeIfIdle(backupDuration)
 			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
+				m.restartGraceIfOverloaded(committed, now)
 				m.witness.ScanWorkers(committed.state, now)
 				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
 					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))

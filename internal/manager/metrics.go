@@ -16,6 +16,7 @@ type metrics struct {
 
 	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
 	reports, reportBytes, invalidGossip                          prometheus.Counter
+	orderBytes, skippedOrders, assignmentReads, overloadedScans  prometheus.Counter
 	validationSeconds, executionSeconds                          prometheus.Histogram
 }
 
@@ -29,6 +30,10 @@ func newMetrics(manager *Manager) *metrics {
 	m.commandVerifications = m.addCounter("command_verifications_total", "Command signatures verified.")
 	m.taskChanges = m.addCounter("task_changes_total", "Tasks that entered or left an assignment.")
 	m.orders = m.addCounter("orders_total", "Assignments pushed to workers.")
+	m.skippedOrders = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
+	m.assignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
+	m.orderBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
+	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that reported no silence because heartbeat replies were late.")
 	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
 	m.reads = m.addCounter("reads_total", "Query pages built.")
 	m.reports = m.addCounter("reports_total", "Reports signed.")
@@ -44,6 +49,7 @@ func newMetrics(manager *Manager) *metrics {
 		return 1
 	})
 	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.workers.count()) })
+	m.addGauge("order_window_bytes", "Bytes of orders that may be in flight.", func() float64 { return float64(manager.pacer.GetWindowBytes()) })
 	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
 	addFleetGauge := func(name, help string, getCount func(*api.FleetSummary) uint64) {
 		m.addGauge(name, help, func() float64 {

@@ -1,9 +1,9 @@
 package manager
 
 import (
-	"cmp"
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +11,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wait"
 )
 
 // workerSet holds the indexes of workers whose assignment has changed since the last push.
@@ -31,6 +30,7 @@ func (s *workerSet) add(indexes ...uint32) {
 	}
 }
 
+// drain empties the set, and returns its indexes in the random order of map iteration.
 func (s *workerSet) drain() []uint32 {
 	s.mutex.Lock()
 	indexes := s.indexes
@@ -39,78 +39,45 @@ func (s *workerSet) drain() []uint32 {
 	return slices.Collect(maps.Keys(indexes))
 }
 
-// orderWindow counts the streams whose last order is unacknowledged.
-type orderWindow struct {
-	streamCount atomic.Int64
-	released    wait.Signal
-}
-
-// update counts or releases worker. The caller holds its orderMutex.
-func (o *orderWindow) update(worker *workerStream) {
-	wasInWindow := worker.isInWindow
-	worker.isInWindow = !worker.isClosed && worker.acknowledgedChangeCounter < worker.sentChangeCounter
-	switch {
-	case worker.isInWindow && !wasInWindow:
-		o.streamCount.Add(1)
-	case wasInWindow && !worker.isInWindow:
-		o.streamCount.Add(-1)
-		o.released.Notify()
-	}
-}
-
-// remove releases a stream that has ended.
-func (o *orderWindow) remove(worker *workerStream) {
-	worker.orderMutex.Lock()
-	defer worker.orderMutex.Unlock()
-	worker.isClosed = true
-	o.update(worker)
-}
-
-// waitForCapacity returns how many more streams fit the window of a fleet of workerCount, or 0 if ctx ends first.
-func (o *orderWindow) waitForCapacity(ctx context.Context, workerCount int) int {
-	for {
-		if free := max(minOrderWindow, workerCount/orderWindowDivisor) - int(o.streamCount.Load()); free > 0 {
-			return free
-		}
-		if !o.released.Wait(ctx) {
-			return 0
-		}
-	}
-}
-
-// waitForBatch is waitForCapacity with a floor on the rate. Workers without a lease acknowledge nothing, and must
-// not stop the pushes to all others.
-func (o *orderWindow) waitForBatch(ctx context.Context, workerCount int) int {
-	ctx, cancel := context.WithTimeout(ctx, stalledWindowTimeout)
-	defer cancel()
-	return cmp.Or(o.waitForCapacity(ctx, workerCount), stalledWindowBatch)
-}
-
-// runOrderLoop pushes changed assignments, as fast as the workers acknowledge them. If it falls behind, a worker gets
-// only its newest one.
+// runOrderLoop pushes changed assignments, as fast as the link carries them. If it falls behind, a worker gets only its
+// newest one. Each manager takes the workers in another random order, so the four share a backlog.
 func (m *Manager) runOrderLoop(ctx context.Context) {
 	for m.orderSignal.Wait(ctx) {
 		if !m.history.getLatest().isAnswerable() {
 			continue
 		}
-		for pending := m.changedWorkers.drain(); len(pending) > 0 && ctx.Err() == nil; {
-			count := min(len(pending), m.orderWindow.waitForBatch(ctx, m.workers.count()))
-			processChunks(pending[:count], func(indexes []uint32) {
-				for _, index := range indexes {
-					if worker := m.workers.find(index); worker != nil {
-						m.pushOrder(worker)
-					}
-				}
-			})
-			pending = pending[count:]
+		pending := m.changedWorkers.drain()
+		for len(pending) > 0 && ctx.Err() == nil {
+			m.pacer.Admit(ctx, func() { pending = m.pushWithinWindow(pending) })
 		}
 	}
 }
 
-// pushOrder sends the latest assignment, unless the stream has already carried it.
-//
-// At most two pushed orders are unacknowledged. Each is a complete assignment, so on a saturated link the changes
-// coalesce here. Without that bound they queue in the network, and the heartbeat replies behind them miss the lease.
+// pushWithinWindow pushes to the workers with indexes until the pacer's window is full, and returns the rest.
+func (m *Manager) pushWithinWindow(indexes []uint32) []uint32 {
+	var takenCount atomic.Int64
+	pushOrders := func() {
+		for m.pacer.GetFreeBytes() > 0 {
+			position := int(takenCount.Add(1)) - 1
+			if position >= len(indexes) {
+				return
+			}
+			if worker := m.workers.find(indexes[position]); worker != nil {
+				m.pushOrder(worker)
+			}
+		}
+	}
+	var group sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0)-1, 2*len(indexes)/parallelThreshold, m.pacer.GetFreeBytes()/freeBytesPerOrderGoroutine) {
+		group.Go(pushOrders)
+	}
+	pushOrders()
+	group.Wait()
+	return indexes[min(int(takenCount.Load()), len(indexes)):]
+}
+
+// pushOrder sends the latest assignment, unless the stream has already carried it or the worker already runs it.
+// At most two pushed orders are unacknowledged, so that changes coalesce for a worker that is slow or has no lease.
 func (m *Manager) pushOrder(worker *workerStream) {
 	worker.orderMutex.Lock()
 	defer worker.orderMutex.Unlock()
@@ -118,34 +85,80 @@ func (m *Manager) pushOrder(worker *workerStream) {
 	if !worker.canReceiveOrder(committed) {
 		return
 	}
-	if worker.sentSpecs != nil && committed.state.Fleet().GetChangeCounter(worker.index) == worker.sentChangeCounter {
+	changeCounter := committed.state.Fleet().GetChangeCounter(worker.index)
+	if worker.sentSpecs != nil && changeCounter == worker.sentChangeCounter {
+		return
+	}
+	if worker.startedChangeCounter != 0 && changeCounter <= worker.startedChangeCounter {
+		m.metrics.skippedOrders.Inc()
 		return
 	}
 	if worker.isOrderHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isOrderHeld {
 		return
 	}
-	response := &api.WorkerResponse{}
+	m.sendOrder(worker, committed, &api.WorkerResponse{})
+	m.metrics.orders.Inc()
+}
+
+// answerAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker
+// replaces heartbeat, so a worker has one position in the pacer's queue, and gets the answer that is valid longest.
+func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *api.Heartbeat) {
+	if _, err := m.waitForRead(ctx); err != nil || worker.queuedRead.Swap(heartbeat) != nil {
+		return
+	}
+	if !m.pacer.Admit(ctx, func() { m.sendReadAnswer(worker, worker.queuedRead.Swap(nil)) }) {
+		worker.queuedRead.Store(nil)
+	}
+}
+
+func (m *Manager) sendReadAnswer(worker *workerStream, heartbeat *api.Heartbeat) {
+	worker.orderMutex.Lock()
+	defer worker.orderMutex.Unlock()
+	// The latest state is loaded under the lock, so that orders on a stream never go back.
+	committed := m.history.getLatest()
+	if reply := m.confirmLease(worker, heartbeat); reply != nil && worker.canReceiveOrder(committed) {
+		if !worker.supportsDeltasAndProbes.Load() {
+			worker.sentSpecs = nil
+		}
+		m.sendOrder(worker, committed, &api.WorkerResponse{Heartbeat: reply})
+		m.metrics.assignmentReads.Inc()
+	}
+}
+
+// sendOrder adds the worker's order in committed to response, and sends it. The caller holds orderMutex.
+func (m *Manager) sendOrder(worker *workerStream, committed *committedState, response *api.WorkerResponse) {
 	// The tasks of a stream's first order are mostly running already.
 	if worker.sentSpecs != nil {
 		response.Shares = m.openSharesOfNewTasks(worker, committed)
 	}
 	response.Order = worker.buildOrder(committed)
+	if worker.supportsDeltasAndProbes.Load() {
+		worker.deltaBase.Compress(response)
+		response.Probe = m.pacer.RecordSend(worker.index, response.SizeVT())
+	}
 	worker.stream.Send(response)
-	m.orderWindow.update(worker)
-	m.metrics.orders.Inc()
+	m.metrics.orderBytes.Add(float64(response.SizeVT()))
 }
 
-// acknowledgeOrder records that worker has acted on changeCounter, and queues a push that was held.
-func (m *Manager) acknowledgeOrder(worker *workerStream, changeCounter uint64) {
+// acknowledgeOrder records which assignment worker has acted on, and queues a push that was held.
+func (m *Manager) acknowledgeOrder(worker *workerStream, status *api.WorkerStatus) {
 	worker.orderMutex.Lock()
 	defer worker.orderMutex.Unlock()
-	worker.acknowledgedChangeCounter = max(worker.acknowledgedChangeCounter, changeCounter)
-	m.orderWindow.update(worker)
+	worker.acknowledgedChangeCounter = max(worker.acknowledgedChangeCounter, status.ChangeCounter)
+	worker.lastStartedTaskID = max(worker.lastStartedTaskID, status.LastStartedTaskId)
+	worker.lastTaskID = max(worker.lastTaskID, status.LastStartedTaskId)
+	if status.HasStartedAll {
+		worker.startedChangeCounter = status.ChangeCounter
+	}
 	if worker.isOrderHeld {
 		worker.isOrderHeld = false
-		m.changedWorkers.add(worker.index)
-		m.orderSignal.Notify()
+		m.queuePush(worker)
 	}
+}
+
+func (m *Manager) queuePush(worker *workerStream) {
+	m.changedWorkers.add(worker.index)
+	m.orderSignal.Notify()
 }
 
 // canReceiveOrder reports whether committed is of the stream's epoch and still has the worker at its index.
@@ -163,15 +176,17 @@ func (w *workerStream) isMemberOf(cluster *state.State) bool {
 func (w *workerStream) buildOrder(committed *committedState) *api.Order {
 	assignment, encoded, path := committed.state.Fleet().GetAssignment(w.index)
 	order := &api.Order{Assignment: encoded, Path: path, Certificate: committed.certificate}
-	specs := make([]certificate.Hash, len(assignment.Tasks))
-	for index, task := range assignment.Tasks {
-		specs[index] = certificate.Hash(task.SpecHash)
+	specs := make([]certificate.Hash, 0, len(assignment.Tasks))
+	for _, task := range assignment.Tasks {
+		if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
+			specs = append(specs, hash)
+		}
 		w.lastTaskID = max(w.lastTaskID, task.Id)
 	}
 	slices.SortFunc(specs, compareHashes)
 	specs = slices.Compact(specs)
-	for index := range specs {
-		if _, isSent := slices.BinarySearchFunc(w.sentSpecs, specs[index], compareHashes); !isSent {
+	for index, hash := range specs {
+		if !w.hasSentSpec(hash) {
 			order.Specs = append(order.Specs, committed.state.Fleet().GetTaskSpec(specs[index][:]))
 		}
 	}
@@ -180,6 +195,11 @@ func (w *workerStream) buildOrder(committed *committedState) *api.Order {
 	}
 	w.sentSpecs, w.sentChangeCounter = specs, assignment.ChangeCounter
 	return order
+}
+
+func (w *workerStream) hasSentSpec(hash certificate.Hash) bool {
+	_, found := slices.BinarySearchFunc(w.sentSpecs, hash, compareHashes)
+	return found
 }
 
 func compareHashes(left, right certificate.Hash) int { return slices.Compare(left[:], right[:]) }

@@ -1,6 +1,8 @@
 package manager_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -22,6 +24,26 @@ func (c *probedCluster) openOrderStream(index int) *orderStream {
 	return &orderStream{Stream: stream}
 }
 
+// deployOnFirstManager returns once manager 0, which need not be among the signers, has committed the deploy.
+func (c *probedCluster) deployOnFirstManager(replicas uint32) {
+	height := c.Apply(newDeployOperation(replicas)).Result.Height
+	c.WaitUntil(func(context.Context) error {
+		if committed := c.Managers[0].GetCommittedHeight(); committed < height {
+			return fmt.Errorf("manager 0 is at height %d, expected %d", committed, height)
+		}
+		return nil
+	})
+}
+
+// readOrder sends status, which may be nil, with a read, and receives the answer.
+func (s *orderStream) readOrder(t *testing.T, status *api.WorkerStatus) {
+	t.Helper()
+	s.Send(&api.WorkerRequest{Status: status, Heartbeat: &api.Heartbeat{Number: 1, Read: true}})
+	for s.receiveOrder(t); s.response.Heartbeat == nil; {
+		s.receiveOrder(t)
+	}
+}
+
 func (s *orderStream) receiveOrder(t *testing.T) {
 	t.Helper()
 	s.response, s.assignment = &api.WorkerResponse{}, &api.Assignment{}
@@ -37,20 +59,68 @@ func (s *orderStream) acknowledgeOrder() {
 	s.Send(&api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: s.assignment.ChangeCounter}})
 }
 
+func TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deployOnFirstManager(1)
+	cluster.waitForAnswers(assignmentReadProbe)
+	stream := cluster.openOrderStream(0)
+	stream.readOrder(t, nil)
+	// The worker reports the next assignment, as if another manager had been faster. The read orders that report
+	// before the commit.
+	status := &api.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter + 1, HasStartedAll: true}
+	stream.readOrder(t, status)
+	cluster.deployOnFirstManager(2)
+	cluster.Apply(newDeployOperation(3))
+	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 3 {
+		t.Errorf("the next order has %d tasks, expected 3", len(stream.assignment.Tasks))
+	}
+}
+
+func TestSpecIsSentOnlyForATaskThatHasNotStarted(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deployOnFirstManager(1)
+	cluster.waitForAnswers(assignmentReadProbe)
+	stream := cluster.openOrderStream(0)
+	expectSpecs := func(expectedCount int) {
+		t.Helper()
+		if len(stream.response.Order.Specs) != expectedCount {
+			t.Fatalf("the order has %d specs, expected %d", len(stream.response.Order.Specs), expectedCount)
+		}
+	}
+	stream.readOrder(t, nil)
+	expectSpecs(1)
+	// The read of a worker without deltas repeats all the specs that it needs.
+	status := &api.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, LastStartedTaskId: stream.assignment.Tasks[0].Id}
+	stream.readOrder(t, status)
+	expectSpecs(0)
+	cluster.Apply(newDeployOperation(2))
+	stream.receiveOrder(t)
+	expectSpecs(1)
+}
+
+func TestMissedOrderIsPushedApartFromTheHeartbeatReply(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.waitForAnswers(leaseProbe)
+	request := &api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1, Read: true, AcceptsPush: true}}
+	cluster.waitForAnswers(newWorkerProbe(request, func(response *api.WorkerResponse) bool { return response.Heartbeat != nil && response.Order == nil }))
+	cluster.waitForAnswers(newWorkerProbe(request, func(response *api.WorkerResponse) bool { return response.Heartbeat == nil && response.Order != nil }))
+}
+
 func TestOrdersCoalesceUntilTheWorkerAcknowledges(t *testing.T) {
 	t.Parallel()
 	const replicaCount = 6
 	cluster := startProbedCluster(t)
-	cluster.Apply(newDeployOperation(1))
+	cluster.deployOnFirstManager(1)
 	cluster.waitForAnswers(assignmentReadProbe)
 	stream := cluster.openOrderStream(0)
-	stream.receiveOrder(t)
+	stream.readOrder(t, nil)
 	cluster.Apply(newDeployOperation(2))
 	stream.receiveOrder(t)
 	cluster.Apply(newDeployOperation(3))
-	cluster.Apply(newDeployOperation(replicaCount))
-	// Once the manager has answered a read, it has committed both changes.
-	cluster.waitForAnswers(readProbe)
+	cluster.deployOnFirstManager(replicaCount)
 	stream.acknowledgeOrder()
 	if stream.receiveOrder(t); len(stream.assignment.Tasks) != replicaCount {
 		t.Errorf("the third order has %d tasks, expected the newest assignment, with %d", len(stream.assignment.Tasks), replicaCount)

@@ -20,7 +20,7 @@ func TestShareTravelsOnlyWithTheOrderThatAddsATask(t *testing.T) {
 	cluster.deploySecretConsumer()
 	cluster.waitForAnswers(assignmentReadProbe)
 	stream := cluster.openOrderStream(0)
-	if stream.receiveOrder(t); len(stream.response.Shares) != 0 {
+	if stream.readOrder(t, nil); len(stream.response.Shares) != 0 {
 		t.Errorf("the first order of a stream has the shares %v", stream.response.Shares)
 	}
 	// A manager that is briefly not current pushes no share, so the step repeats.
@@ -50,7 +50,7 @@ func TestShareIsNotPushedAfterAVoteToRemoveItsTask(t *testing.T) {
 	var streams [certificate.ManagerCount]*orderStream
 	for index := range streams {
 		streams[index] = cluster.openOrderStream(index)
-		streams[index].receiveOrder(t)
+		streams[index].readOrder(t, nil)
 	}
 	cluster.scaleService(2)
 	for _, stream := range streams {

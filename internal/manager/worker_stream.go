@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +16,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/orderdelta"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -25,18 +27,24 @@ type workerStream struct {
 	epoch  uint64
 	relays relayTable
 
+	supportsDeltasAndProbes atomic.Bool
+	// queuedRead is the read that has passed the read wait and waits for the pacer.
+	queuedRead atomic.Pointer[api.Heartbeat]
+
 	orderMutex sync.Mutex
-	// sentSpecs holds the sorted spec hashes of the last order. It is nil before the first.
+	deltaBase  orderdelta.Base
+	// sentSpecs holds the sorted hashes of the last order's specs that the stream has carried. It is nil before the first.
 	sentSpecs []certificate.Hash
 	// sentChangeCounter is that of the last order, previousChangeCounter that of the assignment sent before it, and
 	// acknowledgedChangeCounter the highest in the worker's statuses.
 	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
-	// lastTaskID is the highest task ID that an order has carried.
+	// startedChangeCounter is that of the last status that had has_started_all, and lastStartedTaskID is the highest in
+	// the statuses.
+	startedChangeCounter, lastStartedTaskID uint64
+	// lastTaskID is the highest task ID that an order has carried or that the worker has started.
 	lastTaskID uint64
 	// isOrderHeld is set while a push waits for an acknowledgement.
 	isOrderHeld bool
-	// isInWindow and isClosed belong to orderWindow.
-	isInWindow, isClosed bool
 }
 
 // workerRegistry holds the newest stream of each worker.
@@ -106,12 +114,10 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 	}
 	m.workers.add(worker)
 	defer m.workers.remove(worker)
-	defer m.orderWindow.remove(worker)
 	// closeInvalidStreams may have run between the authorization and the registration.
 	if _, err := m.findWorker(key); err != nil || m.replica.GetStatus().Trust.Current().Epoch() != worker.epoch {
 		return errStreamOutdated
 	}
-	m.pushOrder(worker)
 
 	ctx, cancel := context.WithCancel(ctx)
 	requests := newRequestGroup(ctx, maxWorkerRequests)
@@ -133,6 +139,12 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 }
 
 func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerRequest, requests requestGroup) error {
+	if request.SupportsDeltasAndProbes {
+		worker.supportsDeltasAndProbes.Store(true)
+	}
+	if request.ProbeReply != 0 {
+		m.pacer.RecordReply(request.ProbeReply)
+	}
 	if request.Status != nil {
 		// A superseded stream must not overwrite the complete status of its successor.
 		if m.workers.find(worker.index) != worker {
@@ -142,12 +154,17 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 			return err
 		}
 		m.reportSignal.Notify()
-		m.acknowledgeOrder(worker, request.Status.ChangeCounter)
+		m.acknowledgeOrder(worker, request.Status)
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		m.metrics.heartbeats.Inc()
 		m.witness.RecordHeartbeat(worker.stream.PeerKey(), time.Now())
-		if heartbeat.Read {
+		m.replyDelays.recordDelay(worker.index, time.Duration(heartbeat.ReplyDelayMs)*time.Millisecond, time.Now())
+		if heartbeat.AcceptsPush {
+			// The order may have to wait for the pacer, and the lease must not.
+			m.queuePush(worker)
+		}
+		if heartbeat.Read && !heartbeat.AcceptsPush {
 			requests.tryStart(func(ctx context.Context) { m.answerAssignmentRead(ctx, worker, heartbeat) })
 		} else if reply := m.confirmLease(worker, heartbeat); reply != nil {
 			worker.stream.Send(&api.WorkerResponse{Heartbeat: reply})
@@ -161,19 +178,4 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 		return worker.relays.deliverReply(request.Relay)
 	}
 	return nil
-}
-
-func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *api.Heartbeat) {
-	if _, err := m.waitForRead(ctx); err != nil {
-		return
-	}
-	worker.orderMutex.Lock()
-	defer worker.orderMutex.Unlock()
-	// The latest state is loaded under the lock, so that orders on a stream never go back.
-	committed := m.history.getLatest()
-	if reply := m.confirmLease(worker, heartbeat); reply != nil && worker.canReceiveOrder(committed) {
-		worker.sentSpecs = nil
-		worker.stream.Send(&api.WorkerResponse{Heartbeat: reply, Order: worker.buildOrder(committed)})
-		m.orderWindow.update(worker)
-	}
 }

@@ -17,7 +17,11 @@ type sentHeartbeat struct {
 func (s *session) createHeartbeat(read bool, now time.Time) *api.Heartbeat {
 	s.lastHeartbeatNumber++
 	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{number: s.lastHeartbeatNumber, sentAt: now, read: read}
-	return &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read}
+	if s.waitingSince.IsZero() {
+		s.waitingSince = now
+	}
+	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), time.Hour)
+	return &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
 }
 
 // receiveHeartbeatReply returns the heartbeat that reply answers. Each can be answered once. reply may be nil.
@@ -28,6 +32,7 @@ func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now
 		return sentHeartbeat{}, false
 	}
 	*slot = sentHeartbeat{}
+	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
 	a.guard.confirmEpoch(s.index, reply.Epoch, sent.sentAt, now)
 	return sent, true
@@ -41,13 +46,16 @@ func (a *Agent) sendHeartbeats() {
 		return
 	}
 	now := time.Now()
+	_, authorityError := a.guard.authorize(now)
 	for _, s := range a.sessions {
 		if s == nil {
 			continue
 		}
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
-		read := a.guard.needsRead(s.index, now) || s.claimedCounter > a.guard.assignment.GetChangeCounter()
-		s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(read, now)})
+		lacksOrder := s.claimedCounter > a.guard.assignment.GetChangeCounter()
+		heartbeat := s.createHeartbeat(lacksOrder || a.guard.needsRead(s.index, now), now)
+		heartbeat.AcceptsPush = lacksOrder && authorityError == nil
+		s.stream.Send(&api.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)
 

@@ -13,6 +13,10 @@ const (
 	maxStreamSpecBytes = api.MaxMessageBytes
 	// invalidOrderPenalty is how long a stream is not read after an invalid order, which no honest manager sends.
 	invalidOrderPenalty = time.Second
+	// A stream's deltas rebuild at most deltaBytesPerSecond. Each delta or probe is also charged deltaOverheadBytes.
+	deltaBytesPerSecond = 8 << 20
+	deltaBurstBytes     = 4 * maxAssignmentBytes
+	deltaOverheadBytes  = 8 << 10
 
 	// heartbeatWindow is how many of a stream's newest heartbeats can still be answered.
 	heartbeatWindow = 8

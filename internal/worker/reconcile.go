@@ -59,8 +59,9 @@ func (a *Agent) reconcile() {
 		height, hasActed := a.guard.mark.height, false
 		if err == nil && a.stopOmittedTasks(assignment) {
 			// No start is in progress here, and every later one is checked against this assignment or a newer one.
-			a.status.changeCounter = assignment.ChangeCounter
+			a.status.changeCounter, a.status.hasStartedAll = assignment.ChangeCounter, false
 			hasActed = a.startAssignedTasks(assignment)
+			a.recordStarts(assignment)
 		}
 		a.sendStatus()
 		if hasActed && a.config.OnOrder != nil {

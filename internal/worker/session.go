@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/orderdelta"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/wait"
 )
@@ -29,12 +30,18 @@ type session struct {
 
 	lastHeartbeatNumber uint64
 	heartbeats          [heartbeatWindow]sentHeartbeat
+	// replyDelay is that of the last reply, and waitingSince when the first heartbeat after it was sent, or zero.
+	replyDelay   time.Duration
+	waitingSince time.Time
 	// claimedCounter is the change counter in the manager's last heartbeat reply.
 	claimedCounter uint64
 	// clockMs is the manager's clock in the reply that arrived at clockReceivedAt.
 	clockMs         int64
 	clockReceivedAt time.Time
 
+	// deltaBase and deltaLimiter belong to the stream's goroutine.
+	deltaBase    orderdelta.Base
+	deltaLimiter *rate.Limiter
 	// logLimiter is created by the first log request.
 	logLimiter *rate.Limiter
 	// hasWarned limits the log to one line about invalid orders per stream.
@@ -43,7 +50,7 @@ type session struct {
 
 // serveManager handles the messages of manager index, whose key package link has checked.
 func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
-	s := &session{index: index, stream: stream}
+	s := &session{index: index, stream: stream, deltaLimiter: rate.NewLimiter(deltaBytesPerSecond, deltaBurstBytes)}
 	a.openSession(s)
 	defer a.closeSession(s)
 	for {
@@ -51,7 +58,12 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if _, err := link.ReceiveBounded(stream, response); err != nil {
 			return
 		}
-		err := a.receiveOrderAndHeartbeat(s, response)
+		err := s.receiveDeltaAndProbe(ctx, response)
+		if ctx.Err() != nil {
+			return
+		} else if err == nil {
+			err = a.receiveOrderAndHeartbeat(s, response)
+		}
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
 		}
@@ -72,6 +84,21 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 	}
 }
 
+// receiveDeltaAndProbe replaces the delta of response with the whole order, and echoes its probe. Both let a few bytes
+// cause work, so both are rate-limited.
+func (s *session) receiveDeltaAndProbe(ctx context.Context, response *api.WorkerResponse) error {
+	isLimited := response.OrderDelta != nil || response.Probe != 0
+	if err := s.deltaBase.Expand(response, maxAssignmentBytes); err != nil || !isLimited {
+		return err
+	}
+	if response.Probe != 0 {
+		s.stream.Send(&api.WorkerRequest{ProbeReply: response.Probe})
+	}
+	order := response.Order
+	rebuiltBytes := len(order.GetAssignment()) + len(order.GetPath().GetSiblings()) + len(order.GetCertificate().GetCheckpoint())
+	return s.deltaLimiter.WaitN(ctx, min(deltaOverheadBytes+rebuiltBytes, deltaBurstBytes))
+}
+
 func (a *Agent) openSession(s *session) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -79,7 +106,7 @@ func (a *Agent) openSession(s *session) {
 	// Batched facts go to the other streams first, so that this one gets none that its complete status already has.
 	a.sendStatus()
 	a.sessions[s.index], a.dialErrors[s.index] = s, nil
-	s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(true, now), Status: a.getCompleteStatus()})
+	s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true})
 	if _, err := a.guard.authorize(now); err != nil {
 		a.retrySoon()
 	}

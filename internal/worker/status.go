@@ -15,6 +15,28 @@ type statusBatch struct {
 	oldestAt time.Time
 	// changeCounter is that of the assignment that the agent has acted on. It is 0 until the first read completes.
 	changeCounter, sentChangeCounter uint64
+	// hasStartedAll is set if no task of that assignment waits for its start.
+	hasStartedAll bool
+	// lastStartedTaskID is the highest ID in the last assignment for which that held.
+	lastStartedTaskID uint64
+}
+
+func (b *statusBatch) createStatus(facts []*api.TaskFact) *api.WorkerStatus {
+	return &api.WorkerStatus{
+		ChangeCounter: b.changeCounter, Facts: facts, HasStartedAll: b.hasStartedAll, LastStartedTaskId: b.lastStartedTaskID,
+	}
+}
+
+// recordStarts notes whether every task of assignment has been started.
+func (a *Agent) recordStarts(assignment *api.Assignment) {
+	var lastTaskID uint64
+	for _, assigned := range assignment.Tasks {
+		if a.tasks[assigned.Id] == nil {
+			return
+		}
+		lastTaskID = assigned.Id
+	}
+	a.status.hasStartedAll, a.status.lastStartedTaskID = true, lastTaskID
 }
 
 // receiveStatus is the driver's callback.
@@ -67,7 +89,7 @@ func (a *Agent) sendStatus() {
 	if len(batch.facts) == 0 && batch.changeCounter == batch.sentChangeCounter {
 		return
 	}
-	request := &api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: batch.changeCounter, Facts: batch.facts}}
+	request := &api.WorkerRequest{Status: batch.createStatus(batch.facts)}
 	for _, s := range a.sessions {
 		if s != nil {
 			s.stream.Send(request)
@@ -84,7 +106,8 @@ func (a *Agent) sendOverdueStatus(now time.Time) {
 
 // getCompleteStatus returns the first status of a stream. A task to which nothing has happened yet has no fact.
 func (a *Agent) getCompleteStatus() *api.WorkerStatus {
-	status := &api.WorkerStatus{Complete: true, ChangeCounter: a.status.changeCounter}
+	status := a.status.createStatus(nil)
+	status.Complete = true
 	for _, known := range a.tasks {
 		if known.Status.Started || known.Status.Exited {
 			status.Facts = append(status.Facts, createFact(known.Status))

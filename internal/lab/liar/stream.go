@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/orderdelta"
 	"github.com/quorate/quorate/internal/transport"
 )
 
@@ -19,6 +20,8 @@ type stream struct {
 	hasReceivedGreeting bool
 	// isIncomplete is set once the manager has missed a worker's status, which only a new stream repairs.
 	isIncomplete atomic.Bool
+	// deltaBase follows the manager's orders, which it sends one at a time.
+	deltaBase orderdelta.Base
 }
 
 // Send implements transport.Stream.
@@ -26,6 +29,10 @@ func (s *stream) Send(message api.Message) {
 	if !s.hasSentGreeting.Swap(true) {
 		s.Stream.Send(message)
 		return
+	}
+	if response, isResponse := message.(*api.WorkerResponse); isResponse {
+		// Strategies drop and insert orders, so the worker could not rebuild the manager's deltas.
+		_ = s.deltaBase.Expand(response, api.MaxMessageBytes) // The manager's own deltas are well-formed.
 	}
 	current := s.liar.mode.Load()
 	if current.behavior.Name == Silent {

@@ -1,0 +1,137 @@
+package manager_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/lab/netem"
+	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/transport"
+)
+
+// leaseLossCounter is a log handler that counts the workers' warnings of a lost lease.
+type leaseLossCounter struct{ count *atomic.Int64 }
+
+func (leaseLossCounter) Enabled(context.Context, slog.Level) bool { return true }
+func (c leaseLossCounter) WithAttrs([]slog.Attr) slog.Handler     { return c }
+func (c leaseLossCounter) WithGroup(string) slog.Handler          { return c }
+func (c leaseLossCounter) Handle(_ context.Context, record slog.Record) error {
+	if strings.HasPrefix(record.Message, "lost the lease") {
+		c.count.Add(1)
+	}
+	return nil
+}
+
+func waitForLeases(cluster *testcluster.Cluster) {
+	for _, worker := range cluster.Workers {
+		cluster.WaitUntil(func(context.Context) error { return worker.CheckReady() })
+	}
+}
+
+func countDownWorkers(cluster *testcluster.Cluster) (count uint64) {
+	cluster.WaitUntil(func(ctx context.Context) error {
+		info, err := cluster.Client.GetCluster(ctx)
+		count = info.GetFleet().GetDownWorkers()
+		return err
+	})
+	return count
+}
+
+// Sent at once, the deploy's orders would occupy each manager's link for 16 s, which exceeds the lease, the idle
+// timeout of a stream and the silence timeout.
+func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
+	t.Parallel()
+	const workerCount, specBytes, linkBytesPerSecond = 96, 64 << 10, 384 << 10
+	var uplinks [certificate.ManagerCount]netem.Uplink
+	var lostLeaseCount atomic.Int64
+	cluster := testcluster.Start(t, testcluster.Options{
+		Workers: workerCount, Logger: slog.New(leaseLossCounter{&lostLeaseCount}),
+		ConfigureManager: func(index int, config *manager.Config) {
+			config.Listener = uplinks[index].WrapListener(config.Listener)
+			config.Network = transport.NewNetwork(uplinks[index].Dial)
+		},
+	})
+	// The spec commits first, so that the blocks stay small and only orders load the links.
+	operation := newDeployOperation(0)
+	operation.GetDeployService().Spec.Task.Env = []string{"DATA=" + strings.Repeat("x", specBytes)}
+	cluster.Apply(operation)
+	waitForLeases(cluster)
+	// A worker logs the loss of a lease only after a heartbeat at which it held one.
+	time.Sleep(api.HeartbeatInterval)
+	for index := range uplinks {
+		uplinks[index].SetRate(linkBytesPerSecond)
+	}
+
+	require.NoError(t, cluster.Client.ScaleService(t.Context(), "web", workerCount).Err)
+	deployedAt, maxDownCount := time.Now(), uint64(0)
+	cluster.WaitUntil(func(context.Context) error {
+		maxDownCount = max(maxDownCount, countDownWorkers(cluster))
+		if runningCount := len(listRunningTasks(cluster)); runningCount < workerCount || time.Since(deployedAt) < api.SilenceTimeout+api.HeartbeatInterval {
+			time.Sleep(200 * time.Millisecond)
+			return fmt.Errorf("%d of %d tasks run; %d leases were lost and %d workers were down", runningCount, workerCount, lostLeaseCount.Load(), maxDownCount)
+		}
+		return nil
+	})
+	if lostLeaseCount.Load() != 0 || maxDownCount != 0 {
+		t.Errorf("%d leases were lost and %d workers were down, expected none", lostLeaseCount.Load(), maxDownCount)
+	}
+	for _, worker := range cluster.Workers {
+		if running := worker.Driver.ListRunning(); len(running) != 1 {
+			t.Errorf("%s runs tasks %v, expected one", worker.Spec.Name, running)
+		}
+	}
+}
+
+// delayedReplyStream delays each heartbeat reply that carries no order by the current value of delay.
+type delayedReplyStream struct {
+	transport.Stream
+	delay   *atomic.Int64
+	pending *sync.WaitGroup
+}
+
+func (s *delayedReplyStream) Send(message api.Message) {
+	response, _ := message.(*api.WorkerResponse)
+	if response.GetHeartbeat() == nil || response.SizeVT() > (&api.WorkerResponse{Heartbeat: response.Heartbeat}).SizeVT() {
+		s.Stream.Send(message)
+		return
+	}
+	s.pending.Go(func() {
+		time.Sleep(time.Duration(s.delay.Load()))
+		s.Stream.Send(message)
+	})
+}
+
+// To a manager, the stopped worker is the same as a healthy one that cannot reconnect through the overloaded link.
+func TestNoWorkerIsCalledSilentWhileRepliesAreLate(t *testing.T) {
+	t.Parallel()
+	var delay atomic.Int64
+	var pending sync.WaitGroup
+	t.Cleanup(pending.Wait)
+	cluster := testcluster.Start(t, testcluster.Options{Workers: 4, WrapNetwork: func(_ int, network transport.Network) transport.Network {
+		return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &delayedReplyStream{stream, &delay, &pending} }}
+	}})
+	waitForLeases(cluster)
+	delay.Store(int64(api.HeartbeatInterval))
+	cluster.Workers[0].Stop()
+	time.Sleep(api.SilenceTimeout + 2*api.HeartbeatInterval)
+	if downCount := countDownWorkers(cluster); downCount != 0 {
+		t.Errorf("%d workers are down while replies are late, expected none", downCount)
+	}
+	delay.Store(0)
+	cluster.WaitUntil(func(context.Context) error {
+		if downCount := countDownWorkers(cluster); downCount != 1 {
+			return fmt.Errorf("%d workers are down after the overload, expected the stopped one", downCount)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,34 @@
+package pacer
+
+import "time"
+
+const (
+	// Until the link has shown its limit, the window admits one order for each worker at once, within these bounds.
+	initialBytesPerWorker = 2 << 10
+	minInitialWindowBytes = 256 << 10
+	maxInitialWindowBytes = 4 << 20
+	// minWindowBytes, for each probeTimeout, is the rate that remains if no worker answers.
+	minWindowBytes = 64 << 10
+
+	// probesPerWindow sets how many bytes one probe stands for.
+	probesPerWindow = 64
+	// One probe is charged at most 1/maxChargeDivisor of the window, or minChargeLimitBytes if that is more. A worker
+	// that never answers cannot close a large window, however large its order.
+	maxChargeDivisor    = 8
+	minChargeLimitBytes = 128 << 10
+	// probeTimeout is the age at which an unanswered probe leaves the window, if no timely answer has overtaken it.
+	probeTimeout = time.Second
+
+	// The window holds what the link delivers in a round: twice the shortest round trip, within these bounds.
+	minRound = 100 * time.Millisecond
+	maxRound = 250 * time.Millisecond
+	// The shortest round trip rises by 1/roundTripDecayDivisor of the elapsed time, so that it follows the fleet.
+	roundTripDecayDivisor = 1000
+	// A probe is late after lateRounds rounds. Late probes to lateWorkersPerDecrease workers, and no timely one since,
+	// halve the window.
+	lateRounds             = 2
+	lateWorkersPerDecrease = 4
+
+	// pollInterval is how often a waiting sender looks for probes that have timed out.
+	pollInterval = 50 * time.Millisecond
+)

@@ -1,0 +1,174 @@
+// Package pacer is congestion control over all worker streams of one manager.
+//
+// TCP does not protect the manager's link from thousands of streams that each send a few kilobytes: every socket
+// buffer accepts its order, and the queue forms in the network, in front of heartbeat replies and votes. The pacer keeps
+// that backlog in the manager, where changes coalesce. It attaches a probe to a sample of the orders, which the worker
+// echoes, and bounds the bytes behind unanswered probes by what the link delivers in about 100 ms.
+package pacer
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/internal/wait"
+)
+
+// probe stands for the bytes that were sent, on any stream, since the previous probe.
+type probe struct {
+	// id is random, so that a worker cannot answer a probe that it has not received.
+	id        uint64
+	worker    uint32
+	byteCount int
+	sentAt    time.Time
+}
+
+// Pacer is safe for concurrent use.
+type Pacer struct {
+	countWorkers func() int
+	// turn is held by the one sender that waits for capacity. A channel serves the others in order of arrival.
+	turn     chan struct{}
+	released wait.Signal
+
+	mutex sync.Mutex
+	// probes holds the unanswered probes, oldest first, and at most one for each worker.
+	probes                       []probe
+	inFlightBytes, unprobedBytes int
+	windowBytes                  int
+	hasDecreased                 bool
+
+	minRoundTrip time.Duration
+	answeredAt   time.Time
+	// deliveredBytes counts the probes answered since roundStartedAt.
+	deliveredBytes int
+	roundStartedAt time.Time
+	// timelySentAt is when the newest probe with a timely answer was sent. An earlier probe that is late shows a fault
+	// of its worker, not of the link. lateWorkers holds the workers of the later ones.
+	timelySentAt time.Time
+	lateWorkers  map[uint32]struct{}
+	decreasedAt  time.Time
+}
+
+// New returns a pacer for a fleet whose size countWorkers reports.
+func New(countWorkers func() int) *Pacer {
+	return &Pacer{
+		countWorkers: countWorkers, turn: make(chan struct{}, 1), released: wait.NewSignal(),
+		windowBytes: minInitialWindowBytes, minRoundTrip: maxRound, answeredAt: time.Now(), lateWorkers: map[uint32]struct{}{},
+	}
+}
+
+// GetFreeBytes returns the unused part of the window. An order of any size may be sent while that is not 0.
+func (p *Pacer) GetFreeBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(0, p.windowBytes-p.inFlightBytes)
+}
+
+// GetWindowBytes returns the size of the window.
+func (p *Pacer) GetWindowBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.windowBytes
+}
+
+// Admit calls send once the window has capacity and all earlier callers have returned. It returns false, without the
+// call, if ctx ends first.
+func (p *Pacer) Admit(ctx context.Context, send func()) bool {
+	select {
+	case p.turn <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	defer func() { <-p.turn }()
+	for p.updateWindow(); p.GetFreeBytes() == 0; p.updateWindow() {
+		select {
+		case <-p.released:
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	send()
+	return true
+}
+
+// RecordSend charges a message of byteCount bytes to the window. It returns the probe that the message must carry, or 0.
+func (p *Pacer) RecordSend(worker uint32, byteCount int) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unprobedBytes = min(p.unprobedBytes+byteCount, max(p.windowBytes/maxChargeDivisor, minChargeLimitBytes))
+	if p.unprobedBytes < p.windowBytes/probesPerWindow || slices.ContainsFunc(p.probes, func(sent probe) bool { return sent.worker == worker }) {
+		return 0
+	}
+	id := rand.Uint64() | 1
+	p.probes = append(p.probes, probe{id: id, worker: worker, byteCount: p.unprobedBytes, sentAt: time.Now()})
+	p.inFlightBytes, p.unprobedBytes = p.inFlightBytes+p.unprobedBytes, 0
+	return id
+}
+
+// RecordReply releases the bytes of probe id, and grows the window to what has been delivered in the current round.
+// It ignores an id that is unknown or has timed out.
+func (p *Pacer) RecordReply(id uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.IndexFunc(p.probes, func(sent probe) bool { return sent.id == id })
+	if index < 0 {
+		return
+	}
+	answered, now := p.probes[index], time.Now()
+	p.probes = slices.Delete(p.probes, index, index+1)
+	p.inFlightBytes -= answered.byteCount
+	p.released.Notify()
+
+	roundTrip := now.Sub(answered.sentAt)
+	p.minRoundTrip, p.answeredAt = min(roundTrip, p.minRoundTrip+now.Sub(p.answeredAt)/roundTripDecayDivisor), now
+	if !answered.sentAt.Before(p.timelySentAt) {
+		if p.isLate(answered, now) {
+			p.lateWorkers[answered.worker] = struct{}{}
+		} else {
+			p.timelySentAt = answered.sentAt
+			clear(p.lateWorkers)
+		}
+	}
+	if now.Sub(p.roundStartedAt) >= p.getRound() {
+		p.roundStartedAt, p.deliveredBytes = now, 0
+	}
+	p.deliveredBytes += answered.byteCount
+	p.windowBytes = max(p.windowBytes, p.deliveredBytes)
+}
+
+func (p *Pacer) getRound() time.Duration { return min(max(2*p.minRoundTrip, minRound), maxRound) }
+
+func (p *Pacer) isLate(sent probe, now time.Time) bool {
+	return now.Sub(sent.sentAt) >= lateRounds*p.getRound()
+}
+
+// updateWindow drops the probes that count as lost, and halves the window, at most once a round, while probes are late.
+func (p *Pacer) updateWindow() {
+	workerCount := p.countWorkers()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	p.probes = slices.DeleteFunc(p.probes, func(sent probe) bool {
+		if !p.isLate(sent, now) {
+			return false
+		}
+		if !sent.sentAt.Before(p.timelySentAt) {
+			p.lateWorkers[sent.worker] = struct{}{}
+			if now.Sub(sent.sentAt) < probeTimeout {
+				return false
+			}
+		}
+		p.inFlightBytes -= sent.byteCount
+		return true
+	})
+	switch {
+	case len(p.lateWorkers) >= lateWorkersPerDecrease && now.Sub(p.decreasedAt) >= p.getRound():
+		p.windowBytes, p.hasDecreased, p.decreasedAt = max(p.windowBytes/2, minWindowBytes), true, now
+		clear(p.lateWorkers)
+	case !p.hasDecreased:
+		p.windowBytes = max(p.windowBytes, min(workerCount*initialBytesPerWorker, maxInitialWindowBytes))
+	}
+}

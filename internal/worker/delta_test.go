@@ -1,0 +1,109 @@
+package worker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/orderdelta"
+)
+
+// sendDeltas makes manager index compress its orders, and passes each delta through edit.
+func (c *fakeCluster) sendDeltas(index int, edit func(*api.OrderDelta)) {
+	var base orderdelta.Base
+	c.managers[index].tamper = func(response *api.WorkerResponse) bool {
+		if response.Order != nil {
+			if base.Compress(response); response.OrderDelta != nil {
+				edit(response.OrderDelta)
+			}
+		}
+		return true
+	}
+}
+
+func TestRebuiltOrderIsVerifiedLikeAWholeOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit         func(*api.OrderDelta)
+		invalidCount int
+	}{
+		"genuine":        {func(*api.OrderDelta) {}, 0},
+		"forged task":    {func(delta *api.OrderDelta) { delta.AssignmentPatch[len(delta.AssignmentPatch)-1] ^= 1 }, 1},
+		"malformed":      {func(delta *api.OrderDelta) { delta.SiblingsPatch = []byte{0xff} }, 1},
+		"two signatures": {func(delta *api.OrderDelta) { delta.Signatures = delta.Signatures[:2] }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				edit := func(*api.OrderDelta) {}
+				c.sendDeltas(3, func(delta *api.OrderDelta) { edit(delta) })
+				c.startAgent()
+				c.configure(func() { edit = test.edit })
+				c.commitTasks(createTasks(1), 3)
+				c.expectStarts([]uint64{1}[test.invalidCount:]...)
+				if count := c.getMetric("invalid_orders_total"); count != test.invalidCount {
+					t.Errorf("%d orders were invalid, expected %d", count, test.invalidCount)
+				}
+				c.commitTasks(createTasks(1), 0)
+				c.expectStarts(1)
+			})
+		})
+	}
+}
+
+func TestFloodOfDeltasAndProbesIsRateLimited(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		const limit = (deltaBurstBytes+deltaBytesPerSecond/10)/deltaOverheadBytes + 1
+		c.sendDeltas(3, func(*api.OrderDelta) {})
+		c.startAgent()
+		for range limit + 100 {
+			c.configure(func() { c.managers[3].send(&api.WorkerResponse{Order: c.managers[3].order, Probe: 7}) })
+		}
+		advanceClock(100 * time.Millisecond)
+		replies := slices.DeleteFunc(c.listRequests(3), func(request *api.WorkerRequest) bool { return request.ProbeReply != 7 })
+		if len(replies) < limit/2 || len(replies) > limit {
+			t.Errorf("the agent answered %d probes in 100 ms, expected %d to %d", len(replies), limit/2, limit)
+		}
+		c.commit(1)
+		c.expectStarts(1)
+	})
+}
+
+func TestOnlyAWorkerWithALeaseAcceptsAPushForItsRead(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.managers[3].tamper = func(response *api.WorkerResponse) bool {
+			if response.Heartbeat != nil {
+				response.Heartbeat.ChangeCounter = 1 << 60
+			}
+			return true
+		}
+		c.startAgent()
+		for _, hasLease := range []bool{true, false} {
+			c.setReachable(hasLease, 0, 1)
+			advanceClock(2 * api.LeaseDuration)
+			requests := c.listRequests(3)
+			if heartbeat := requests[len(requests)-1].Heartbeat; !heartbeat.GetRead() || heartbeat.AcceptsPush != hasLease {
+				t.Errorf("hasLease is %v, and the heartbeat is %v", hasLease, heartbeat)
+			}
+		}
+	})
+}
+
+func TestStatusClaimsAllStartsOnlyIfNoTaskWaits(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.managers[3].tamper = func(response *api.WorkerResponse) bool {
+			if response.Order != nil {
+				response.Order.Specs = nil
+			}
+			return true
+		}
+		c.startAgent()
+		for _, index := range []int{3, 0} {
+			c.commitTasks(createTasks(1), index)
+			requests := c.listRequests(1)
+			if status := requests[len(requests)-1].Status; status.GetChangeCounter() != c.height || status.HasStartedAll != (index == 0) ||
+				(status.LastStartedTaskId == 1) != (index == 0) {
+				t.Errorf("after the order of manager %d, the status is %v", index, status)
+			}
+		}
+	})
+}
