@@ -76,7 +76,10 @@ func (a *app) newManagerCommand() *cobra.Command {
 			return err
 		}
 		logger.Info("starting", "version", getVersion(), "cluster", trust.ClusterID(), "listen", listener.Addr().String())
-		return d.run(command.Context(), instance)
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		go manager.TuneGarbageCollector(ctx)
+		return d.run(ctx, instance)
 	}
 	return command
 }

@@ -74,6 +74,13 @@ const (
 	// parallelThreshold is the number of signatures or orders from which they are spread over all processors.
 	parallelThreshold = 32
 
+	// The heap may grow by heapHeadroomBytes between collections, within the range of GOGC from minGCPercent to
+	// maxGCPercent, in multiples of gcPercentStep.
+	heapHeadroomBytes          = 192 << 20
+	minGCPercent, maxGCPercent = 100, 300
+	gcPercentStep              = 25
+	gcTuningInterval           = 250 * time.Millisecond
+
 	// backupChunkBytes is the size of one BackupReply.
 	backupChunkBytes = 1 << 20
 	// backupDuration is how long the file of a backup outlives the last request for it.

@@ -1,0 +1,33 @@
+package manager
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+
+	"github.com/quorate/quorate/internal/wait"
+)
+
+// TuneGarbageCollector makes collections of a small heap rarer, until ctx ends. Leaders rotate, so a collection on any
+// of the four managers delays commits. The setting affects the whole process, and an explicit GOGC disables it.
+func TuneGarbageCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples, current := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}, minGCPercent
+	for wait.Sleep(ctx, gcTuningInterval) == nil {
+		runtimemetrics.Read(samples)
+		// SetGCPercent stops the world.
+		if percent := getGCPercent(samples[0].Value.Uint64()); percent != current {
+			debug.SetGCPercent(percent)
+			current = percent
+		}
+	}
+}
+
+// getGCPercent returns the GOGC that lets a heap of liveBytes grow by about heapHeadroomBytes.
+func getGCPercent(liveBytes uint64) int {
+	percent := int(min(100*heapHeadroomBytes/max(liveBytes, 1), maxGCPercent))
+	return max(percent/gcPercentStep*gcPercentStep, minGCPercent)
+}
