@@ -22,6 +22,16 @@ rules must count instances and not series, or one manager could be two witnesses
 - No restart on upgrade. Configuration management that upgrades four hosts at once would stop all four managers.
 - The worker's unit has none of systemd's private directories, because they end with the agent and the tasks do not.
 
+## The units under systemd
+
+The package was installed in a Debian 12 guest with systemd 252, under QEMU's software emulation. It ran four managers, three of them from copies
+of the unit with other directories, and a worker. The managers resolved a host name, wrote snapshots, served a backup and metrics, restarted after
+SIGKILL and rejoined after the deletion of a data directory, all inside the sandbox. Three tasks kept their PIDs and secret files across a restart
+and a SIGKILL of the agent, and the one left after a scale survived the package's removal. Nothing needed a fix. A replacement and a restore were not run there.
+
+That run included seven further restrictions, which took the manager's exposure in `systemd-analyze security` from 2.6 to 1.7. The worker's is 9.0,
+because its tasks would inherit any sandbox. The test with `systemd-analyze verify` had been skipped wherever systemd was missing, so CI now installs it.
+
 ## The fixture
 
 Manager addresses are signed into the genesis, so a stored cluster has fixed ports. The test listens on new ones and maps the

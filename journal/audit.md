@@ -14,7 +14,7 @@ the client's exported interface, and nothing under `internal/`.
 | Exactly once | Count events, or make each command visible | Both. Each deploy has a unique label, so it raises the service's version by one, and every later result of that service depends on it. |
 | Which processes run | The driver's records, or `/proc` | `/proc`. As a subreaper the audit keeps the tasks of a killed agent among its descendants. |
 | What explains a process | The cause that the cluster records, or the commands | The commands: each applied one allows a number of starts and stops for 8 s. The cluster's own account would be circular. Only 4% of the commands can change tasks, to keep unused allowances rare. |
-| The liar | A whole lab run, or `quorate-lab manager` among product binaries | The latter: it lies without a replay. Its counters show that 15 of the 16 behaviors acted. |
+| The liar | A whole lab run, or `quorate-lab manager` among product binaries | The latter: it lies without a replay. Its counters show that all 16 behaviors act. |
 
 ## What it found
 
@@ -54,7 +54,8 @@ The audit's effect is 3 ms later. It includes the wait for the next poll of `/pr
 - Commands of closed clients were first looked up only after the load. When the cluster stalled, they stayed unknown, the model
   lacked them, and one stall showed as hundreds of false stale reads. They are now looked up throughout. Read `completeness` first:
   after a stall the last few such commands can still fail other checks.
-- `censor` takes a victim that only the lab's own clients can be. Neither `admin` nor an operator named like one of the lab's was
-  censored, so in the audit that behavior only withholds its help.
+- `censor` at first took a victim that only the lab's own clients could be, so in the audit it only withheld its help, and the step passed
+  all the same. The liar now takes a public key, and the step fails unless it has dropped a command of that session. In a full round with seed 301,
+  the victim's longest gap was 802 ms, against 669 to 963 ms for the other sessions.
 - Decoding the record and running all checks for each of 38 corruptions took the test to 257 s under `-race` on two cores. It now
   copies the record in memory and runs one check.

@@ -41,7 +41,7 @@ from the limits, and times are measured on the shared 32-core machine.
   leader packs blocks changes no result.
 - **Malformed secrets (11).** Making the administrator remove them leaves a race with their writer, and up to 10,000 removals. Only
   a writer that means to can store a version that the right recovery key does not open, so a replacement names it, gives it void
-  shares and goes on. That version is then lost. A restore still fails on it, because nothing is urgent there.
+  shares and goes on. That version is then lost. A restore still fails on it until it has a new value, because nothing is urgent there.
 - **Names (13).** Refusing a reused name would forbid rebuilding a host in place. A handover changes all four keys, so with an equal
   name and address it does not show who left, and the status says so.
 
@@ -92,7 +92,7 @@ otherwise stall. A report has no result, so it can stay out of the log altogethe
 
 The rejection does not finish the job. A rejected command is still in the log, so the release that defines its field must repeat the
 same rejection below its feature level, and must still decode the command if the field's bytes do not fit the new type.
-`docs/operations.md` states the first duty. Keeping the descriptor of each level would meet both.
+`docs/operations.md` states both duties. Keeping the descriptor of each level would meet both.
 
 ### Not fixed
 
@@ -100,10 +100,10 @@ same rejection below its feature level, and must still decode the command if the
 | --- | --- |
 | The order window's floor of 256 pushes in 100 ms holds only while the window is full. If workers that never acknowledge leave a few entries free, pushes proceed at that many for each round trip. | It needs almost exactly a third of the fleet, and at least about 2,000 workers, connected and not acknowledging. A worker also learns of a missed order from its next heartbeat reply, and reads it. Waiting for 256 free entries would fix it, but would push past the window on a slow link, which needs a new measurement. |
 | A salvage takes the second highest certificate, so a liar that reports an old one can hide blocks that only one honest manager holds. | A snapshot needs two witnesses in any case. The command promises only the newest state that two managers hold. |
-| A health check command that hangs while the agent is killed keeps running: it has no task token, so the next agent does not find it. | At most one process for each task and crash. With the token, recovery could mistake it for the main process. |
-| The name of a task's secrets directory shows its token to local users. | The token only selects processes to adopt or kill, and a forged one marks the forger's own process. |
-| A spec without secrets can set `QUORATE_SECRETS_DIR`. | It affects only that task's own environment. |
-| Builds with `-race` use ordinary socket calls, so those runs do not cover the raw ones. | The runs without `-race` do. |
+| A health check command that hangs while the agent is killed keeps running: it has no task token, so the next agent does not find it. | Fixed later, as finding 19. |
+| The name of a task's secrets directory shows its token to local users. | Fixed later, as finding 20. |
+| A spec without secrets can set `QUORATE_SECRETS_DIR`. | Fixed later, as finding 20. |
+| Builds with `-race` use ordinary socket calls, so those runs do not cover the raw ones. | Fixed later, as finding 26. |
 
 ### Checked and found sound
 
@@ -126,3 +126,61 @@ same rejection below its feature level, and must still decode the command if the
   timeout, on which P5 rests.
 - **Placement and rollouts.** Reading found no panic and no missed timer. Every worker is in exactly one spread group of a level,
   and the quotas keep each count within its 20 bits of a rank.
+
+## Third review
+
+Another model went through the findings that the earlier reviews, the audit and the runs on separate machines had left unfixed, and read
+four late fixes that had had no second reader.
+
+### Fixed
+
+Each test failed before its fix, except those marked †, which test a part that the fix added. No stored format or golden hash changed.
+
+| # | finding | fix | test |
+| --- | --- | --- | --- |
+| 18 | A liar could withhold a block above 1 MiB from the next leader. After 8 such blocks, a follower suspected that honest leader. | One voter relays it. The next leader also requests a locked block after 2 ms, without the 20 ns for each byte. | `internal/consensus/relay_test.go` |
+| 19 | A hung health probe outlived a crashed agent. | Probes carry a token of their own, by which the next agent kills them. `PR_SET_PDEATHSIG` would miss their children. | `TestProbeOfKilledAgentIsKilledAndItsTaskAdopted` |
+| 20 | The secrets directory showed the task's token. A spec could set `QUORATE_SECRETS_DIR`, although the manual said that it cannot. | Another random name. The spec's variable is dropped. | `TestSecretsAreFilesOnTmpfsUntilTheExit`, `TestSpecCannotSetTheSecretsDirectory` |
+| 21 | The pause after a disk failure grew to a minute, against the 10 s of P5. | At most 2 s. A divergence or an unsupported block keeps the minute. The full disk has not been run again. | `TestReopenDelayAfterADiskFailureLeavesTimeToCatchUp`† |
+| 22 | A stolen recovery key needed a new cluster. A lost one blocked every restore, and every replacement while secrets existed. | `backup restore --new-recovery-key`. | `lifecycle.txtar`†, `TestVersionOfAnEarlierRecoveryKeyFailsAResharingUntilItIsSuperseded`† |
+| 23 | The lab passed a run that lacked a manager. `manager --fault censor` had no default victim, and a misspelled one censored nothing. | Each index needs a history up to the final read, unless a fault had stopped it. A typed victim must send commands. One in a trace gets only a warning, because the format allows any name. | `TestEachRuleFailsOnACorruptedHistory`, `TestPartsRunWithoutASupervisor`†, `TestVictimMustSendACommand`† |
+| 24 | Under a lower ephemeral range, an outgoing connection could take the port of a manager that was down. | A bound socket that does not listen holds the port. | `TestClosedLoopbackPortIsReservedForTheNextListener` |
+| 25 | Since `fbbb3bd`, a data directory could not be a mount point under a parent without fsync, such as squashfs. With a trailing slash, it synced itself and not its parent. | Accept `EINVAL` and `EROFS` for a directory that exists, and clean the path. | `internal/storage/directory_test.go` |
+| 26 | `scripts/test` ran the transport only with `-race`, which lacks the raw system calls. | It runs both builds. | None |
+
+[The audit](audit.md) now exercises censorship, and the units have [run under systemd](alerts-and-packaging.md#the-units-under-systemd).
+
+### Choices
+
+- **Large blocks (18).** A lock without the next leader's vote holds the votes of both other followers, so one relay always arrives with the
+  lock. It costs a fourth copy of the block, and two would cost a fifth. Over 10 s of virtual time the relay alone stops the attack, and the earlier
+  request alone only delays it, to 26 blocks. The committed test runs for 1 s and passes with either, so each has a test of its own. The request stays for peers under 4 ms apart,
+  which relay nothing: there a block of 1 MiB waited 23 ms. Three alternating 5 s runs of `quorate-lab core` gave 408,000, 417,000 and 449,000
+  payloads a second before, and 412,000, 415,000 and 443,000 after.
+- **The recovery key (22).** Sealing the old data keys to the new key would keep the values. But the sealed key is part of the digest that task
+  specs name, so it needs a new operation or a rollout of every consumer, and it helps in neither case: a thief may have the values already, and a lost
+  key opens nothing. So the secrets stay unreadable until they get new values. A previous revision can keep an old version for good, so a later
+  restore gives a superseded version void shares and does not fail on it.
+- **Ports (24).** Passing a listener to the manager would make a killed manager accept connections, which hides the refusal that its peers really see.
+  In a network namespace with the range 12000 to 31999, 8,000 connections took 91 of 200 closed ports before, and none after.
+- **Histories (23).** Twelve 16 s runs, with kills, pauses and partitions until the end, a wipe, a rollback, replacements and liars, gave no false violation.
+
+### Second reading of four fixes
+
+| commit | verdict |
+| --- | --- |
+| `fbbb3bd`, directory fsync | Right: a parent is synced before its child is created, so only the deepest existing directory can be unsynced. It had finding 25. |
+| `2fb133f`, log sync before a snapshot | Sound. The commit record is appended before the job starts, the log is safe for concurrent use, and a failed sync fails every later write. |
+| `2d50fdf`, eviction cause | Sound for its case. A worker still has one pending cause, so when two commands change it before its review, all resulting moves name one of them. |
+| `33aded4`, `confirmEpoch` | Sound. A read is refused only after the ready timeout or its own retries, so the ten attempts cannot burn out during one gap. The old set's last certificate does not satisfy it. |
+
+### Not fixed
+
+| finding | reason |
+| --- | --- |
+| The one pending cause of a worker, above. | Placement is unaffected, and both commands are in the audit trail. A cause for each field changes the state hash, and needs a feature level. |
+| After a failed replacement, the lab also reports the retired manager as not ready. | The run has failed already, and the first violation names the cause. |
+| The handover's commit gap when the whole lab shares 8 cores. | The agents' handshakes take the managers' CPU. On separate machines the gap was at most 313 ms. |
+| Two rejoins at once stop the cluster. | Two managers cannot tell what the other two have signed, so going on would risk a fork. `backup create --without-quorum` and a restore recover from it. |
+
+The reasons given above for the join token that enrols an offered key, for the mark that breaks a tie and for the salvage still hold.
