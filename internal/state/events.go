@@ -24,17 +24,26 @@ const (
 	eventClassCount
 )
 
-// appendEvent numbers and dates event, which nothing else refers to, and stores it.
+// appendEvent numbers and dates event, which nothing else refers to, and queues it for storeEvents.
 func (s *State) appendEvent(class eventClass, event *api.Event) {
 	s.header.EventCount++
 	event.Number, event.Height, event.TimeMs = s.header.EventCount, s.header.Height, s.header.TimeMs
 	event.Target, event.Message = truncateText(event.Target, maxTargetBytes), truncateText(event.Message, maxMessageBytes)
-	trail := &s.events[class]
-	trail.Set(event.Number, event)
-	if trail.Len() > eventsPerClass {
-		oldest, _, _ := trail.Min()
-		trail.Delete(oldest)
+	s.newEvents[class] = append(s.newEvents[class], event)
+}
+
+// storeEvents moves the queued events to their trails.
+func (s *State) storeEvents() {
+	for class, events := range s.newEvents {
+		trail := &s.events[class]
+		for _, event := range events {
+			if trail.Set(event.Number, event); trail.Len() > eventsPerClass {
+				oldest, _, _ := trail.Min()
+				trail.Delete(oldest)
+			}
+		}
 	}
+	clear(s.newEvents[:])
 }
 
 // recordCommandEvents appends one event for each operation of an applied command, or one for a rejected command.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -79,11 +81,14 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 	if effects.NextManagers = next.NextManagers(); effects.NextManagers != nil {
 		next.endEpoch()
 	}
+	finishResults := parallel.Start(len(effects.Results) >= minParallelCommands, func() {
+		if len(effects.Results) > 0 {
+			effects.ResultsTree = certificate.NewMerkleTree(effects.EncodedResults)
+		}
+	})
 	fleetEffects := next.finishBlock(s.hash, next.membership != s.membership)
 	effects.ChangedWorkers, effects.TaskChanges = fleetEffects.ChangedWorkers, fleetEffects.TaskChanges
-	if len(effects.Results) > 0 {
-		effects.ResultsTree = certificate.NewMerkleTree(effects.EncodedResults)
-	}
+	finishResults()
 	return next, effects
 }
 
@@ -174,10 +179,23 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 	buffered.Reset(hasher)
 	// A hash never fails to write.
 	_, _ = buffered.Write(append(append(buffered.AvailableBuffer(), "quorate/state/v1\x00"...), parentHash[:]...))
+	// The fleet adds only workload events, so the tables before theirs are finished while it reconciles.
+	tables := s.listTables()
+	earlyCount := slices.Index(tables[:], hashedTable(&s.events[eventClassWorkload]))
+	var earlyWrites bytes.Buffer
+	finishEarlyTables := parallel.Start(len(s.sessions.indexWrites) >= minParallelCommands, func() {
+		s.sessions.applyIndexWrites()
+		s.storeEvents()
+		for _, rows := range tables[:earlyCount] {
+			rows.Flush(&earlyWrites)
+		}
+	})
 	effects := s.fleet.EndBlock(buffered)
+	finishEarlyTables()
 	for _, event := range effects.Events {
 		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
 	}
+	s.storeEvents()
 	var membership *api.Membership
 	if membershipChanged {
 		membership = s.membership
@@ -185,7 +203,8 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 	for _, message := range [...]api.Message{s.header, membership} {
 		_, _ = buffered.Write(api.AppendEncoded(binary.AppendUvarint(buffered.AvailableBuffer(), uint64(message.SizeVT())), message))
 	}
-	for _, rows := range s.listTables() {
+	_, _ = earlyWrites.WriteTo(buffered)
+	for _, rows := range tables[earlyCount:] {
 		rows.Flush(buffered)
 	}
 	_ = buffered.Flush()

@@ -87,8 +87,9 @@ func (s *State) NeedsFact(signer int, workerIndex uint32, fact *api.TaskFact) bo
 func (s *State) applyFacts(reports []Report, timeAdvanced bool) {
 	type signedFact struct {
 		taskID uint64
-		signer int
-		fact   *api.TaskFact
+		// position keeps the order of the block among the facts of one task.
+		position, signer int32
+		fact             *api.TaskFact
 	}
 	factCount := 0
 	for _, report := range reports {
@@ -97,10 +98,15 @@ func (s *State) applyFacts(reports []Report, timeAdvanced bool) {
 	facts := make([]signedFact, 0, factCount)
 	for _, report := range reports {
 		for _, fact := range report.Body.Facts {
-			facts = append(facts, signedFact{fact.GetTaskId(), report.Signer, fact})
+			facts = append(facts, signedFact{fact.GetTaskId(), int32(len(facts)), int32(report.Signer), fact})
 		}
 	}
-	slices.SortStableFunc(facts, func(left, right signedFact) int { return cmp.Compare(left.taskID, right.taskID) })
+	slices.SortFunc(facts, func(left, right signedFact) int {
+		if left.taskID == right.taskID {
+			return int(left.position - right.position)
+		}
+		return cmp.Compare(left.taskID, right.taskID)
+	})
 
 	rowsBefore := s.witnesses.claims.Len()
 	for len(facts) > 0 {

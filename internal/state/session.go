@@ -58,12 +58,31 @@ type sessionStore struct {
 	resultKeys table.Map[string, string]
 	usage      table.Map[string, int]
 	totalUsage int
+	// indexWrites holds the writes that resultKeys still lacks. Only queries read it, so they wait for the block's end.
+	indexWrites []indexWrite
+}
+
+// indexWrite sets the result key of a command, or deletes it if resultKey is empty.
+type indexWrite struct {
+	commandID []byte
+	resultKey string
+}
+
+func (s *sessionStore) applyIndexWrites() {
+	for _, write := range s.indexWrites {
+		if write.resultKey == "" {
+			s.resultKeys.Delete(string(write.commandID))
+		} else {
+			s.resultKeys.Set(string(write.commandID), write.resultKey)
+		}
+	}
+	s.indexWrites = nil
 }
 
 func (s *sessionStore) fork() sessionStore {
 	return sessionStore{
 		sessions: s.sessions.Fork(), results: s.results.Fork(),
-		resultKeys: s.resultKeys.Fork(), usage: s.usage.Fork(), totalUsage: s.totalUsage,
+		resultKeys: s.resultKeys.Fork(), usage: s.usage.Fork(), totalUsage: s.totalUsage, indexWrites: s.indexWrites,
 	}
 }
 
@@ -152,14 +171,14 @@ func (s *sessionStore) recordResult(sessionKey string, session *api.Session, com
 }
 
 func (s *sessionStore) indexResult(key string, result *api.Result) {
-	s.resultKeys.Set(string(result.CommandId), key)
+	s.indexWrites = append(s.indexWrites, indexWrite{result.CommandId, key})
 	s.addUsage(key, recordOverheadBytes+result.SizeVT())
 }
 
 func (s *sessionStore) deleteResult(key string) {
 	if result, found := s.results.Get(key); found {
 		s.results.Delete(key)
-		s.resultKeys.Delete(string(result.CommandId))
+		s.indexWrites = append(s.indexWrites, indexWrite{commandID: result.CommandId})
 		s.addUsage(key, -recordOverheadBytes-result.SizeVT())
 	}
 }
@@ -193,6 +212,7 @@ func (s *sessionStore) sweepExpired(timeMs int64, rowCount int) {
 
 // rebuildIndexes computes the derived fields from tables that were read from a snapshot.
 func (s *sessionStore) rebuildIndexes() error {
+	defer s.applyIndexWrites()
 	for key := range s.sessions.All() {
 		if len(key) != sessionKeySize {
 			return fmt.Errorf("session key has %d bytes, expected %d", len(key), sessionKeySize)

@@ -41,6 +41,8 @@ type State struct {
 	payloads  table.Table[string, *api.SecretPayload]
 	witnesses witnessStore
 	events    [eventClassCount]table.Table[uint64, *api.Event]
+	// newEvents is empty between blocks.
+	newEvents [eventClassCount][]*api.Event
 	fleet     *fleet.Fleet
 }
 
@@ -97,6 +99,7 @@ func (s *State) fork() *State {
 		secrets:     s.secrets.Fork(),
 		payloads:    s.payloads.Fork(),
 		witnesses:   s.witnesses.fork(),
+		newEvents:   s.newEvents,
 		fleet:       s.fleet.Fork(),
 	}
 	for class := range s.events {

@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/parallel"
 )
 
 // merkleNode is an immutable node of the assignments tree, which has a leaf for every possible worker index.
@@ -28,8 +30,28 @@ func (n *merkleNode) getChild(side uint32) *merkleNode {
 	return n.children[side]
 }
 
-// updateMerkleNode returns the subtree of height after the workers with the sorted indexes in it have changed.
-func (f *Fleet) updateMerkleNode(node *merkleNode, height uint32, indexes []uint32) *merkleNode {
+var encoderPool = sync.Pool{New: func() any { return new(assignmentEncoder) }}
+
+// updateSubtree returns the subtree of height after the workers with the sorted indexes in it have changed. It reads
+// only f.workers.
+func (f *Fleet) updateSubtree(node *merkleNode, height uint32, indexes []uint32) *merkleNode {
+	if len(indexes) < 2*minParallelWorkers {
+		encoder := encoderPool.Get().(*assignmentEncoder)
+		defer encoderPool.Put(encoder)
+		return f.updateMerkleNode(encoder, node, height, indexes)
+	}
+	var left *merkleNode
+	leftIndexes, rightIndexes := splitIndexes(indexes, height-1)
+	finishLeft := parallel.Start(min(len(leftIndexes), len(rightIndexes)) >= minParallelWorkers/2, func() {
+		left = f.updateSubtree(node.getChild(0), height-1, leftIndexes)
+	})
+	right := f.updateSubtree(node.getChild(1), height-1, rightIndexes)
+	finishLeft()
+	return joinMerkleNodes(left, right)
+}
+
+// updateMerkleNode is updateSubtree on one processor.
+func (f *Fleet) updateMerkleNode(encoder *assignmentEncoder, node *merkleNode, height uint32, indexes []uint32) *merkleNode {
 	if len(indexes) == 0 {
 		return node
 	}
@@ -38,12 +60,19 @@ func (f *Fleet) updateMerkleNode(node *merkleNode, height uint32, indexes []uint
 		if w == nil {
 			return nil
 		}
-		return &merkleNode{hash: certificate.HashLeaf(f.getScratch().assignment.encode(w))}
+		return &merkleNode{hash: certificate.HashLeaf(encoder.encode(w))}
 	}
-	height--
-	split, _ := slices.BinarySearch(indexes, (indexes[0]>>height|1)<<height)
-	left := f.updateMerkleNode(node.getChild(0), height, indexes[:split])
-	right := f.updateMerkleNode(node.getChild(1), height, indexes[split:])
+	left, right := splitIndexes(indexes, height-1)
+	return joinMerkleNodes(f.updateMerkleNode(encoder, node.getChild(0), height-1, left), f.updateMerkleNode(encoder, node.getChild(1), height-1, right))
+}
+
+// splitIndexes divides the sorted indexes of a node between its children, which have childHeight.
+func splitIndexes(indexes []uint32, childHeight uint32) (left, right []uint32) {
+	split, _ := slices.BinarySearch(indexes, (indexes[0]>>childHeight|1)<<childHeight)
+	return indexes[:split], indexes[split:]
+}
+
+func joinMerkleNodes(left, right *merkleNode) *merkleNode {
 	if left == nil && right == nil {
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet/bitmap"
+	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -174,22 +175,27 @@ func (f *Fleet) endBlock(hasher io.Writer, available *budget) Effects {
 	f.evictWorkers()
 	f.fireTimers()
 	f.reconcileServices()
-	f.sealBlock()
-	f.flushWrites(hasher)
+	f.sealBlock(hasher)
 
 	effects := f.block.effects
 	f.closeBlock()
 	return effects
 }
 
-// sealBlock updates the totals and the assignments tree for the services and workers that were written.
-func (f *Fleet) sealBlock() {
+// sealBlock updates the totals and the assignments tree for the services and workers that were written, and
+// writes the block's records to hasher.
+func (f *Fleet) sealBlock(hasher io.Writer) {
+	slices.Sort(f.block.effects.ChangedWorkers)
+	changed := slices.Compact(f.block.effects.ChangedWorkers)
+	f.block.effects.ChangedWorkers = changed
+	finishTree := parallel.Start(len(changed) >= minParallelWorkers, func() {
+		f.assignments = f.updateSubtree(f.assignments, workerIndexBits, changed)
+	})
 	for _, index := range f.block.dirtyServices {
 		f.sealService(f.editService(index))
 	}
-	slices.Sort(f.block.effects.ChangedWorkers)
-	f.block.effects.ChangedWorkers = slices.Compact(f.block.effects.ChangedWorkers)
-	f.assignments = f.updateMerkleNode(f.assignments, workerIndexBits, f.block.effects.ChangedWorkers)
+	f.flushWrites(hasher)
+	finishTree()
 }
 
 // HasWork reports whether an empty block at the same cluster time would make progress.

@@ -30,6 +30,13 @@ const (
 	maxPageBytes = 4 << 20
 )
 
+// minParallelWorkers is the number of changed assignments whose hashing is worth waking another processor. It affects
+// no result.
+const minParallelWorkers = 64
+
+// maxLinearSearchTasks is the number of tasks of a worker above which a binary search is faster than a scan.
+const maxLinearSearchTasks = 32
+
 // Bit widths of the fields that are packed into IDs and index keys.
 const (
 	workerIndexBits  = 16

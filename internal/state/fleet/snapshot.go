@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -92,7 +93,7 @@ func ReadSnapshot(reader *table.Reader) (*Fleet, error) {
 	for key, group := range loader.waitGroups.All() {
 		loader.matchWorkers(key, group.config)
 	}
-	loader.sealBlock()
+	loader.sealBlock(io.Discard)
 	loader.closeBlock()
 	return loader.Fleet, nil
 }

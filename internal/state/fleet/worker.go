@@ -182,7 +182,14 @@ func (f *Fleet) markAssignmentChanged(w *worker) {
 
 // findTaskPosition returns the index of a task in w.tasks.
 func (w *worker) findTaskPosition(id uint64) (position int, found bool) {
-	return slices.BinarySearchFunc(w.tasks, id, func(t *task, id uint64) int { return cmp.Compare(t.id, id) })
+	if len(w.tasks) > maxLinearSearchTasks {
+		return slices.BinarySearchFunc(w.tasks, id, func(t *task, id uint64) int { return cmp.Compare(t.id, id) })
+	}
+	// Each task is a cache miss. Those of a scan overlap, and those of a binary search do not.
+	for position = len(w.tasks); position > 0 && w.tasks[position-1].id >= id; {
+		position--
+	}
+	return position, position < len(w.tasks) && w.tasks[position].id == id
 }
 
 func (f *Fleet) findWorkerByName(name string) (*worker, error) {

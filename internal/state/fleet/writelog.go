@@ -32,7 +32,6 @@ type scratch struct {
 	task          api.TaskRecord
 	slot          api.SlotRecord
 	service       serviceRecords
-	assignment    assignmentEncoder
 	selector      selector
 }
 
