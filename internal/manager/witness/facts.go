@@ -62,9 +62,7 @@ func (w *Witness) CollectFacts(draft Draft) []*api.TaskFact {
 		if !collector.examineWorker(observed) {
 			w.enqueueWorker(observed)
 		}
-		// Heartbeats need the mutex, and the queue holds the whole fleet after a reconnection.
-		w.mutex.Unlock()
-		w.mutex.Lock()
+		w.yieldMutex()
 	}
 	if len(collector.references) > 0 {
 		w.reports = append(w.reports, sentReport{draft.Sequence, collector.references})

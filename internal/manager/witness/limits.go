@@ -24,6 +24,8 @@ const (
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
 	recentHeartbeatAge = 2 * api.HeartbeatInterval
+	// scanBatchWorkers is the number of workers that a scan visits before it lets heartbeats in.
+	scanBatchWorkers = 256
 	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
 	// After a longer gap the manager was paused or not ready, so the silence may be its own.
 	maxScanGap = 2 * time.Second

@@ -8,39 +8,59 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
+type scannedWorker struct {
+	spec     *api.WorkerSpec
+	observed *observation
+}
+
 // ScanWorkers compares the workers of committed with their heartbeats. The manager calls it several times a
-// second, but only while it is ready.
+// second, but only while it is ready. Calls must not overlap.
 func (w *Witness) ScanWorkers(committed *state.State, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(w.scannedAt) > maxScanGap {
 		w.graceStartedAt = now
 	}
-	w.scannedAt = now
-	w.silentWorkers, w.heardWorkers = nil, nil
+	var silentWorkers, heardWorkers []uint32
 	isPastGrace := now.Sub(w.graceStartedAt) >= api.SilenceTimeout
 	workers := committed.Fleet()
 	for index, spec := range workers.ListWorkers() {
-		observed := w.getObservation(certificate.PublicKey(spec.Key))
+		if index%scanBatchWorkers == 0 {
+			w.yieldMutex()
+		}
+		observed := w.getScannedObservation(index, spec)
 		if observed.firstScanAt.IsZero() {
 			observed.firstScanAt = now
 		}
 		silence := now.Sub(observed.heardAt)
 		if workers.IsWorkerDown(index) {
-			if silence <= recentHeartbeatAge && len(w.heardWorkers) < MaxReportWorkers {
-				w.heardWorkers = append(w.heardWorkers, index)
+			if silence <= recentHeartbeatAge && len(heardWorkers) < MaxReportWorkers {
+				heardWorkers = append(heardWorkers, index)
 			}
-		} else if isPastGrace && min(silence, now.Sub(observed.firstScanAt)) >= api.SilenceTimeout && len(w.silentWorkers) < MaxReportWorkers {
-			w.silentWorkers = append(w.silentWorkers, index)
+		} else if isPastGrace && min(silence, now.Sub(observed.firstScanAt)) >= api.SilenceTimeout && len(silentWorkers) < MaxReportWorkers {
+			silentWorkers = append(silentWorkers, index)
 		}
 	}
+	w.scannedAt, w.silentWorkers, w.heardWorkers = now, silentWorkers, heardWorkers
 	if len(w.observations) > workers.CountWorkers() {
 		for key := range w.observations {
 			if _, found := workers.FindWorkerByKey(key); !found {
 				delete(w.observations, key)
+				w.scanned = nil
 			}
 		}
 	}
+}
+
+// getScannedObservation saves the lookup by key, and its cache misses, while a worker's spec is unchanged.
+func (w *Witness) getScannedObservation(index uint32, spec *api.WorkerSpec) *observation {
+	if missingCount := int(index) + 1 - len(w.scanned); missingCount > 0 {
+		w.scanned = append(w.scanned, make([]scannedWorker, missingCount)...)
+	}
+	if w.scanned[index].spec != spec {
+		w.scanned[index] = scannedWorker{spec, w.getObservation(certificate.PublicKey(spec.Key))}
+	}
+	return w.scanned[index].observed
 }
 
 // GetLiveness returns the result of the newest scan: the indexes of the workers that are up and silent, and of

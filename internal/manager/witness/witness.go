@@ -60,6 +60,14 @@ type Witness struct {
 
 	scannedAt, graceStartedAt   time.Time
 	silentWorkers, heardWorkers []uint32
+	// scanned is indexed by worker.
+	scanned []scannedWorker
+}
+
+// yieldMutex lets heartbeats in during a pass over the fleet. The caller holds the mutex.
+func (w *Witness) yieldMutex() {
+	w.mutex.Unlock()
+	w.mutex.Lock()
 }
 
 // New returns a witness that has heard nothing.
