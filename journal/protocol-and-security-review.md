@@ -154,7 +154,7 @@ Each test failed before its fix, except those marked †, which test a part that
 
 - **Large blocks (18).** A lock without the next leader's vote holds the votes of both other followers, so one relay always arrives with the
   lock. It costs a fourth copy of the block, and two would cost a fifth. Over 10 s of virtual time the relay alone stops the attack, and the earlier
-  request alone only delays it, to 26 blocks. The committed test runs for 1 s and passes with either, so each has a test of its own. The request stays for peers under 4 ms apart,
+  request alone only delays it, to 26 blocks. My first test ran for 1 s, and passed with either. The request stays for peers under 4 ms apart,
   which relay nothing: there a block of 1 MiB waited 23 ms. Three alternating 5 s runs of `quorate-lab core` gave 408,000, 417,000 and 449,000
   payloads a second before, and 412,000, 415,000 and 443,000 after.
 - **The recovery key (22).** Sealing the old data keys to the new key would keep the values. But the sealed key is part of the digest that task

@@ -36,15 +36,15 @@ func TestWithholdingALargeBlockDoesNotFrameTheNextLeader(t *testing.T) {
 		}
 		return !isWithheld
 	}
-	c.runLoadWithLargeBlocks(time.Second, func() {
+	c.runLoadWithLargeBlocks(4*time.Second, func() {
 		for _, index := range honest {
 			if suspect := c.findSuspect(index); suspect != -1 && suspect != liar {
 				t.Fatalf("after %d large blocks, manager %d suspects honest manager %d", withheldCount, index, suspect)
 			}
 		}
 	})
-	if withheldCount < 10 {
-		t.Errorf("the liar withheld %d large blocks, expected at least 10", withheldCount)
+	if withheldCount < 40 {
+		t.Errorf("the liar withheld %d large blocks, expected at least 40", withheldCount)
 	}
 }
 
