@@ -7,6 +7,10 @@ const (
 	clockReportInterval = 250 * time.Millisecond
 	// factReportInterval is the shortest time between two reports.
 	factReportInterval = 50 * time.Millisecond
+	// A leader omits a peer's report that exceeds a small one by more than maxReportSizeRatio times the largest of the
+	// other managers. A manager whose facts no block has held for smallReportDelay signs small reports.
+	maxReportSizeRatio = 2
+	smallReportDelay   = time.Second
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
 	// holds one needs no second verification.
 	recentReportCount = 8

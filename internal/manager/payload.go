@@ -13,7 +13,7 @@ import (
 
 func (a application) BuildPayload(opaque replica.State) []byte {
 	parent := getState(opaque)
-	payload := &api.Payload{Reports: a.reports.listPending(parent)}
+	payload := &api.Payload{Reports: a.reports.selectForBlock(parent)}
 	payload.Commands = a.pool.Select(parent, api.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }

@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,6 +140,27 @@ func (r *reportInbox) listPending(parent *state.State) []*api.SignedReport {
 		}
 	}
 	return pending
+}
+
+// selectForBlock is listPending without a peer's report that is far larger than the recent ones of all other managers.
+// They hear the same workers, so it is probably a liar's padding. An honest signer still proposes it in its own view,
+// or replaces it with a small one.
+func (r *reportInbox) selectForBlock(parent *state.State) []*api.SignedReport {
+	pending := r.listPending(parent)
+	smallBytes := witness.GetSmallReportBytes(parent.Fleet().CountWorkers())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(pending, func(signed *api.SignedReport) bool {
+		largestOtherBytes := 0
+		for signer, recent := range r.recent {
+			for _, other := range recent {
+				if signer != int(signed.Signer) {
+					largestOtherBytes = max(largestOtherBytes, len(other.signed.Report))
+				}
+			}
+		}
+		return int(signed.Signer) != r.ownIndex && len(signed.Report) > smallBytes+maxReportSizeRatio*largestOtherBytes
+	})
 }
 
 // getOwnArrival returns when this manager signed the oldest remembered report that parent lacks.

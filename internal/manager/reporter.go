@@ -18,6 +18,8 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var sequence, lastFactSequence uint64
+	// waitingSince is when the first report with facts after the last proposed one was signed.
+	var waitingSince time.Time
 	for {
 		isDue := false
 		select {
@@ -34,13 +36,18 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		}
 		committedSequence := committed.state.GetReportSequence(status.Index)
 		proposedSequence := max(committedSequence, m.reports.getProposedSequence())
-		if !isDue && proposedSequence < lastFactSequence {
+		if proposedSequence >= lastFactSequence {
+			waitingSince = time.Now()
+		} else if !isDue {
 			// The validation of that block signals this loop.
 			continue
 		}
 		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
 		sequence = max(sequence+1, committedSequence+1, uint64(max(0, m.config.Now().UnixMicro())))
-		facts := m.witness.CollectFacts(witness.Draft{Committed: committed.state, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence})
+		facts := m.witness.CollectFacts(witness.Draft{
+			Committed: committed.state, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
+			IsSmall: time.Since(waitingSince) >= smallReportDelay,
+		})
 		if len(facts) > 0 {
 			lastFactSequence = sequence
 		}

@@ -31,6 +31,14 @@ type Draft struct {
 	Sequence uint64
 	// ProposedSequence is that of the signer's newest report that any block has held, committed or not.
 	ProposedSequence uint64
+	// IsSmall keeps the report within GetSmallReportBytes.
+	IsSmall bool
+}
+
+// GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
+func GetSmallReportBytes(workerCount int) int {
+	const maxIndexBytes, maxScalarBytes = 3, 64
+	return smallReportFactBytes + maxIndexBytes*min(workerCount, 2*MaxReportWorkers) + maxScalarBytes
 }
 
 // factCollector accumulates the facts of one report.
@@ -38,8 +46,9 @@ type factCollector struct {
 	Draft
 	facts      []*api.TaskFact
 	references []factReference
-	byteCount  int
-	isFull     bool
+	// remainingBytes is the room for further facts.
+	remainingBytes int
+	isFull         bool
 }
 
 // HasUnsettledWorkers reports whether CollectFacts may have something to return, now or after a further commit.
@@ -55,7 +64,10 @@ func (w *Witness) CollectFacts(draft Draft) []*api.TaskFact {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.settleReports(draft)
-	collector := factCollector{Draft: draft}
+	collector := factCollector{Draft: draft, remainingBytes: maxReportFactBytes}
+	if draft.IsSmall {
+		collector.remainingBytes = smallReportFactBytes
+	}
 	for remaining := len(w.queue); remaining > 0 && !collector.isFull; remaining-- {
 		observed := w.queue[0]
 		w.queue, observed.isQueued = w.queue[1:], false
@@ -124,8 +136,8 @@ func (c *factCollector) examineWorker(o *observation) (isFinished bool) {
 func (c *factCollector) examineFact(o *observation, taskID uint64) (isDequeued bool) {
 	pending := o.facts[taskID]
 	if c.Committed.NeedsFact(c.Signer, o.index, pending.fact) {
-		c.byteCount += pending.fact.SizeVT() + factFramingBytes
-		if c.isFull = c.byteCount > maxReportFactBytes || len(c.facts) == MaxReportFacts; c.isFull {
+		c.remainingBytes -= pending.fact.SizeVT() + factFramingBytes
+		if c.isFull = c.remainingBytes < 0 || len(c.facts) == MaxReportFacts; c.isFull {
 			return false
 		}
 		if c.facts = append(c.facts, pending.fact); pending.isRepeated {

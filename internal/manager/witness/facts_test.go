@@ -170,3 +170,15 @@ func TestFactsAboutUnknownTasksAreRateLimitedAndExaminedOnce(t *testing.T) {
 		t.Errorf("another worker's first status got error %v and delay %v, expected neither", err, r.witness.GetStatusDelay(honest, start))
 	}
 }
+
+func TestSmallReportStaysWithinItsSize(t *testing.T) {
+	r := newReporter(t, 100)
+	for _, taskID := range r.taskIDs {
+		r.sendFact(&api.TaskFact{TaskId: taskID, Exited: true, Message: string(make([]byte, api.MaxFactMessageBytes))})
+	}
+	report := &api.Report{Sequence: math.MaxUint64, ClockMs: -1, Height: math.MaxUint64, FeatureLevel: math.MaxUint32, SilentWorkers: []uint32{65535}}
+	report.Facts = r.witness.CollectFacts(Draft{Committed: r.chain.State, Sequence: 2, IsSmall: true})
+	if size, limit := report.SizeVT(), GetSmallReportBytes(1); size > limit || size < limit/2 {
+		t.Errorf("the report has %d bytes, expected %d to %d", size, limit/2, limit)
+	}
+}

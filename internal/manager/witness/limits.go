@@ -14,6 +14,8 @@ const (
 	MaxReportWorkers = 16384
 	// maxReportFactBytes leaves room in api.MaxReportBytes for both lists of workers.
 	maxReportFactBytes = api.MaxReportBytes / 2
+	// smallReportFactBytes replaces maxReportFactBytes in a small report, which every honest leader proposes.
+	smallReportFactBytes = 16 << 10
 	// factFramingBytes covers the tag and the length of a fact in a report.
 	factFramingBytes = 3
 

@@ -1,0 +1,64 @@
+package manager
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/manager/witness"
+)
+
+// buildUselessReport returns a report of about byteCount bytes, with facts about unknown tasks.
+func buildUselessReport(byteCount int) *api.Report {
+	const factBytes = 124
+	report := &api.Report{Sequence: 2}
+	for index := range uint64(min(byteCount/factBytes, witness.MaxReportFacts)) {
+		report.Facts = append(report.Facts, &api.TaskFact{TaskId: 1<<40 + index, Exited: true, Message: strings.Repeat("x", factBytes-13)})
+	}
+	return report
+}
+
+func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
+	const large = api.MaxReportBytes / 2
+	for name, test := range map[string]struct {
+		// The leader is manager 0.
+		reportBytes     []int
+		expectedSigners []int
+	}{
+		"one padded report":  {[]int{1000, 1000, 1000, api.MaxReportBytes}, []int{0, 1, 2}},
+		"a small report":     {[]int{0, 0, 0, witness.GetSmallReportBytes(0)}, []int{0, 1, 2, 3}},
+		"two large reports":  {[]int{0, 0, large / 2, large}, []int{0, 1, 2, 3}},
+		"the leader's large": {[]int{large, 0, 0, 0}, []int{0, 1, 2, 3}},
+	} {
+		chain := managertest.NewChain(t)
+		leader := newDetachedManager(chain)
+		for signer, byteCount := range test.reportBytes {
+			report := buildUselessReport(byteCount)
+			leader.reports.add(1, signReport(chain, signer, api.Encode(report)), report, signer == 0)
+		}
+		var signers []int
+		for _, report := range checkOwnPayload(t, chain, leader).Reports {
+			signers = append(signers, report.Signer)
+		}
+		if !slices.Equal(signers, test.expectedSigners) {
+			t.Errorf("%s: the block has reports of managers %v, expected %v", name, signers, test.expectedSigners)
+		}
+	}
+}
+
+// BenchmarkUselessReport measures what the largest report in a liar's own block costs the consensus loop.
+func BenchmarkUselessReport(b *testing.B) {
+	chain := managertest.NewChain(b)
+	payload := api.Encode(&api.Payload{Reports: []*api.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(api.MaxReportBytes)))}})
+	follower := newDetachedManager(chain)
+	b.SetBytes(int64(len(payload)))
+	for b.Loop() {
+		block, _, err := follower.validatePayload(chain.State, chain.Trust.Current(), payload)
+		if err != nil {
+			b.Fatal(err)
+		}
+		chain.State.Execute(block)
+	}
+}
