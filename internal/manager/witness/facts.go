@@ -135,6 +135,10 @@ func (c *factCollector) examineWorker(o *observation) (isFinished bool) {
 // examineFact adds, defers or drops the queued fact of a task, and reports whether it leaves the queue.
 func (c *factCollector) examineFact(o *observation, taskID uint64) (isDequeued bool) {
 	pending := o.facts[taskID]
+	if progress, _ := c.Committed.Fleet().GetTaskProgress(taskID); progress.Stopping && pending.fact.Exited {
+		// The outcome of a task that was told to stop decides nothing, and is most of the fact's bytes.
+		pending.fact = &api.TaskFact{TaskId: taskID, Exited: true}
+	}
 	if c.Committed.NeedsFact(c.Signer, o.index, pending.fact) {
 		c.remainingBytes -= pending.fact.SizeVT() + factFramingBytes
 		if c.isFull = c.remainingBytes < 0 || len(c.facts) == MaxReportFacts; c.isFull {

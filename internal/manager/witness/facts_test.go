@@ -182,3 +182,15 @@ func TestSmallReportStaysWithinItsSize(t *testing.T) {
 		t.Errorf("the report has %d bytes, expected %d to %d", size, limit/2, limit)
 	}
 }
+
+func TestExitOfAStoppedTaskIsReportedWithoutItsOutcome(t *testing.T) {
+	r := newReporter(t, 1)
+	deployService(r.chain, 0)
+	r.sendFact(&api.TaskFact{TaskId: r.taskIDs[0], Started: true, Exited: true, ExitCode: 143, Message: "terminated"})
+	report := r.expectReport(1, "after the exit")
+	if expected := (&api.TaskFact{TaskId: r.taskIDs[0], Exited: true}); !report.Facts[0].EqualVT(expected) {
+		t.Errorf("got fact %v, expected %v", report.Facts[0], expected)
+	}
+	r.commitReport(report)
+	r.expectSettled()
+}
