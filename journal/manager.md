@@ -49,7 +49,7 @@ From a build that logged each step of the event loop, at peak load on a 32-core 
 | one view, from blocks a second | 4.0 to 4.3 ms, idle time included | 48 ms with manager 2 skipped | 43 ms of network |
 
 A command waits for half a view, takes one, and adds the client's and the worker's hop. Without delay, four sequential fsyncs in each
-view are the largest cost, and their tail (p99 2.3 to 5 ms a pair) is the reason that the ack p99 is 12 ms and not 10.
+view are the largest cost.
 
 Two fsyncs for each signature are the price of telling a rolled-back log from a power loss. I looked for a way around it:
 
@@ -59,21 +59,35 @@ Two fsyncs for each signature are the price of telling a rolled-back log from a 
 | Send after the log's sync, and sync the mark behind it. | A power loss plus a disk that drops its last synced record then allows a double vote. That case is one of our tests. |
 | Log the intent to vote while the block executes. | Safe, but it hides only the shorter of the two: 0.3 ms without delay, 1 ms with it. Not built. |
 
-## The tail of effect latency is secrets
+## The tail of ack latency was the garbage collector
 
-With a liar, the effect p99 was 15 ms above the ack p99 on one seed and 39 ms on another, in the baseline too. I suspected the block
-budget, and then the pacing of orders. Neither was it: of 3,200 commands, none had a change deferred to a later block. The slowest 1%
-of task changes were all starts, and splitting the starts by service showed why:
+I had blamed the ack p99 of 12 ms on the fsyncs, since it fell to 4.7 ms with all directories on tmpfs. That was half of it. Three runs of 12 s
+each, without added delay, on a machine that ran nothing else:
 
-| from the first manager's commit until the start | starts | p50, ms | p99, ms |
-| --- | ---: | ---: | ---: |
-| without a secret | 2,517 | 16 | 37 |
-| with a secret | 324 | 59 | 102 |
+| variant | ack p50, ms | ack p99, ms | MiB |
+| --- | --- | --- | ---: |
+| as it was | 4.7, 4.6, 4.7 | 11.3, 11.1, 12.5 | 211 |
+| the workers' marks on tmpfs | 4.7, 4.7, 5.0 | 11.8, 13.5, 11.8 | 211 |
+| everything on tmpfs | 2.1, 2.2, 2.2 | 4.6, 4.7, 4.9 | 211 |
+| `GOGC=1000` | 5.9, 5.0, 4.7 | 11.4, 9.1, 8.4 | 575 |
 
-A worker asks for shares only after it has verified the order, and each manager then does the read wait. That is a round trip to the second
-nearest honest manager plus up to one view. The network floor of 136 ms leaves it out, and the p99 depends on whether a seed gives a
-secret to a hot service. The next step is to send each share with the order that first needs it. It is not built: it changes the rule
-for releasing shares, so it needs its own argument and review.
+Timing each sync showed stalls of 5 to 8 ms every 2.5 s, the period of the collector, and none at snapshots. A collection marks for 40 ms on all
+four processors, and a goroutine that returns from `fdatasync` waits for one of them. Leaders rotate, so every manager's collection counts:
+6% of the time. My earlier trial of `GOGC=300`, below, was too noisy to show this.
+
+| remedy, one run of 20 s each | ack p99, ms | MiB | kept |
+| --- | ---: | ---: | --- |
+| none | 13.1 | 205 | |
+| `GOMAXPROCS=3` on the 4 cores | 10.0 | 198 | no: it gives up a core of throughput |
+| 128 MiB of ballast | 7.8 | 342 | as a `GOGC` that follows the live heap, which costs a large heap nothing |
+
+The allocation profile is flat, with no site above 9%, so allocating less would have been many small changes.
+
+**Syncing the log and the mark in parallel** is safe if the mark holds a copy of the record, with which a restart repairs the log. I measured
+only the disk's part, for one leader and then three of four voters on one disk: p50 1.60 ms in sequence, 1.31 in parallel, 1.28 with `O_DIRECT` too, and 1.13 with
+no mark at all. 0.3 ms a view does not pay for a new stored format and a repair path, so it is not built.
+
+The tail of *effect* latency had another cause: [secrets](pushed-shares.md).
 
 ## Changes, each measured by itself
 
