@@ -27,6 +27,18 @@ func (c *cluster) runLoadWithLargeBlocks(duration time.Duration, afterStep func(
 }
 
 func TestWithholdingALargeBlockDoesNotFrameTheNextLeader(t *testing.T) {
+	t.Parallel()
+	runWithheldLargeBlocks(t, func(*cluster) {})
+}
+
+// The liar sends invalid messages to the usual relayer alone. Its early skip vote then completes each lock.
+func TestLargeBlockIsRelayedIfTheUsualRelayerSkips(t *testing.T) {
+	t.Parallel()
+	runWithheldLargeBlocks(t, func(c *cluster) { c.members[liar+2].policy.SuspectPeer(c.now, liar, "sent an invalid message") })
+}
+
+// runWithheldLargeBlocks fails if an honest manager is suspected while the liar withholds its blocks from the next leader.
+func runWithheldLargeBlocks(t *testing.T, afterStep func(*cluster)) {
 	c := newCluster(t)
 	withheldCount := 0
 	c.intercept = func(from, to int, message *api.PeerMessage) bool {
@@ -42,6 +54,7 @@ func TestWithholdingALargeBlockDoesNotFrameTheNextLeader(t *testing.T) {
 				t.Fatalf("after %d large blocks, manager %d suspects honest manager %d", withheldCount, index, suspect)
 			}
 		}
+		afterStep(c)
 	})
 	if withheldCount < 40 {
 		t.Errorf("the liar withheld %d large blocks, expected at least 40", withheldCount)

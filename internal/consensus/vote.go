@@ -193,10 +193,11 @@ func (c *Core) castBlockVote(current *round) {
 // relayBlock sends a block to the next leader, who would look slow if this one withheld it.
 //
 // One relay of a large block suffices: a lock without the next leader's vote holds the votes of both other followers,
-// and the relay precedes its sender's vote on the same stream.
+// and the relay precedes its sender's vote on the same stream. If the usual relayer's vote is a skip, the other relays.
 func (c *Core) relayBlock(current *round) {
 	target, next := current.validBlock, certificate.GetLeader(current.view+1)
-	isRelayer := len(target.message.GetPayload()) <= maxDoubleRelayBytes || c.self == certificate.GetLeader(current.view+2)
+	usualRelayer := certificate.GetLeader(current.view + 2)
+	isRelayer := len(target.message.GetPayload()) <= maxDoubleRelayBytes || c.self == usualRelayer || current.skipVotes[usualRelayer] != nil
 	if isRelayer && current.view == c.view && !c.hasProposed(current.view) && !target.isFinal && !target.holders.Contains(next) &&
 		c.policy.getDistance(next) >= minRelayRoundTrip {
 		c.sendMessage(SelectPeer(next), &api.PeerMessage{Block: target.message})
