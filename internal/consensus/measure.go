@@ -12,7 +12,7 @@ import (
 // measureLocalDelay notes how long the last execution or sync took, and whether this manager was not scheduled.
 func (c *Core) measureLocalDelay() {
 	if !c.busySince.IsZero() {
-		c.policy.recordLocalCost(c.now, c.now.Sub(c.busySince))
+		c.policy.recordLocalCost(c.now.Sub(c.busySince))
 		c.busySince = time.Time{}
 	}
 	if !c.idleUntil.IsZero() && c.now.Sub(c.idleUntil) > stallThreshold && c.stalledAt.IsZero() {

@@ -137,11 +137,12 @@ func (p *LeaderPolicy) getCommitGrace() time.Duration {
 	return min(p.getMedianRoundTrip()+p.localCost+baseSlack, p.maxTimeout/2)
 }
 
-// recordLocalCost notes the duration of an execution or a sync. A sudden rise is a stall like those of the leaders.
-func (p *LeaderPolicy) recordLocalCost(now time.Time, cost time.Duration) {
+// recordLocalCost notes the duration of an execution or a sync. A rise beyond stallThreshold is a stall like those
+// of the leaders, and offsets them. It raises no threshold, because the slack covers it.
+func (p *LeaderPolicy) recordLocalCost(cost time.Duration) {
 	cost = min(cost, p.maxTimeout)
-	if unexplained := cost - p.localCost - baseSlack; unexplained > 0 && p.self >= 0 {
-		p.recordNoise(now, p.self, unexplained)
+	if unexplained := cost - p.localCost - stallThreshold; unexplained > 0 {
+		p.offsetStalls(p.self, unexplained)
 	}
 	p.localCost = max(cost, smoothSample(p.localCost, cost))
 }

@@ -82,7 +82,7 @@ func (p *LeaderPolicy) getBaseThreshold(now time.Time, peer int) time.Duration {
 	return suspicionThreshold
 }
 
-// sumOtherNoise returns the recent delays of all managers but peer, which raise its threshold. Unlike the slack, they
+// sumOtherNoise returns the recent delays of the leaders other than peer, which raise its threshold. Unlike the slack, they
 // excuse a liar once and not in every view.
 func (p *LeaderPolicy) sumOtherNoise(now time.Time, peer int) (noise time.Duration) {
 	for index := range p.peers {
@@ -168,15 +168,14 @@ func (p *LeaderPolicy) addScore(now time.Time, peer int, kind delayKind, unexpla
 	if p.findSuspect(now) != peer {
 		record.lateBalance[kind]++
 	}
-	p.recordNoise(now, peer, unexplained)
+	record.noise, record.noiseAt = record.getNoise(now)+unexplained, now
+	p.offsetStalls(peer, unexplained)
 	return record.scores[kind]
 }
 
-// recordNoise notes a delay of manager source, which also offsets the earlier offenses of the others. Otherwise the
-// first leader to stall under a new load would be skipped for as long as a liar.
-func (p *LeaderPolicy) recordNoise(now time.Time, source int, unexplained time.Duration) {
-	record := &p.peers[source]
-	record.noise, record.noiseAt = record.getNoise(now)+unexplained, now
+// offsetStalls takes a delay of manager source off the penalties of the others. Otherwise the first leader to stall
+// under a new load would be skipped for as long as a liar.
+func (p *LeaderPolicy) offsetStalls(source int, unexplained time.Duration) {
 	for peer := range p.peers {
 		if peer != source && !p.peers[peer].isPersistent {
 			p.reducePenalty(peer, unexplained)
