@@ -242,9 +242,15 @@ var plantedBugs = []plantedBug{
 	// Worker.
 	{
 		name: "no lease", file: "internal/worker/guard.go",
-		original:    "case !hasRecentQuorum(g.confirmedAt, now):",
-		replacement: "case false:",
+		original:    "getAge(instant, now) < api.LeaseDuration {",
+		replacement: "!instant.IsZero() {",
 		test:        "internal/worker TestCutOffWorkerKeepsItsTasksAndRefusesOrders",
+	},
+	{
+		name: "a renewed lease authorizes a superseded order", file: "internal/worker/guard.go",
+		original:    "counter <= g.assignment.GetChangeCounter()",
+		replacement: "counter <= counter+1",
+		test:        "internal/worker TestSupersededOrderIsNotRunUnderARenewedLease",
 	},
 	{
 		name: "two managers grant a lease", file: "internal/worker/guard.go",

@@ -107,3 +107,29 @@ func TestStatusClaimsAllStartsOnlyIfNoTaskWaits(t *testing.T) {
 		}
 	})
 }
+
+// The honest managers renew the lease while the order that removes task 1 waits for their links.
+func TestSupersededOrderIsNotRunUnderARenewedLease(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startAgent()
+		superseded := c.commitTasks(createTasks(1))
+		for _, manager := range c.managers {
+			c.configure(func() {
+				manager.tamper = func(response *api.WorkerResponse) bool {
+					response.Order = nil
+					return true
+				}
+			})
+		}
+		newest := c.commitTasks(createTasks(2), 0, 1, 2)
+		advanceClock(api.LeaseDuration)
+		c.pushFromLiar(superseded)
+		advanceClock(api.LeaseDuration)
+		c.expectStarts()
+		if err := c.agent.CheckReady(); err != nil {
+			t.Error(err)
+		}
+		c.pushFromLiar(newest)
+		c.expectStarts(2)
+	})
+}

@@ -18,6 +18,7 @@ var (
 	errEpochEnded = errors.New("the checkpoint names a next manager set")
 	errNoLease    = errors.New("fewer than three managers have confirmed the epoch within the lease duration")
 	errNotRead    = errors.New("fewer than three managers have answered the read of the assignment")
+	errSuperseded = errors.New("fewer than three managers have confirmed the assignment within the lease duration")
 )
 
 // position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the handover
@@ -66,6 +67,10 @@ type guard struct {
 
 	// confirmedAt and readAt hold, by manager index, when the newest answered heartbeat and read were SENT.
 	confirmedAt, readAt [certificate.ManagerCount]time.Time
+	// confirmedCounters holds the change counter in each newest answer, and currentAt when the newest heartbeat was sent
+	// whose answer named no assignment newer than this one.
+	confirmedCounters [certificate.ManagerCount]uint64
+	currentAt         [certificate.ManagerCount]time.Time
 	// hasRead is set when a read completes, and cleared when the lease lapses.
 	hasRead    bool
 	epochEnded bool
@@ -78,7 +83,17 @@ func (g *guard) setManagers(managers *certificate.Managers) {
 	}
 }
 
-// authorize returns the assignment that the worker may act on at now. Every call of the driver depends on it.
+// authorizeAction returns the assignment that the worker may act on at now. Every call of the driver depends on it.
+// Managers renew a lease while a newer order waits for their link, so the lease alone does not bound an order's age.
+func (g *guard) authorizeAction(now time.Time) (*api.Assignment, error) {
+	assignment, err := g.authorize(now)
+	if err == nil && !hasRecentQuorum(g.currentAt, now) {
+		return nil, errSuperseded
+	}
+	return assignment, err
+}
+
+// authorize returns the assignment if the worker holds a lease that began with a read.
 func (g *guard) authorize(now time.Time) (*api.Assignment, error) {
 	switch {
 	case !hasRecentQuorum(g.confirmedAt, now):
@@ -115,17 +130,28 @@ func (g *guard) acceptOrder(order *unverifiedOrder, answersRead bool) error {
 	g.epochEnded = g.epochEnded || checkpoint.EndsEpoch()
 	if !isOlder {
 		g.mark, g.assignment = orderPosition, assignment
+		g.updateCurrency()
 	}
 	return nil
 }
 
-// confirmEpoch records that manager index has confirmed epoch in answer to a heartbeat sent at sentAt.
-func (g *guard) confirmEpoch(index int, epoch uint64, sentAt, now time.Time) {
+// updateCurrency counts each answer that names no newer assignment as a confirmation of this one.
+func (g *guard) updateCurrency() {
+	for index, counter := range g.confirmedCounters {
+		if counter <= g.assignment.GetChangeCounter() {
+			g.currentAt[index] = g.confirmedAt[index]
+		}
+	}
+}
+
+// confirmEpoch records the reply of manager index to a heartbeat sent at sentAt.
+func (g *guard) confirmEpoch(index int, reply *api.HeartbeatReply, sentAt, now time.Time) {
 	if !hasRecentQuorum(g.confirmedAt, now) {
 		g.hasRead = false
 	}
-	if epoch == g.managers.Epoch() && sentAt.After(g.confirmedAt[index]) {
-		g.confirmedAt[index] = sentAt
+	if reply.Epoch == g.managers.Epoch() && sentAt.After(g.confirmedAt[index]) {
+		g.confirmedAt[index], g.confirmedCounters[index] = sentAt, reply.ChangeCounter
+		g.updateCurrency()
 	}
 }
 

@@ -205,9 +205,14 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 		// The liar and the manager that lags come first, and both present the order that adds the task.
 		c.setReachable(true, 2, 3)
 		advanceClock(2 * api.HeartbeatInterval)
-		// The lease is complete before the read is.
+		// The lease is complete before the read is. Without the read wait, the reply does not show the removal yet.
 		c.configure(func() {
-			c.managers[0].tamper = func(response *api.WorkerResponse) bool { response.Order = nil; return true }
+			c.managers[0].tamper = func(response *api.WorkerResponse) bool {
+				if response.Order = nil; response.Heartbeat != nil {
+					response.Heartbeat.ChangeCounter--
+				}
+				return true
+			}
 		})
 		c.setReachable(true, 0)
 		advanceClock(2 * api.HeartbeatInterval)

@@ -34,7 +34,7 @@ func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now
 	*slot = sentHeartbeat{}
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
-	a.guard.confirmEpoch(s.index, reply.Epoch, sent.sentAt, now)
+	a.guard.confirmEpoch(s.index, reply, sent.sentAt, now)
 	return sent, true
 }
 

@@ -55,7 +55,7 @@ func (a *Agent) reconcile() {
 	defer a.mutex.Unlock()
 	for a.needsReconcile {
 		a.needsReconcile = false
-		assignment, err := a.guard.authorize(time.Now())
+		assignment, err := a.guard.authorizeAction(time.Now())
 		height, hasActed := a.guard.mark.height, false
 		if err == nil && a.stopOmittedTasks(assignment) {
 			// No start is in progress here, and every later one is checked against this assignment or a newer one.
@@ -78,7 +78,7 @@ func (a *Agent) reconcile() {
 // if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new pass.
 func (a *Agent) callDriver(assignment *api.Assignment, call func(driver.Driver)) bool {
 	now := time.Now()
-	if authorized, err := a.guard.authorize(now); err != nil || authorized != assignment || !a.running {
+	if authorized, err := a.guard.authorizeAction(now); err != nil || authorized != assignment || !a.running {
 		return false
 	}
 	a.sendOverdueStatus(now)

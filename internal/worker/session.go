@@ -143,14 +143,14 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 	s.specs = specs
 	now := time.Now()
 	previous := a.guard.assignment
-	before, _ := a.guard.authorize(now)
+	before, _ := a.guard.authorizeAction(now)
 	var err error
 	if sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now); found && sent.read && order != nil {
 		err = a.guard.acceptRead(s.index, order, sent.sentAt, now)
 	} else if order != nil {
 		err = a.guard.acceptOrder(order, false)
 	}
-	after, _ := a.guard.authorize(now)
+	after, _ := a.guard.authorizeAction(now)
 	if a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter() {
 		a.orderSpecs = specs
 		if after == nil {
