@@ -190,7 +190,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			m.history.prune(now)
 			m.backup.closeIfIdle(backupDuration)
 			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
-				m.restartGraceIfOverloaded(committed, now)
+				m.detectOverload(committed, now)
 				m.witness.ScanWorkers(committed.state, now)
 				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
 					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))

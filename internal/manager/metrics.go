@@ -33,7 +33,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.skippedOrders = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
 	m.assignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
 	m.orderBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
-	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that reported no silence because heartbeat replies were late.")
+	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that postponed claims of silence because heartbeat replies were late.")
 	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
 	m.reads = m.addCounter("reads_total", "Query pages built.")
 	m.reports = m.addCounter("reports_total", "Reports signed.")

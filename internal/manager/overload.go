@@ -7,7 +7,7 @@ import (
 
 // A worker drops a stream that carries nothing for 6 s, and cannot open another through an overloaded link. It then
 // looks silent although it is healthy. Whatever the overload's cause, the workers that are still connected see it
-// first, as late replies, and say so in their heartbeats. The manager claims no silence while many of them do.
+// first, as late replies, and say so in their heartbeats. The manager postpones claims of silence while many do.
 
 // replyDelayTable holds, by worker index, the time of the worker's last heartbeat if that reported a late reply.
 type replyDelayTable struct {
@@ -45,9 +45,9 @@ func (t *replyDelayTable) isOverloaded(workerCount int, now time.Time) bool {
 	return recentCount >= max(2, workerCount/lateWorkerDivisor) || len(t.reportedAt) > max(1, workerCount/2)
 }
 
-func (m *Manager) restartGraceIfOverloaded(committed *committedState, now time.Time) {
+func (m *Manager) detectOverload(committed *committedState, now time.Time) {
 	if m.replyDelays.isOverloaded(committed.state.Fleet().CountWorkers(), now) {
-		m.witness.RestartGrace(now)
+		m.witness.RecordOverload(now)
 		m.metrics.overloadedScans.Inc()
 	}
 }

@@ -98,7 +98,7 @@ func (p *Pacer) Admit(ctx context.Context, send func()) bool {
 func (p *Pacer) RecordSend(worker uint32, byteCount int) uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.unprobedBytes = min(p.unprobedBytes+byteCount, max(p.windowBytes/maxChargeDivisor, minChargeLimitBytes))
+	p.unprobedBytes = min(p.unprobedBytes+byteCount, max(p.windowBytes/maxChargeDivisor, min(p.windowBytes/2, minChargeLimitBytes)))
 	if p.unprobedBytes < p.windowBytes/probesPerWindow || slices.ContainsFunc(p.probes, func(sent probe) bool { return sent.worker == worker }) {
 		return 0
 	}

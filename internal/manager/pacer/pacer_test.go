@@ -103,6 +103,16 @@ func TestOneWorkerNeitherClosesNorShrinksNorOpensTheWindow(t *testing.T) {
 	})
 }
 
+func TestOneWorkerCannotCloseTheSmallestWindow(t *testing.T) {
+	pacer := newPacer()
+	pacer.windowBytes = minWindowBytes
+	for range 3 {
+		if pacer.RecordSend(7, 1<<20); pacer.GetFreeBytes() == 0 {
+			t.Fatal("the window is full")
+		}
+	}
+}
+
 func TestWaitingSendersAreAdmittedInOrderOfArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := New(func() int { return 0 })

@@ -28,6 +28,8 @@ const (
 	recentHeartbeatAge = 2 * api.HeartbeatInterval
 	// scanBatchWorkers is the number of workers that a scan visits before it lets heartbeats in.
 	scanBatchWorkers = 256
+	// overloadSilenceTimeout replaces api.SilenceTimeout during an overload, and for api.SilenceTimeout after it.
+	overloadSilenceTimeout = 10 * time.Minute
 	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
 	// After a longer gap the manager was paused or not ready, so the silence may be its own.
 	maxScanGap = 2 * time.Second

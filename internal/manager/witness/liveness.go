@@ -23,6 +23,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) {
 	}
 	var silentWorkers, heardWorkers []uint32
 	isPastGrace := now.Sub(w.graceStartedAt) >= api.SilenceTimeout
+	silenceTimeout := w.getSilenceTimeout(now)
 	workers := committed.Fleet()
 	for index, spec := range workers.ListWorkers() {
 		if index%scanBatchWorkers == 0 {
@@ -37,7 +38,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) {
 			if silence <= recentHeartbeatAge && len(heardWorkers) < MaxReportWorkers {
 				heardWorkers = append(heardWorkers, index)
 			}
-		} else if isPastGrace && min(silence, now.Sub(observed.firstScanAt)) >= api.SilenceTimeout && len(silentWorkers) < MaxReportWorkers {
+		} else if isPastGrace && min(silence, now.Sub(observed.firstScanAt)) >= silenceTimeout && len(silentWorkers) < MaxReportWorkers {
 			silentWorkers = append(silentWorkers, index)
 		}
 	}

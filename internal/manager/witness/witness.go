@@ -58,8 +58,8 @@ type Witness struct {
 	// reports holds the uncommitted reports that carry facts, in rising order of sequence.
 	reports []sentReport
 
-	scannedAt, graceStartedAt   time.Time
-	silentWorkers, heardWorkers []uint32
+	scannedAt, graceStartedAt, overloadedAt time.Time
+	silentWorkers, heardWorkers             []uint32
 	// scanned is indexed by worker.
 	scanned []scannedWorker
 }
