@@ -18,72 +18,75 @@ import (
 // new task are not found, and all later tasks are new too, because task IDs rise.
 const maxFailedSearches = 2
 
-// patchWriter merges consecutive steps into as few edits as possible.
+// typicalPatchBytes holds the patch of an assignment that gains one task.
+const typicalPatchBytes = 96
+
+// patchWriter passes over a target, and merges consecutive steps into as few edits as possible.
 type patchWriter struct {
-	patch                []byte
-	keepCount, dropCount int
-	insertion            []byte
+	patch []byte
+	// target starts with the bytes that the current edit covers.
+	target                            []byte
+	keepCount, dropCount, insertCount int
 }
 
+func (w *patchWriter) getRemainder() []byte { return w.target[w.keepCount+w.insertCount:] }
+
 func (w *patchWriter) keepBytes(count int) {
-	if w.dropCount > 0 || len(w.insertion) > 0 {
+	if w.dropCount > 0 || w.insertCount > 0 {
 		w.flushEdit()
 	}
 	w.keepCount += count
 }
 
-func (w *patchWriter) replaceBytes(dropCount int, insertion []byte) {
+func (w *patchWriter) replaceBytes(dropCount, insertCount int) {
 	w.dropCount += dropCount
-	w.insertion = append(w.insertion, insertion...)
+	w.insertCount += insertCount
 }
 
 // flushEdit ends the current edit, and returns the patch so far.
 func (w *patchWriter) flushEdit() []byte {
-	for _, count := range [...]int{w.keepCount, w.dropCount, len(w.insertion)} {
+	for _, count := range [...]int{w.keepCount, w.dropCount, w.insertCount} {
 		w.patch = binary.AppendUvarint(w.patch, uint64(count))
 	}
-	w.patch = append(w.patch, w.insertion...)
-	w.keepCount, w.dropCount, w.insertion = 0, 0, w.insertion[:0]
+	*w = patchWriter{patch: append(w.patch, w.target[w.keepCount:][:w.insertCount]...), target: w.getRemainder()}
 	return w.patch
 }
 
 // diffHashes returns the patch between two values that end in an array of hashes, which it compares by position.
 func diffHashes(base, target []byte) []byte {
 	const hashSize = len(certificate.Hash{})
-	var writer patchWriter
-	for len(target) > 0 {
+	writer := patchWriter{patch: make([]byte, 0, len(target)), target: target}
+	for ; len(target) > 0; target = writer.getRemainder() {
 		size := (len(target)-1)%hashSize + 1
 		baseSize := min(size, len(base))
 		if bytes.Equal(base[:baseSize], target[:size]) {
 			writer.keepBytes(size)
 		} else {
-			writer.replaceBytes(baseSize, target[:size])
+			writer.replaceBytes(baseSize, size)
 		}
-		base, target = base[baseSize:], target[size:]
+		base = base[baseSize:]
 	}
 	return writer.flushEdit()
 }
 
 // diffFields returns the patch between two protobuf encodings. It keeps the top-level fields that they share in order.
 func diffFields(base, target []byte) []byte {
-	var writer patchWriter
-	for failedSearchCount := 0; len(target) > 0 && failedSearchCount < maxFailedSearches; {
-		field := target[:getFieldSize(target)]
-		target = target[len(field):]
-		offset := 0
+	writer := patchWriter{patch: make([]byte, 0, typicalPatchBytes), target: target}
+	for failedSearchCount := 0; len(target) > 0 && failedSearchCount < maxFailedSearches; target = writer.getRemainder() {
+		field, offset := target[:getFieldSize(target)], 0
 		for offset < len(base) && !bytes.HasPrefix(base[offset:], field) {
 			offset += getFieldSize(base[offset:])
 		}
 		if offset == len(base) {
 			failedSearchCount++
-			writer.replaceBytes(0, field)
+			writer.replaceBytes(0, len(field))
 			continue
 		}
-		writer.replaceBytes(offset, nil)
+		writer.replaceBytes(offset, 0)
 		writer.keepBytes(len(field))
 		base = base[offset+len(field):]
 	}
-	writer.replaceBytes(0, target)
+	writer.replaceBytes(0, len(target))
 	return writer.flushEdit()
 }
 
