@@ -64,7 +64,7 @@ func (a application) ReadSnapshot(reader io.Reader) (replica.Execution, error) {
 }
 
 func (a application) HasWork(parent replica.State) bool {
-	if len(a.reports.listPending(getState(parent))) > 0 {
+	if a.reports.hasWork(getState(parent), time.Now()) {
 		return true
 	}
 	_, found := a.GetOldestPending(parent)

@@ -3,7 +3,6 @@ package manager
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -126,8 +125,9 @@ func (r *reportInbox) getProposedSequence() uint64 {
 	return r.proposedSequence
 }
 
-// listPending returns each manager's newest report, unless parent has applied it, in order of signers.
-func (r *reportInbox) listPending(parent *state.State) []*api.SignedReport {
+// listPending returns each manager's newest report, unless parent has applied it, in order of signers. It leaves out
+// an oversized report unless keepsOversized accepts its arrival time.
+func (r *reportInbox) listPending(parent *state.State, keepsOversized func(arrival time.Time) bool) []*api.SignedReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if parent.Managers().Epoch != r.epoch {
@@ -135,32 +135,42 @@ func (r *reportInbox) listPending(parent *state.State) []*api.SignedReport {
 	}
 	var pending []*api.SignedReport
 	for signer, recent := range r.recent {
-		if len(recent) > 0 && recent[len(recent)-1].body.Sequence > parent.GetReportSequence(signer) {
-			pending = append(pending, recent[len(recent)-1].signed)
+		if len(recent) == 0 {
+			continue
+		}
+		newest := recent[len(recent)-1]
+		if newest.body.Sequence > parent.GetReportSequence(signer) && (keepsOversized(newest.arrival) || !r.isOversized(parent, newest.signed)) {
+			pending = append(pending, newest.signed)
 		}
 	}
 	return pending
 }
 
-// selectForBlock is listPending without a peer's report that is far larger than the recent ones of all other managers.
-// They hear the same workers, so it is probably a liar's padding. An honest signer still proposes it in its own view,
-// or replaces it with a small one.
-func (r *reportInbox) selectForBlock(parent *state.State) []*api.SignedReport {
-	pending := r.listPending(parent)
-	smallBytes := witness.GetSmallReportBytes(parent.Fleet().CountWorkers())
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.DeleteFunc(pending, func(signed *api.SignedReport) bool {
-		largestOtherBytes := 0
-		for signer, recent := range r.recent {
-			for _, other := range recent {
-				if signer != int(signed.Signer) {
-					largestOtherBytes = max(largestOtherBytes, len(other.signed.Report))
-				}
+// isOversized reports whether signed is a peer's, and far larger than the recent reports of all other managers. They
+// hear the same workers, so it is probably a liar's padding. An honest signer still proposes it in its own view, or
+// replaces it with a small one.
+func (r *reportInbox) isOversized(parent *state.State, signed *api.SignedReport) bool {
+	largestOtherBytes := 0
+	for signer, recent := range r.recent {
+		for _, other := range recent {
+			if signer != int(signed.Signer) {
+				largestOtherBytes = max(largestOtherBytes, len(other.signed.Report))
 			}
 		}
-		return int(signed.Signer) != r.ownIndex && len(signed.Report) > smallBytes+maxReportSizeRatio*largestOtherBytes
-	})
+	}
+	return int(signed.Signer) != r.ownIndex &&
+		len(signed.Report) > witness.GetSmallReportBytes(parent.Fleet().CountWorkers())+maxReportSizeRatio*largestOtherBytes
+}
+
+// selectForBlock returns the pending reports that are not oversized.
+func (r *reportInbox) selectForBlock(parent *state.State) []*api.SignedReport {
+	return r.listPending(parent, func(time.Time) bool { return false })
+}
+
+// hasWork reports whether a report calls for a block. An oversized one does while it is new, because its signer's view
+// timer is running, but must not cause empty blocks forever if the signer stops.
+func (r *reportInbox) hasWork(parent *state.State, now time.Time) bool {
+	return len(r.listPending(parent, func(arrival time.Time) bool { return now.Sub(arrival) < 2*smallReportDelay })) > 0
 }
 
 // getOwnArrival returns when this manager signed the oldest remembered report that parent lacks.

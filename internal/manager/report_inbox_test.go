@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/manager/managertest"
@@ -45,6 +46,18 @@ func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
 		if !slices.Equal(signers, test.expectedSigners) {
 			t.Errorf("%s: the block has reports of managers %v, expected %v", name, signers, test.expectedSigners)
 		}
+	}
+}
+
+func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
+	chain, inbox, report := managertest.NewChain(t), newReportInbox(), buildUselessReport(api.MaxReportBytes)
+	now := time.Now()
+	inbox.add(1, signReport(chain, 3, api.Encode(report)), report, false)
+	if !inbox.hasWork(chain.State, now) {
+		t.Error("a new report is no work, so its signer would time out the leader")
+	}
+	if inbox.hasWork(chain.State, now.Add(time.Hour)) {
+		t.Error("a report that no block takes is still work after an hour")
 	}
 }
 
