@@ -54,6 +54,9 @@ const (
 
 	// A worker stream is read no faster than this many messages a second.
 	workerMessagesPerSecond = 500
+	// One processor in processorsPerDecoder decodes workers' requests of up to maxGatedRequestBytes.
+	processorsPerDecoder = 4
+	maxGatedRequestBytes = 4 << 10
 	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
 	freeBytesPerOrderGoroutine = 256 << 10
 	// A heartbeat reply that takes lateReplyDelay is late. The manager's link counts as overloaded if two workers, and

@@ -72,6 +72,7 @@ type Manager struct {
 	backup  backupFile
 	// querySlots is a semaphore of maxConcurrentQueries.
 	querySlots chan struct{}
+	decodeGate decodeGate
 
 	clients *clientRegistry
 	workers *workerRegistry
@@ -117,6 +118,7 @@ func New(config Config) (*Manager, error) {
 		peerLimits:    newGossipLimits(),
 		history:       newHistory(),
 		querySlots:    make(chan struct{}, maxConcurrentQueries),
+		decodeGate:    newDecodeGate(),
 		clients:       newClientRegistry(),
 		workers:       newWorkerRegistry(),
 		receiptSignal: wait.NewSignal(),

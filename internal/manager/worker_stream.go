@@ -126,7 +126,7 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
 	for {
 		request := &api.WorkerRequest{}
-		if _, err := link.ReceiveBounded(stream, request); err != nil {
+		if _, err := link.ReceiveBounded(stream, gatedRequest{request, m.decodeGate}); err != nil {
 			return err
 		}
 		if err := m.handleWorkerRequest(worker, request, requests); err != nil {
