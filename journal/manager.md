@@ -81,7 +81,9 @@ four processors, and a goroutine that returns from `fdatasync` waits for one of 
 | `GOMAXPROCS=3` on the 4 cores | 10.0 | 198 | no: it gives up a core of throughput |
 | 128 MiB of ballast | 7.8 | 342 | as a `GOGC` that follows the live heap, which costs a large heap nothing |
 
-The allocation profile is flat, with no site above 9%, so allocating less would have been many small changes.
+That one run overstated the gain. Alternating the built change with `GOGC=100` on the shared machine gave an ack p99 of 11.9, 13.2 and 9.8 ms
+against 12.8, 13.2 and 11.6, for 110 MiB more. One of the four still collects 2% of the time. Making all four collect at the same
+instants would cut that further, and is untried. The allocation profile is flat, with no site above 9%, so allocating less would have been many small changes.
 
 **Syncing the log and the mark in parallel** is safe if the mark holds a copy of the record, with which a restart repairs the log. I measured
 only the disk's part, for one leader and then three of four voters on one disk: p50 1.60 ms in sequence, 1.31 in parallel, 1.28 with `O_DIRECT` too, and 1.13 with
