@@ -19,15 +19,15 @@ func TuneGarbageCollector(ctx context.Context) {
 	for wait.Sleep(ctx, gcTuningInterval) == nil {
 		runtimemetrics.Read(samples)
 		// SetGCPercent stops the world.
-		if percent := getGCPercent(samples[0].Value.Uint64()); percent != current {
+		if percent := computeGCPercent(samples[0].Value.Uint64()); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
 	}
 }
 
-// getGCPercent returns the GOGC that lets a heap of liveBytes grow by about heapHeadroomBytes.
-func getGCPercent(liveBytes uint64) int {
+// computeGCPercent returns the GOGC that lets a heap of liveBytes grow by about heapHeadroomBytes.
+func computeGCPercent(liveBytes uint64) int {
 	percent := int(min(100*heapHeadroomBytes/max(liveBytes, 1), maxGCPercent))
 	return max(percent/gcPercentStep*gcPercentStep, minGCPercent)
 }
