@@ -88,9 +88,53 @@ Skipped views at manager 0, and effect p99 in ms:
 
 The latencies at that load are mostly noise. The counts are not: false skips fell by a factor of 2 to 40, and the liar is still skipped.
 
+## Offenses that later stalls offset
+
+That did not end it: 19 to 24% of the views were still skipped at five and ten times the fleet. I had assumed that honest leaders were being
+suspected again and again, and logged every sample to find the rule. In a run with 39 of 213 views skipped there were **nine suspicions in all**.
+One manager stalled for a second while 10,000 workers connected. Six seconds later it was the first to be late as the blocks grew to 400 kB, and
+that second offense cost it 16 s, during which the other three stalled as long without consequence. Three faults:
+
+| fault | change |
+| --- | --- |
+| Noise excused only later delays. The first to stall under a new load was always suspected, and any second offense within 2 minutes escalated. | An offense leaves a penalty, which the later delays of the others offset, as do timely views. |
+| A timeout made a suspect whatever the noise, and added none. | It is a sample like the others. |
+| A score that noise had excused stayed while the noise decayed. | The excused part decays too, unless the leader keeps being late. |
+
+Timely views offset 2 ms each, which a liar could already spend unsuspected. A leader that is late in most views, or at once after a suspicion, gets
+nothing from the others' delays, so a steady liar still meets 2, 16 and 128 s.
+
+Four real cores in virtual time, for 2 minutes, each holding its messages for a random time now and then. The figures are the share of views
+skipped, before and after, as means of 8 seeds. `stall_test.go` runs one seed of the first and last columns, and failed before.
+
+| each manager stalls | honest leaders, no liar | a liar 25 ms late | a liar 70 ms late |
+| --- | --- | --- | --- |
+| every 2 s, up to 150 ms | 13%, 2% | 85%, 83% | 97%, 97% |
+| every 5 s, up to 400 ms | 18%, 6% | 82%, 68% | 95%, 92% |
+| every 20 s, up to 200 ms | 12%, 4% | 98%, 97% | 99.7%, 99.6% |
+
+**The cost** is in the middle row: among stalls of 200 ms on average, a liar of 25 ms leads more views. On one machine, the run above now skips 0 of 175
+views. On separate machines at ten times the fleet it was 43 of 306 before, and 6 of 319 and 13 of 308 with the rules of `daeca21`.
+Real packet loss was not tried again.
+
+The skips had cost no throughput. Without them the virtual cluster commits 1 to 2% *fewer* blocks, since a leader that is skipped cannot stall. The gain is that
+the only suspicion stays available for a liar, and that `quorate status` accuses no honest manager.
+
+Tried and dropped:
+
+- **Resuming a liar's suspicion after an honest leader has displaced it.** No figure of the table changed.
+- **A manager's own stalls as noise** (`daeca21`). The jitter of executions and syncs raised the thresholds. With `slow` at peak load for 12 s, effect p99 rose
+  from 175, 175 and 185 ms to 194, 177 and 190 ms, and the longest commit gap from 106 ms to 122 to 139 ms. `slow-unsuspected:40ms` (157, 150, 150
+  against 155, 151, 153) and `censor` (155, 147, 146 against 158, 146, 146) did not change. Own stalls now only offset penalties.
+
+With the final rules, five pairs of such runs with `slow` gave 177, 166, 174, 167 and 170 ms before, and 172, 186, 173, 169 and 168 ms after. I have no log of
+the run with 186. The sweep of delays in virtual time (`ProtocolLatency`, seed 11) changed in one figure, by 1 ms. `censor` and `slow-unsuspected` were not run
+again after that last change.
+
 ## What a liar can still do
 
 - Delay each proposal by the slack, plus the difference between its round trip and the real turnaround.
+- Stall in single views between timely ones, for about twice as long in total as the honest managers stall.
 - Leave out commands that are younger than its round trip, so that they wait one more view.
 - Propose valid blocks that are slow to execute. That raises everyone's own execution time, which the slack forgives.
   Only the application can refuse such blocks.

@@ -52,3 +52,55 @@ confirmed exit, so a cursor sweeps the claims: two rows for each row added, and 
 grouped by task within a block, so one that two reports of the block hold is never stored. A worker that three lists hold
 is in one of the two shortest, so a liar's long list of silent workers costs a sort and binary searches, not a lookup for
 each entry.
+
+## Fewer bytes for each fact
+
+At five times the fleet and 4,000 commands/s, reports were half of a block. Each repeated every fact until its commit. One run of each
+build, on one machine (`generate --seed 301 --duration 12s --multiple 5 --rate 4000`), at one manager:
+
+| build | report bytes for each task change | gossip sent, kB/s | consensus sent, kB/s | `CollectFacts`, CPU s |
+| --- | ---: | ---: | ---: | ---: |
+| `696ed47` | 18.3 | 546 | 1,830 | 0.69 |
+| each fact in one report (`e66d5ef`) | 17.5 | 528 | 1,662 | 0.65 |
+| and no outcome for a stopped task (`8dea7c7`) | 11.1 | 347 | 1,465 | 0.56 |
+
+The last row contains other commits too, of which none changes what an honest report holds. Its consensus bytes include a change to relays.
+
+**Wrong guess:** that repetition was most of the bytes. I expected a factor of two or three. But a report of over 1,024 facts already
+waited for its predecessor's commit, and at this load most were that large. Sending each fact once gained 5%, and raised the reports from 8 to
+13 a second, since the next one now waits for a proposal and not for a commit. The real waste was the exit code and message of tasks that had
+been told to stop, which the state ignores.
+
+**Why a liar cannot use the omission.** A report omits a fact once a block has held it, and a liar can show such a block and let it fail.
+The manager notices when a later report of its own commits, and from then on repeats that fact in every report. Without that last rule,
+the retry could fall into the liar's view again. `TestEveryFactCommitsWhicheverReportsAreLost` loses reports at random.
+
+Not built:
+
+- **Two managers report, and two wait.** It would save about 25 kB of a 100 kB block, or 2 ms on a link of 42 MB/s. With one manager down or
+  lying, half of all facts would wait for the fallback's timer.
+- **Hashes in the block instead of the reports.** A block would no longer be enough for its own execution, and the log's format would change.
+
+## Useless facts
+
+**From a stolen worker.** Storing 32,768 facts took 17 ms, and a worker could send 500 such messages a second. A worker now has a rate
+of 4,000 facts a second, which is one such message in 8 s. The balance belongs to the key, or a reconnection would reset it. Facts about
+tasks that the state may not know yet are examined again only when the worker's committed change counter moves, which the worker cannot
+cause. Test: `TestFactsAboutUnknownTasksAreRateLimitedAndExaminedOnce`.
+
+**From a liar.** Every honest leader copied its report of 512 KiB, so every block paid for it and nobody was late. On a link of 42 MB/s,
+three copies are 37 ms.
+
+| rule | verdict |
+| --- | --- |
+| A block with useless facts is invalid. | An honest report is useless too if two others were faster. It also needs a feature level. |
+| Check the facts against the state at the report's height. | A false claim about a real task passes, and a busy fleet supplies new tasks. |
+| A rate of bytes for each peer. | The burst must admit one full report, and one slow block a second is enough to set the p99. |
+| A leader omits a report that dwarfs those of all other managers (kept). | A liar cannot raise its own limit. At peak load it is about 25 KiB. |
+
+An honest manager can be the outlier, for example after its workers reconnect. It proposes its report in its own view. If its views are
+skipped, it signs small reports after 1 s. An omitted report must still count as work, or its signer's timer would blame an idle leader.
+My first version let it count forever, and a review found that a signer that then stopped caused endless empty blocks.
+
+The liar's own blocks can still hold the padding. `BenchmarkUselessReport` gives 5.0 ms for validating and executing it. The transfer counts
+as a late proposal.
