@@ -3,6 +3,7 @@ package manager_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -66,11 +67,15 @@ func TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed(t *testing.T) {
 	cluster.waitForAnswers(assignmentReadProbe)
 	stream := cluster.openOrderStream(0)
 	stream.readOrder(t, nil)
-	// The worker reports the next assignment, as if another manager had been faster. The read orders that report
-	// before the commit.
-	status := &api.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter + 1, HasStartedAll: true}
-	stream.readOrder(t, status)
+	// The worker reports a later assignment, as if another manager had been faster. Change counters follow the height,
+	// so only an upper bound is known. The read orders that report before the commit.
+	stream.readOrder(t, &api.WorkerStatus{ChangeCounter: math.MaxUint32, HasStartedAll: true})
 	cluster.deployOnFirstManager(2)
+	stream.Send(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1, Read: true}})
+	if stream.receiveOrder(t); stream.response.Heartbeat == nil {
+		t.Fatal("the manager pushed an assignment that the worker already runs")
+	}
+	stream.readOrder(t, &api.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, HasStartedAll: true})
 	cluster.Apply(newDeployOperation(3))
 	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 3 {
 		t.Errorf("the next order has %d tasks, expected 3", len(stream.assignment.Tasks))
