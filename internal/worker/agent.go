@@ -190,7 +190,7 @@ func (a *Agent) checkReadyLocked(now time.Time) error {
 	if !a.running {
 		return errors.New("the agent is not running")
 	}
-	_, err := a.guard.authorize(now)
+	err := a.guard.checkLease(now)
 	if err == nil {
 		return nil
 	}

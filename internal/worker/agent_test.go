@@ -91,14 +91,17 @@ func TestMissedPushIsNoticedThroughChangeCounter(t *testing.T) {
 	})
 }
 
+// inflateChangeCounter makes a heartbeat reply claim an assignment that does not exist.
+func inflateChangeCounter(response *api.WorkerResponse) bool {
+	if response.Heartbeat != nil {
+		response.Heartbeat.ChangeCounter = 1 << 60
+	}
+	return true
+}
+
 func TestFalseChangeCounterCausesNoReadOfOtherManagers(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		c.managers[3].tamper = func(response *api.WorkerResponse) bool {
-			if response.Heartbeat != nil {
-				response.Heartbeat.ChangeCounter = 1 << 60
-			}
-			return true
-		}
+		c.managers[3].tamper = inflateChangeCounter
 		c.startAgent()
 		advanceClock(time.Minute)
 		if honest, liar := c.countReads(0), c.countReads(3); honest != 1 || liar > 36 {

@@ -70,12 +70,7 @@ func TestFloodOfDeltasAndProbesIsRateLimited(t *testing.T) {
 
 func TestOnlyAWorkerWithALeaseAcceptsAPushForItsRead(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		c.managers[3].tamper = func(response *api.WorkerResponse) bool {
-			if response.Heartbeat != nil {
-				response.Heartbeat.ChangeCounter = 1 << 60
-			}
-			return true
-		}
+		c.managers[3].tamper = inflateChangeCounter
 		c.startAgent()
 		for _, hasLease := range []bool{true, false} {
 			c.setReachable(hasLease, 0, 1)

@@ -86,22 +86,24 @@ func (g *guard) setManagers(managers *certificate.Managers) {
 // authorizeAction returns the assignment that the worker may act on at now. Every call of the driver depends on it.
 // Managers renew a lease while a newer order waits for their link, so the lease alone does not bound an order's age.
 func (g *guard) authorizeAction(now time.Time) (*api.Assignment, error) {
-	assignment, err := g.authorize(now)
-	if err == nil && !hasRecentQuorum(g.currentAt, now) {
+	if err := g.checkLease(now); err != nil {
+		return nil, err
+	}
+	if !hasRecentQuorum(g.currentAt, now) {
 		return nil, errSuperseded
 	}
-	return assignment, err
+	return g.assignment, nil
 }
 
-// authorize returns the assignment if the worker holds a lease that began with a read.
-func (g *guard) authorize(now time.Time) (*api.Assignment, error) {
+// checkLease fails unless the worker holds a lease that began with a read.
+func (g *guard) checkLease(now time.Time) error {
 	switch {
 	case !hasRecentQuorum(g.confirmedAt, now):
-		return nil, errNoLease
+		return errNoLease
 	case !g.hasRead:
-		return nil, errNotRead
+		return errNotRead
 	}
-	return g.assignment, nil
+	return nil
 }
 
 // acceptOrder is the only writer of g.assignment. The cheap checks come first, so that only the first copy of a
@@ -144,8 +146,8 @@ func (g *guard) updateCurrency() {
 	}
 }
 
-// confirmEpoch records the reply of manager index to a heartbeat sent at sentAt.
-func (g *guard) confirmEpoch(index int, reply *api.HeartbeatReply, sentAt, now time.Time) {
+// recordHeartbeatReply records the reply of manager index to a heartbeat sent at sentAt.
+func (g *guard) recordHeartbeatReply(index int, reply *api.HeartbeatReply, sentAt, now time.Time) {
 	if !hasRecentQuorum(g.confirmedAt, now) {
 		g.hasRead = false
 	}
@@ -173,7 +175,7 @@ func (g *guard) acceptRead(index int, order *unverifiedOrder, sentAt, now time.T
 
 // needsRead reports whether the worker lacks authority and a read from manager index would help to gain it.
 func (g *guard) needsRead(index int, now time.Time) bool {
-	_, err := g.authorize(now)
+	err := g.checkLease(now)
 	return err != nil && (g.assignment == nil || getAge(g.readAt[index], now) >= api.LeaseDuration/2)
 }
 

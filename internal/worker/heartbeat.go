@@ -20,7 +20,7 @@ func (s *session) createHeartbeat(read bool, now time.Time) *api.Heartbeat {
 	if s.waitingSince.IsZero() {
 		s.waitingSince = now
 	}
-	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), time.Hour)
+	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), maxReportedReplyDelay)
 	return &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
 }
 
@@ -34,7 +34,7 @@ func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now
 	*slot = sentHeartbeat{}
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
-	a.guard.confirmEpoch(s.index, reply, sent.sentAt, now)
+	a.guard.recordHeartbeatReply(s.index, reply, sent.sentAt, now)
 	return sent, true
 }
 
@@ -46,7 +46,7 @@ func (a *Agent) sendHeartbeats() {
 		return
 	}
 	now := time.Now()
-	_, authorityError := a.guard.authorize(now)
+	leaseError := a.guard.checkLease(now)
 	for _, s := range a.sessions {
 		if s == nil {
 			continue
@@ -54,7 +54,7 @@ func (a *Agent) sendHeartbeats() {
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
 		lacksOrder := s.claimedCounter > a.guard.assignment.GetChangeCounter()
 		heartbeat := s.createHeartbeat(lacksOrder || a.guard.needsRead(s.index, now), now)
-		heartbeat.AcceptsPush = lacksOrder && authorityError == nil
+		heartbeat.AcceptsPush = lacksOrder && leaseError == nil
 		s.stream.Send(&api.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)

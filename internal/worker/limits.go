@@ -20,6 +20,8 @@ const (
 
 	// heartbeatWindow is how many of a stream's newest heartbeats can still be answered.
 	heartbeatWindow = 8
+	// maxReportedReplyDelay keeps Heartbeat.reply_delay_ms from overflowing.
+	maxReportedReplyDelay = time.Hour
 	// minRetryInterval is the first heartbeat interval while a read or a secret is outstanding. It then doubles.
 	minRetryInterval = 250 * time.Millisecond
 	// maxStatusDelay is how long task facts are batched during a long sequence of driver calls.

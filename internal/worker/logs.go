@@ -43,7 +43,7 @@ func (a *Agent) answerLogRequest(s *session, request []byte) ([]byte, error) {
 // getMedianClock returns a time that lies between the clocks of two honest managers. It requires a lease, so that a
 // replaced manager set cannot grant access.
 func (a *Agent) getMedianClock(now time.Time) (int64, error) {
-	if _, err := a.guard.authorize(now); err != nil {
+	if err := a.guard.checkLease(now); err != nil {
 		return 0, err
 	}
 	var clocksMs []int64

@@ -89,7 +89,7 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 	}
 }
 
-// receivePushedShares follows each order on s. It may release the mutex.
+// receivePushedShares handles the shares that came with an order on s, which may be none. It may release the mutex.
 func (a *Agent) receivePushedShares(s *session, shares []*api.PushedShare) {
 	s.pushedShares = shares
 	for _, fetch := range slices.Collect(maps.Values(a.fetches)) {
@@ -118,12 +118,12 @@ func (s *session) requestShare(fetch *secretFetch, now time.Time) {
 }
 
 func (a *Agent) retryFetches(now time.Time) {
-	_, authorityError := a.guard.authorize(now)
+	leaseError := a.guard.checkLease(now)
 	for _, fetch := range a.fetches {
 		if fetch.isDone {
 			continue
 		}
-		if authorityError != nil {
+		if leaseError != nil {
 			// An outage of the managers fails no task.
 			fetch.startedAt = now
 		}

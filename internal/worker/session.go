@@ -25,7 +25,7 @@ type session struct {
 	specs map[certificate.Hash][]byte
 	// orderCounter is the change counter that the stream's last order claimed.
 	orderCounter uint64
-	// pushedShares came with an order that a pass has yet to act on.
+	// pushedShares came with an order that reconcile has yet to act on.
 	pushedShares []*api.PushedShare
 
 	lastHeartbeatNumber uint64
@@ -107,7 +107,7 @@ func (a *Agent) openSession(s *session) {
 	a.sendStatus()
 	a.sessions[s.index], a.dialErrors[s.index] = s, nil
 	s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true})
-	if _, err := a.guard.authorize(now); err != nil {
+	if err := a.guard.checkLease(now); err != nil {
 		a.retrySoon()
 	}
 }
