@@ -20,8 +20,8 @@ var stallProfiles = []stallProfile{
 }
 
 // runWithStalls runs two minutes of load, in which the liar also delays every message by liarDelay. It returns the
-// share of each manager's views that produced no committed block.
-func runWithStalls(t *testing.T, profile stallProfile, liarDelay time.Duration) (lostShares [certificate.ManagerCount]float64) {
+// fraction of each manager's views that produced no committed block.
+func runWithStalls(t *testing.T, profile stallProfile, liarDelay time.Duration) (skippedFractions [certificate.ManagerCount]float64) {
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
 	c.intercept = func(from, to int, message *api.PeerMessage) bool {
@@ -46,10 +46,10 @@ func runWithStalls(t *testing.T, profile stallProfile, liarDelay time.Duration) 
 		blockCounts[certificate.GetLeader(committed.Checkpoint.View)]++
 	}
 	for index, count := range blockCounts {
-		lostShares[index] = 1 - count*certificate.ManagerCount/float64(c.members[0].View())
+		skippedFractions[index] = 1 - count*certificate.ManagerCount/float64(c.members[0].View())
 	}
-	t.Logf("%d blocks, lost shares %.3f", len(c.members[0].commits), lostShares)
-	return lostShares
+	t.Logf("%d blocks, skipped fractions %.3f", len(c.members[0].commits), skippedFractions)
+	return skippedFractions
 }
 
 func TestHonestLeadersThatAllStallKeepTheirViews(t *testing.T) {
@@ -57,8 +57,8 @@ func TestHonestLeadersThatAllStallKeepTheirViews(t *testing.T) {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
 			mean := 0.0
-			for _, share := range runWithStalls(t, profile, 0) {
-				mean += share / certificate.ManagerCount
+			for _, fraction := range runWithStalls(t, profile, 0) {
+				mean += fraction / certificate.ManagerCount
 			}
 			if mean > 0.08 {
 				t.Errorf("%.1f%% of the views were skipped, expected at most 8%%", 100*mean)
@@ -71,8 +71,8 @@ func TestSlowLeaderIsSkippedAmongLeadersThatStall(t *testing.T) {
 	for _, profile := range stallProfiles {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
-			if share := runWithStalls(t, profile, 70*time.Millisecond)[liar]; share < 0.85 {
-				t.Errorf("%.1f%% of the liar's views were skipped, expected at least 85%%", 100*share)
+			if fraction := runWithStalls(t, profile, 70*time.Millisecond)[liar]; fraction < 0.85 {
+				t.Errorf("%.1f%% of the liar's views were skipped, expected at least 85%%", 100*fraction)
 			}
 		})
 	}

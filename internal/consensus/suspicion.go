@@ -135,14 +135,14 @@ func (p *LeaderPolicy) recordDelay(now time.Time, peer int, kind delayKind, dela
 }
 
 // recordSkippedView notes that a view of peer was skipped after this manager had waited for its proposal.
-func (p *LeaderPolicy) recordSkippedView(now time.Time, peer int, waited time.Duration, hasTimedOut bool) {
+func (p *LeaderPolicy) recordSkippedView(now time.Time, peer int, waitDuration time.Duration, hasTimedOut bool) {
 	if hasTimedOut {
-		if p.addScore(now, peer, delayProposal, min(waited, p.maxTimeout)) > p.sumOtherNoise(now, peer) {
+		if p.addScore(now, peer, delayProposal, min(waitDuration, p.maxTimeout)) > p.sumOtherNoise(now, peer) {
 			p.suspectLatePeer(now, peer, delayProposal, "timed out as leader")
 		}
-	} else if waited > p.getExplainedDelay(peer) {
+	} else if waitDuration > p.getExplainedDelay(peer) {
 		// An early skip is no timely view: the leader had no time to be late.
-		p.recordDelay(now, peer, delayProposal, waited)
+		p.recordDelay(now, peer, delayProposal, waitDuration)
 	}
 }
 

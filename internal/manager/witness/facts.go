@@ -46,7 +46,7 @@ type factCollector struct {
 	Draft
 	facts      []*api.TaskFact
 	references []factReference
-	// remainingBytes is the room for further facts.
+	// remainingBytes is the capacity left for facts.
 	remainingBytes int
 	isFull         bool
 }

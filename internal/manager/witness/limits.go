@@ -26,7 +26,7 @@ const (
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
 	recentHeartbeatAge = 2 * api.HeartbeatInterval
-	// scanBatchWorkers is the number of workers that a scan visits before it lets heartbeats in.
+	// scanBatchWorkers is the number of workers that a scan visits between two calls of yieldMutex.
 	scanBatchWorkers = 256
 	// overloadSilenceTimeout replaces api.SilenceTimeout during an overload, and for api.SilenceTimeout after it.
 	overloadSilenceTimeout = 10 * time.Minute

@@ -45,7 +45,7 @@ type observation struct {
 	isQueued bool
 	// index is the worker's index at the last lookup.
 	index uint32
-	// chargedUntil is when the facts sent so far are paid for, at factCost each.
+	// chargedUntil is the state of the rate limiter. Each fact advances it by factCost, from the current time if that is later.
 	chargedUntil time.Time
 }
 
@@ -64,15 +64,15 @@ type Witness struct {
 	scanned []scannedWorker
 }
 
-// yieldMutex lets heartbeats in during a pass over the fleet. The caller holds the mutex.
-func (w *Witness) yieldMutex() {
-	w.mutex.Unlock()
-	w.mutex.Lock()
-}
-
 // New returns a witness that has heard nothing.
 func New() *Witness {
 	return &Witness{observations: map[certificate.PublicKey]*observation{}}
+}
+
+// yieldMutex releases and reacquires the mutex, so that a pass over the fleet does not block RecordHeartbeat.
+func (w *Witness) yieldMutex() {
+	w.mutex.Unlock()
+	w.mutex.Lock()
 }
 
 func (w *Witness) getObservation(key certificate.PublicKey) *observation {
