@@ -156,6 +156,15 @@ func (m *Manager) acknowledgeOrder(worker *workerStream, status *api.WorkerStatu
 	}
 }
 
+// queueRequestedPush queues a push that waits for no acknowledgement. A worker neither acts on nor acknowledges an
+// order that heartbeat replies have superseded, so a held push would never be released.
+func (m *Manager) queueRequestedPush(worker *workerStream) {
+	worker.orderMutex.Lock()
+	defer worker.orderMutex.Unlock()
+	worker.previousChangeCounter = 0
+	m.queuePush(worker)
+}
+
 func (m *Manager) queuePush(worker *workerStream) {
 	m.changedWorkers.add(worker.index)
 	m.orderSignal.Notify()

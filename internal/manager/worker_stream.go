@@ -162,7 +162,7 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 		m.replyDelays.recordDelay(worker.index, time.Duration(heartbeat.ReplyDelayMs)*time.Millisecond, time.Now())
 		if heartbeat.AcceptsPush {
 			// The order may have to wait for the pacer, and the lease must not.
-			m.queuePush(worker)
+			m.queueRequestedPush(worker)
 		}
 		if heartbeat.Read && !heartbeat.AcceptsPush {
 			requests.tryStart(func(ctx context.Context) { m.answerAssignmentRead(ctx, worker, heartbeat) })
