@@ -11,6 +11,8 @@ const (
 	// other managers. A manager whose facts no block has held for smallReportDelay signs small reports.
 	maxReportSizeRatio = 2
 	smallReportDelay   = time.Second
+	// oversizedReportWorkDuration is how long an omitted report counts as pending work.
+	oversizedReportWorkDuration = 2 * smallReportDelay
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
 	// holds one needs no second verification.
 	recentReportCount = 8
@@ -54,15 +56,16 @@ const (
 
 	// A worker stream is read no faster than this many messages a second.
 	workerMessagesPerSecond = 500
-	// One processor in processorsPerDecoder decodes workers' requests of up to maxGatedRequestBytes.
-	processorsPerDecoder = 4
-	maxGatedRequestBytes = 4 << 10
+	// One processor in processorsPerDecoder decodes workers' requests of up to maxThrottledRequestBytes.
+	processorsPerDecoder     = 4
+	maxThrottledRequestBytes = 4 << 10
 	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
 	freeBytesPerOrderGoroutine = 256 << 10
-	// A heartbeat reply that takes lateReplyDelay is late. The manager's link counts as overloaded if two workers, and
+	// A heartbeat reply that takes lateReplyDelay is late. The manager's link counts as overloaded if minLateWorkers, and
 	// 1/lateWorkerDivisor of the fleet, have reported a late reply within lateReportDuration. It also does if the
 	// last heartbeat of most workers, within lateMajorityDuration, has reported one.
 	lateReplyDelay       = time.Second
+	minLateWorkers       = 2
 	lateWorkerDivisor    = 8
 	lateReportDuration   = 5 * time.Second
 	lateMajorityDuration = 10 * time.Minute

@@ -71,8 +71,8 @@ type Manager struct {
 	history *history
 	backup  backupFile
 	// querySlots is a semaphore of maxConcurrentQueries.
-	querySlots chan struct{}
-	decodeGate decodeGate
+	querySlots      chan struct{}
+	decodeSemaphore decodeSemaphore
 
 	clients *clientRegistry
 	workers *workerRegistry
@@ -108,23 +108,23 @@ func New(config Config) (*Manager, error) {
 		return nil, fmt.Errorf("another manager is running with key directory %s", config.KeyDirectory)
 	}
 	m := &Manager{
-		config:        config,
-		clusterID:     trust.ClusterID(),
-		keys:          keys,
-		lock:          lock,
-		pool:          pool.New(),
-		witness:       witness.New(),
-		reports:       newReportInbox(),
-		peerLimits:    newGossipLimits(),
-		history:       newHistory(),
-		querySlots:    make(chan struct{}, maxConcurrentQueries),
-		decodeGate:    newDecodeGate(),
-		clients:       newClientRegistry(),
-		workers:       newWorkerRegistry(),
-		receiptSignal: wait.NewSignal(),
-		orderSignal:   wait.NewSignal(),
-		reportSignal:  wait.NewSignal(),
-		statusSignal:  wait.NewSignal(),
+		config:          config,
+		clusterID:       trust.ClusterID(),
+		keys:            keys,
+		lock:            lock,
+		pool:            pool.New(),
+		witness:         witness.New(),
+		reports:         newReportInbox(),
+		peerLimits:      newGossipLimits(),
+		history:         newHistory(),
+		querySlots:      make(chan struct{}, maxConcurrentQueries),
+		decodeSemaphore: newDecodeSemaphore(),
+		clients:         newClientRegistry(),
+		workers:         newWorkerRegistry(),
+		receiptSignal:   wait.NewSignal(),
+		orderSignal:     wait.NewSignal(),
+		reportSignal:    wait.NewSignal(),
+		statusSignal:    wait.NewSignal(),
 	}
 	m.pacer = pacer.New(m.workers.count)
 	m.metrics = newMetrics(m)

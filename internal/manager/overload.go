@@ -42,7 +42,7 @@ func (t *replyDelayTable) isOverloaded(workerCount int, now time.Time) bool {
 			delete(t.reportedAt, worker)
 		}
 	}
-	return recentCount >= max(2, workerCount/lateWorkerDivisor) || len(t.reportedAt) > max(1, workerCount/2)
+	return recentCount >= max(minLateWorkers, workerCount/lateWorkerDivisor) || len(t.reportedAt) >= max(minLateWorkers, workerCount/2+1)
 }
 
 func (m *Manager) detectOverload(committed *committedState, now time.Time) {

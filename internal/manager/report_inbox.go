@@ -170,7 +170,7 @@ func (r *reportInbox) selectForBlock(parent *state.State) []*api.SignedReport {
 // hasWork reports whether a report calls for a block. An oversized one does while it is new, because its signer's view
 // timer is running, but must not cause empty blocks forever if the signer stops.
 func (r *reportInbox) hasWork(parent *state.State, now time.Time) bool {
-	return len(r.listPending(parent, func(arrival time.Time) bool { return now.Sub(arrival) < 2*smallReportDelay })) > 0
+	return len(r.listPending(parent, func(arrival time.Time) bool { return now.Sub(arrival) < oversizedReportWorkDuration })) > 0
 }
 
 // getOwnArrival returns when this manager signed the oldest remembered report that parent lacks.

@@ -9,7 +9,6 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wait"
 )
 
 // runReportLoop signs a report every clockReportInterval. It signs one sooner, but at most every factReportInterval,
@@ -60,16 +59,6 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		case <-time.After(factReportInterval):
 		}
 	}
-}
-
-// waitForFactRate blocks while the worker with key, which has just sent status, is above its rate of facts.
-func (m *Manager) waitForFactRate(ctx context.Context, key certificate.PublicKey, status *api.WorkerStatus) error {
-	if len(status.GetFacts()) > 0 {
-		if delay := m.witness.GetStatusDelay(key, time.Now()); delay > 0 {
-			return wait.Sleep(ctx, delay)
-		}
-	}
-	return nil
 }
 
 // publishReport completes and signs report, and gives it to this manager and its peers.

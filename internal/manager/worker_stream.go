@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/orderdelta"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
 )
 
 // workerStream is the stream of one worker, in one epoch.
@@ -126,7 +127,7 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
 	for {
 		request := &api.WorkerRequest{}
-		if _, err := link.ReceiveBounded(stream, gatedRequest{request, m.decodeGate}); err != nil {
+		if _, err := link.ReceiveBounded(stream, throttledRequest{request, m.decodeSemaphore}); err != nil {
 			return err
 		}
 		if err := m.handleWorkerRequest(worker, request, requests); err != nil {
@@ -136,6 +137,16 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 			return err
 		}
 	}
+}
+
+// waitForFactRate blocks while the worker with key, which has just sent status, is above its rate of facts.
+func (m *Manager) waitForFactRate(ctx context.Context, key certificate.PublicKey, status *api.WorkerStatus) error {
+	if len(status.GetFacts()) > 0 {
+		if delay := m.witness.GetStatusDelay(key, time.Now()); delay > 0 {
+			return wait.Sleep(ctx, delay)
+		}
+	}
+	return nil
 }
 
 func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerRequest, requests requestGroup) error {

@@ -14,13 +14,6 @@ import (
 // followed by insert bytes: it copies keep bytes of the base, skips drop bytes, and appends its own. What remains of
 // the base after the last edit is dropped.
 
-// maxFailedSearches bounds the passes of diffFields over the base. In an assignment, the change counter and the first
-// new task are not found, and all later tasks are new too, because task IDs rise.
-const maxFailedSearches = 2
-
-// typicalPatchBytes holds the patch of an assignment that gains one task.
-const typicalPatchBytes = 96
-
 // patchWriter passes over a target, and merges consecutive steps into as few edits as possible.
 type patchWriter struct {
 	patch []byte

@@ -1,5 +1,5 @@
 // Package netem adds delay and partitions to TCP connections. The dialing side delays both directions,
-// so the accepting side runs unchanged.
+// so the accepting side runs unchanged. For tests, Uplink also limits the bandwidth of a host.
 package netem
 
 import (

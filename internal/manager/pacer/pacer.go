@@ -28,9 +28,9 @@ type probe struct {
 // Pacer is safe for concurrent use.
 type Pacer struct {
 	countWorkers func() int
-	// turn is held by the one sender that waits for capacity. A channel serves the others in order of arrival.
-	turn     chan struct{}
-	released wait.Signal
+	// admissionLock is held by the one sender that waits for capacity. A channel serves the others in order of arrival.
+	admissionLock chan struct{}
+	released      wait.Signal
 
 	mutex sync.Mutex
 	// probes holds the unanswered probes, oldest first, and at most one for each worker.
@@ -54,7 +54,7 @@ type Pacer struct {
 // New returns a pacer for a fleet whose size countWorkers reports.
 func New(countWorkers func() int) *Pacer {
 	return &Pacer{
-		countWorkers: countWorkers, turn: make(chan struct{}, 1), released: wait.NewSignal(),
+		countWorkers: countWorkers, admissionLock: make(chan struct{}, 1), released: wait.NewSignal(),
 		windowBytes: minInitialWindowBytes, minRoundTrip: maxRound, answeredAt: time.Now(), lateWorkers: map[uint32]struct{}{},
 	}
 }
@@ -77,11 +77,11 @@ func (p *Pacer) GetWindowBytes() int {
 // call, if ctx ends first.
 func (p *Pacer) Admit(ctx context.Context, send func()) bool {
 	select {
-	case p.turn <- struct{}{}:
+	case p.admissionLock <- struct{}{}:
 	case <-ctx.Done():
 		return false
 	}
-	defer func() { <-p.turn }()
+	defer func() { <-p.admissionLock }()
 	for p.updateWindow(); p.GetFreeBytes() == 0; p.updateWindow() {
 		select {
 		case <-p.released:

@@ -58,8 +58,8 @@ func TestWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 				pacer := newPacer()
 				_, firstDelay := link.sendOrders(pacer, 8*time.Second)
 				rate, delay := link.sendOrders(pacer, 5*time.Second)
-				if share := rate / float64(link.bytesPerSecond); share < 0.9 || firstDelay > 3*time.Second || delay > 400*time.Millisecond {
-					t.Errorf("%.0f%% of the link is used, with a queue of %v at first and %v later", 100*share, firstDelay, delay)
+				if utilization := rate / float64(link.bytesPerSecond); utilization < 0.9 || firstDelay > 3*time.Second || delay > 400*time.Millisecond {
+					t.Errorf("%.0f%% of the link is used, with a queue of %v at first and %v later", 100*utilization, firstDelay, delay)
 				}
 			})
 		})
