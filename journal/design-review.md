@@ -53,3 +53,23 @@ the call of `breakTie` removed, `wipe+equivocate` still stalls for 3 of 4 seeds,
 
 [Security](../docs/security.md#limits) said only that a liar plus a failed manager stops commits. It now says that a rejoining
 manager is not one of P5's three, that a liar which stays away during a rejoin can be neither outvoted nor replaced, and what to do then.
+
+## Second review: the changes since `696ed47`
+
+A model that wrote none of them read that whole diff except generated code, and compared the pages with it. It repeated the searches for
+duplicated lines, dead code and broken references. Imports still point one way, and each new test asserts something. No fix changes behavior.
+
+| finding | change |
+| --- | --- |
+| The worker's guard had `authorize` and `authorizeAction`, and only the second may precede a driver call. | The first is `checkLease`, and returns no assignment that a caller could act on. |
+| Four limits were literals, or lay outside `limits.go`. | Named and moved. |
+| `collector.go` tuned the garbage collector in a package of Prometheus collectors. A gate was a semaphore, a turn a lock, and a share a fraction. | Renamed. |
+| The rate limit of a worker's stream was in the reporter, a silence timeout outside the liveness scan, and the port tests apart from their code. | Moved. |
+| The changelog had none of the changes, the map of promises none of the new tests, and no page listed the manager's metrics. | Added. |
+
+| left as it is | reason |
+| --- | --- |
+| Only tests use `netem.Uplink`. | It is network emulation like the rest of its package, and is not in the `quorate` binary. |
+| The two tests in `internal/manager/bandwidth_test.go` run on the real clock. | They need real sockets, and assert leases and evictions, not speed. Together they passed once under `-race` on two cores, in 21 and 28 s. |
+| `pushWithinWindow` spreads work over goroutines, as `processChunks` does. | It stops when the window is full, so it cannot divide its items beforehand. |
+| `PushedShare` repeats two fields of `SecretReply`. | A reply is matched by its request's ID, and a push by name and version. |
