@@ -68,3 +68,9 @@ whole views, and locks too. It then passed 336 runs on an overloaded machine.
 **Two managers got one port.** A test chose random ports and closed each before it chose the next. The same can happen between
 two packages' tests whenever a manager is stopped. `ListenOnLoopback` now holds the UDP port of the same number as a reservation
 that all processes see, and that ends with the process.
+
+## A bug that a later defense hid
+
+After the [overload rule](order-pacing.md) was added, the cluster test of manager outages passed without the grace period. The likely reason is that
+the workers report late replies after a hang, which postpones claims of silence too. The planted bug now names the witness's own test, which
+fails every time. The cluster test is unchanged.

@@ -362,7 +362,7 @@ var plantedBugs = []plantedBug{
 		name: "no grace period after a manager's outage", file: "internal/manager/witness/liveness.go",
 		original:    "isPastGrace := now.Sub(w.graceStartedAt) >= api.SilenceTimeout",
 		replacement: "isPastGrace := true",
-		test:        "internal/manager TestManagerOutagesMarkNoWorkerDownAndMoveNoTask",
+		test:        "internal/manager/witness TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod",
 	},
 	{
 		name: "a share is opened without a task", file: "internal/state/secrets.go",
