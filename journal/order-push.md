@@ -63,3 +63,6 @@ demoted. It would impose that delay on the first order after every heartbeat, fo
 When all four push, no policy exists for a liar to evade.
 
 Reconsider this if traffic between regions is expensive: at peak load, the four managers together would send about 8 MB/s less.
+
+Orders have since become [deltas of about 0.8 KB](order-pacing.md), which more than halves that saving. A manager also omits an order that the
+worker already runs, so on saturated links the four share the work without any policy at the worker.

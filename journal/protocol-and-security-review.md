@@ -52,8 +52,8 @@ seeds and 2 million inputs of `FuzzExecute` passed.
 
 | finding | reason |
 | --- | --- |
-| A worker can send 32,768 facts about unknown tasks. Storing them holds the witness's mutex for 17 ms, and each report then takes 2.5 ms longer. | It is bounded for each worker, and ends with `quorate node rm`. Many stolen workers would delay status. A rate on facts is the next step. Listed in `docs/security.md`. |
-| A liar can put 512 KiB of useless facts in every block. | An honest report can be half that size, so no limit tells them apart. It adds latency. |
+| A worker can send 32,768 facts about unknown tasks. Storing them holds the witness's mutex for 17 ms, and each report then takes 2.5 ms longer. | Fixed later with a rate on facts: see [witness-reports.md](witness-reports.md#useless-facts). |
+| A liar can put 512 KiB of useless facts in every block. | No fixed limit tells it from an honest report. Fixed later for honest leaders' blocks, by a relative limit: see [witness-reports.md](witness-reports.md#useless-facts). |
 | A liar with a join token can enrol a survivor's offered key as a worker, so that staging fails. | It takes two stolen credentials. The error names the worker, and the administrator removes it and the token. |
 | Service and worker specs keep unknown fields. A later release that defines such a field would encode the spec differently. | Fixed later, as finding 16. |
 | Breaking a tie trusts the mark, so a key directory restored from a backup beside lost data now counts as the Byzantine fault. | Without it, one equivocation during a rejoin stops the cluster. The documents say so. |
@@ -98,7 +98,7 @@ same rejection below its feature level, and must still decode the command if the
 
 | finding | reason |
 | --- | --- |
-| The order window's floor of 256 pushes in 100 ms holds only while the window is full. If workers that never acknowledge leave a few entries free, pushes proceed at that many for each round trip. | It needs almost exactly a third of the fleet, and at least about 2,000 workers, connected and not acknowledging. A worker also learns of a missed order from its next heartbeat reply, and reads it. Waiting for 256 free entries would fix it, but would push past the window on a slow link, which needs a new measurement. |
+| The order window's floor of 256 pushes in 100 ms holds only while the window is full. If workers that never acknowledge leave a few entries free, pushes proceed at that many for each round trip. | It needs almost exactly a third of the fleet, and at least about 2,000 workers, connected and not acknowledging. A worker also learns of a missed order from its next heartbeat reply, and reads it. Waiting for 256 free entries would fix it, but would push past the window on a slow link, which needs a new measurement. That window has since been [replaced](order-pacing.md), and its floor with it. |
 | A salvage takes the second highest certificate, so a liar that reports an old one can hide blocks that only one honest manager holds. | A snapshot needs two witnesses in any case. The command promises only the newest state that two managers hold. |
 | A health check command that hangs while the agent is killed keeps running: it has no task token, so the next agent does not find it. | Fixed later, as finding 19. |
 | The name of a task's secrets directory shows its token to local users. | Fixed later, as finding 20. |
@@ -184,3 +184,61 @@ Each test failed before its fix, except those marked †, which test a part that
 | Two rejoins at once stop the cluster. | Two managers cannot tell what the other two have signed, so going on would risk a fork. `backup create --without-quorum` and a restore recover from it. |
 
 The reasons given above for the join token that enrols an offered key, for the mark that breaks a tie and for the salvage still hold.
+
+## Fourth review
+
+Another model that had written none of the code read every change since `696ed47`: pushed shares, order deltas and pacing, facts that
+are reported once, parallel hashing, the leader policy, relays, the restore with a new recovery key and the process driver. It found one
+break of a stated limit of P2, and its own fix for that caused a deadlock. Both lay between two mechanisms that were each correct alone.
+
+### Fixed
+
+Findings 27 to 31 came from reading, and their tests were written with the fixes. The tests of 28 and 32 were seen to fail before the
+fix, and that of 27 catches a planted bug. No stored format or golden hash changed.
+
+| # | who | finding | fix | test |
+| --- | --- | --- | --- | --- |
+| 27 | liar and slow links | Managers renewed a lease while a newer order waited for the pacer. The liar could then deliver a superseded order at any later time, against the limit of 8 s. | A worker acts only if three recent replies named no newer assignment. It keeps its lease meanwhile. | `TestSupersededOrderIsNotRunUnderARenewedLease` |
+| 28 | nobody | After 27, a worker did not acknowledge a superseded order. With two of them, every manager held the newest one, and the worker never acted again. A driver call that blocks for 6 s sufficed. | A heartbeat that asks for the order releases it. | `TestHeldOrderIsPushedToAWorkerThatRequestsIt` |
+| 29 | worker | One unanswered probe could fill a window of 128 KiB or less, and so delay every order by 1 s, repeatedly. | A probe is charged at most half the window. | `TestOneWorkerCannotCloseTheSmallestWindow` |
+| 30 | slow links | An eighth of the fleet, behind slow links of its own, kept a dead worker from ever being evicted. | The silence timeout is 10 minutes during an overload. | `TestOverloadDelaysAClaimOfSilenceForABoundedTime` |
+| 31 | liar, or a crash | An oversized report whose signer had stopped counted as work and entered no block, so leaders proposed empty blocks without end. | It counts for 2 s. | `TestOmittedReportCallsForBlocksOnlyWhileItIsNew` |
+| 32 | liar | Finding 18 assumed that both votes of a lock are block votes. A liar that made the one relayer suspect it got locks from that voter's early skips. After 10 large blocks, a follower suspected the honest next leader. | The other voter then relays. | `TestLargeBlockIsRelayedIfTheUsualRelayerSkips` |
+
+The golden history has at most three commands in a block and six workers, so it reached no parallel path of execution.
+`TestLargeBlocksMatchSequentialExecution` now pins a digest that `696ed47` computed for large blocks. It passed at once, also with `-race`.
+
+### Not fixed
+
+| finding | reason |
+| --- | --- |
+| The late replies of removed workers count towards an overload for 10 minutes. | They must outnumber half of the remaining fleet, and they only delay evictions. |
+| Orders to workers of `696ed47` are not paced, and the window that they had is gone. | They cannot echo probes. It matters only on a slow link during an upgrade, and coalescing still applies. |
+| A liar that is timely for long enough offsets its penalty, so it can cause a timeout more often than once in 128 s. | Each timely view buys 2 ms, as it already did below the threshold. The mean delay stays the same, in larger parts. Not measured. |
+| A crash between the new recovery key and the configuration makes a repeated restore refuse its output directory. | It overwrites nothing, no manager has that genesis yet, and another directory works. |
+
+### Checked and found sound
+
+- **Pushed shares.** Each vote of a process is for a state in the list that a push consults, and a fork can only withhold a share. A stream's first
+  order and a false `last_started_task_id` release nothing.
+- **Deltas.** A rebuilt order passes the same guard as a whole one, and both ends keep the same base and specs when a push is omitted.
+- **Facts.** A fact leaves the witness only when the committed state no longer needs it, or a complete status replaces it. A report that was proposed and
+  then lost, or omitted for its size, is repeated. An exit loses its outcome only once its task is stopping, which is final.
+- **Parallel execution.** The jobs write disjoint fields of the new state, and the input of the hash keeps its order.
+- **Upgrade.** Two 14 s runs had workers and managers of both releases, and restarted two managers on the new one with their data. Each applied
+  1,400 of 1,400 commands and passed the checker.
+- **Restore and process driver.** The backup and the recovery key are bound to one cluster ID. Recovery cannot mistake a probe for a task's main process.
+
+### Second reading of changed tests
+
+| test | verdict |
+| --- | --- |
+| The audit's `censor` step, the lab checker's fixture, the process driver's tests | Stricter. |
+| `TestPartsRunWithoutASupervisor` | Stricter, except that manager 3 now lies, which leaves one honest manager that records only digests and not two. |
+| `TestOrdersCoalesceUntilTheWorkerAcknowledges` | As strict, and it now waits for the manager that it observes. |
+| The two tests of the order window | Removed with it. The pacer's tests cover the bound and the floor, which is lower: 64 KiB a second if no worker answers. |
+| `TestFactIsKeptWhileTheStateLagsAndRepeatedUntilCommitted` | Its rule changed on purpose. `TestEveryFactCommitsWhicheverReportsAreLost` checks what the rule was for. |
+| `TestRestoreStartsANewClusterWithTheSameWorkload` | It lost the refusal of another recovery key, which is now a feature. The CLI still refuses a wrong key. |
+| `TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved` | As strict: without the change, the check of 27 would hide a missing read. |
+| `TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed` | It failed 10 times of 10 with the omission disabled. |
+| `mutations/bugs.go` | The moved entries plant the same bugs. "no lease" now also disables the expiry of reads and of currency, since the check of 27 masks the old one. The 11 entries on leases, shares and assignments were caught. |

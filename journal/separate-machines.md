@@ -40,11 +40,9 @@ It cut the failed connection attempts from 56,257 to 22,914, but lost more lease
 I rejected a fixed rate limit without building it: a rate that suits 42 MB/s would throttle a manager on 10 Gbit/s, while
 acknowledgements adapt. The window is a third, so that a lost region, a quarter of the fleet, cannot fill it. A review then found that
 workers without a lease could, and added a floor on the rate. With it, two runs lost 3,023 and 19,102 leases, and moved no task.
-I did not isolate whether the floor or slower machines caused that, so **the fault is reduced, not proven gone.**
+I did not isolate whether the floor or slower machines caused that, so the fault was reduced, not gone.
 
-Tests: `TestOrdersCoalesceUntilTheWorkerAcknowledges` and `TestOrderWindowBoundsUnacknowledgedStreams`. They check the mechanism. No test
-on one machine reproduces the collapse, because the lab's network has no bandwidth limit. Reads are still not paced, so a
-fleet that loses all its leases for another reason can still saturate a slow link.
+That window has since been replaced, and the collapse has a test on one machine: see [order-pacing.md](order-pacing.md).
 
 ## Fault 2: a fixed forwarding delay fed on slow blocks
 
@@ -63,20 +61,21 @@ maximum is 462 ms. Test: `TestOrderWithoutLeaseAdvancesHeartbeat`.
 ## Other surprises
 
 - **Honest leaders were suspected under load.** With no liar, a quarter of all views were skipped at 10,000 and at 19,600 workers, and 11%
-  under 1% packet loss. Suspecting only a leader whose delays stand out (`cced5f8`) did not change that: 19 to 24% at `ddf460a`. **This is open.**
+  under 1% packet loss. Suspecting only a leader whose delays stand out (`cced5f8`) did not change that: 19 to 24% at `ddf460a`. The cause was the
+  memory of offenses, and [leader-policy.md](leader-policy.md#offenses-that-later-stalls-offset) has the fix.
 - **The handover's commit gap is a matter of CPU.** It was 1.5 to 3.8 s with the whole lab on 8 cores, and at most 313 ms on 20 machines.
   Keeping the workers' old streams until the new epoch was ready did not help on 8 cores (1.7 to 5.4 s, `0f87aba`), and was reverted. On separate machines the effect
   latency still reaches 3.8 s, while every worker makes up to eight handshakes: four to learn the handover, and four with the new keys.
-- **A replacement can report an error although it succeeded. This is open.** `ReplaceManager` confirms the new epoch with a single read, which timed out in a
+- **A replacement can report an error although it succeeded.** `ReplaceManager` confirms the new epoch with a single read, which timed out in a
   gap of 5.3 s (1 of 14 replacements on 8 cores). The lab also reported a manager that never became ready. From the code, that is the retired one, which
-  the lab keeps as a member after an error; the run kept no logs to confirm it. The read should be retried.
+  the lab keeps as a member after an error; the run kept no logs to confirm it. The read is now repeated.
 - **A run can pass without its liar.** `manager --fault` has no default victim for `censor`, so that manager exited at once, and the
-  checker passed the three others. I noticed its 0 MiB in the report, and ran the case again. The checker does not demand a history
-  from each manager.
-- **A full disk is cheap, but its backoff is not.** The manager was ready 13.5 s after space was freed, 8 s of them in a backoff of 16 s.
+  checker passed the three others. I noticed its 0 MiB in the report, and ran the case again. The checker did not demand a history
+  from each manager. It does now, and `censor` defaults to the busiest operator.
+- **A full disk is cheap, but its backoff is not.** The manager was ready 13.5 s after space was freed, 8 s of them in a backoff of 16 s. The backoff now ends at 2 s.
 - **The lab assumes Linux's default ephemeral ports.** It draws listen ports from 12000 to 31999, and these machines dial from 16384 to 32767.
   Two replacement cases of the matrix at `ddf460a` failed because a worker's connection had taken the newcomer's port. I ran the whole matrix again
-  in a network namespace, which has the default range. The lab is unchanged.
+  in a network namespace, which has the default range. A bound socket now [reserves each port](protocol-and-security-review.md#third-review).
 - **Ten times the fleet is 19,600 workers here.** The machines refused to raise the limit of 20,000 open files.
 
 ## What breaks first at 100,000 workers
@@ -89,7 +88,7 @@ This is arithmetic, for 1.5 million tasks and 20,000 commands/s. Peak load cause
 | 0 | Quotas | Task IDs hold a 16-bit worker index, so 65,536 workers. Replicas are capped at 1,000,000. | A new format of IDs |
 | 1 | Execution is serial | 16.4 s of `Execute` for 199,000 commands is 82 µs each, so one core ends near 12,000 commands/s. Latency degrades well before, since a view waits for it. | Execute services in parallel |
 | 2 | Task facts | A report holds 4,096, and a block one report of each manager. At 13 blocks a second that is 53,000, and slower blocks lower it. | Larger reports, or one acknowledgement for a whole assignment |
-| 3 | A manager's link | Up to 86,000 orders of 2 KB are 170 MB/s, or 1.4 Gbit/s, from each manager. | Deltas, or [pushes from the nearest](order-push.md) |
+| 3 | A manager's link | Up to 86,000 orders of 1.1 KB are 95 MB/s, or 0.76 Gbit/s, from each manager. Beyond its link, changes coalesce. | [Pushes from the nearest](order-push.md) |
 | 4 | Reconnecting | 1,024 pending handshakes of two 60 ms round trips admit 8,500 a second, so 12 s for the fleet. That exceeds the 10 s after which a worker is silent. A handover needs two such rounds. | Send the handover on the open stream; scale the grace period |
 | 5 | Heartbeats | Going from 2,000 to 19,600 workers cost about 0.8 core, so 4.5 cores for 100,000. | More cores |
 | 6 | A lost region | 25,000 workers exceed the 16,384 that a report lists, so they go down in two rounds. | None needed |
