@@ -193,7 +193,7 @@ break of a stated limit of P2, and its own fix for that caused a deadlock. Both 
 
 ### Fixed
 
-Findings 27 to 31 came from reading, and their tests were written with the fixes. The tests of 28 and 32 were seen to fail before the
+All findings came from reading, and their tests were written with the fixes. The tests of 28 and 32 were seen to fail before the
 fix, and that of 27 catches a planted bug. No stored format or golden hash changed.
 
 | # | who | finding | fix | test |
@@ -214,7 +214,7 @@ The golden history has at most three commands in a block and six workers, so it 
 | --- | --- |
 | The late replies of removed workers count towards an overload for 10 minutes. | They must outnumber half of the remaining fleet, and they only delay evictions. |
 | Orders to workers of `696ed47` are not paced, and the window that they had is gone. | They cannot echo probes. It matters only on a slow link during an upgrade, and coalescing still applies. |
-| A liar that is timely for long enough offsets its penalty, so it can cause a timeout more often than once in 128 s. | Each timely view buys 2 ms, as it already did below the threshold. The mean delay stays the same, in larger parts. Not measured. |
+| A liar that is timely for long enough offsets its penalty, so it can cause a timeout more often than once in 128 s. | Each timely view offsets 2 ms, as it already did below the threshold. The mean delay stays the same, in larger parts. Not measured. |
 | A crash between the new recovery key and the configuration makes a repeated restore refuse its output directory. | It overwrites nothing, no manager has that genesis yet, and another directory works. |
 
 ### Checked and found sound
@@ -242,3 +242,4 @@ The golden history has at most three commands in a block and six workers, so it 
 | `TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved` | As strict: without the change, the check of 27 would hide a missing read. |
 | `TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed` | It failed 10 times of 10 with the omission disabled. |
 | `mutations/bugs.go` | The moved entries plant the same bugs. "no lease" now also disables the expiry of reads and of currency, since the check of 27 masks the old one. The 11 entries on leases, shares and assignments were caught. |
+| The planted bug "no grace period after a manager's outage" | Same bug, and the witness's unit test catches it. No cluster test does any more, because the overload rule also covers that outage. |
