@@ -79,3 +79,15 @@ systems' clients are not; `bench/README.md` says so.
 Quorate's managers together used more CPU than SwarmKit's during the open loop: all four verify and execute everything, and
 SwarmKit had done only part of the work by then. At 400/s, etcd acknowledged sooner than the core (p50 3.1 against 4.1 ms;
 CometBFT 27.3 ms). etcd peaked at 37,000/s with 4,096 clients; with 16,384 it fell to 25,000/s and 82,000 requests failed.
+
+## Three runs on a dedicated virtual machine
+
+Commit `9c3217f`, seeds 501 to 503; the tables are in `docs/performance.md`. They corrected two impressions from the single run at `cfdfb6c`.
+
+- etcd and the core had looked equal at 400/s (p50 3.1 and 3.3 ms). etcd was faster in all three runs: 1.9 to 2.3 ms against 3.3 to 6.0 ms.
+  Its peak also rose from 37,000/s to between 41,000 and 61,000/s, so the core's lead is 7 to 13 times.
+- Quorate's effect p99 had been 9.4 ms, and was now 58, 56 and 16 ms, while the vCPUs waited for the host 3.0, 4.4 and 1.3% of each whole
+  run. `scripts/measure --duration 10s rate=400`, a similar load, then gave 10.8 and 9.0 ms at `064f7fc` on another machine with almost
+  no wait. That points to the host, but commit and machine both differ, so it is not proven.
+
+The largest manager grew from 205 MiB to between 308 and 330 MiB, and was as large in the runs without wait.
