@@ -19,6 +19,8 @@ On 32-core AMD EPYC virtual machines, with the `memory` driver. Latencies are ef
 | `kill:manager:1@20s+10s`, on a saturated machine | 60 s | 138/499; all 24,000 applied | 0.65 | 347 |
 | `rate=15000` | 8 s | p50 150; 2,379 of 120,000 refused | 2.85 | 487 |
 
-Later work barely changed the latency with a `slow` liar: 160 to 184 ms over 60 s, against 167 to 188 ms over the baseline's shorter runs. The network and
-the fetch of secrets set that figure ([the manager](manager.md)). What improved is CPU (0.56 to 0.65 core in those runs), memory (239 MiB),
-the sustained rate, and the cost of a liar that inflates its round trips ([leader policy](leader-policy.md)).
+For a long time, later work barely changed the latency with a `slow` liar: 160 to 184 ms over 60 s, against 167 to 188 ms over the baseline's shorter runs.
+[Pushing shares](pushed-shares.md) was the main change after that. Over three alternating runs of 60 s, commit `03ebdb4` has 153 to 158 ms against 165 to 177.
+
+Two figures are worse than the baseline's. Memory is about 30 MiB higher, since the heap [grows further between collections](manager.md). Starting 30,000 tasks on
+the reference network takes 1.9 s and not 1.2; I did not isolate why, and suspect the [budget of a block](bulk-load.md).
