@@ -59,3 +59,7 @@ The audit's effect is 3 ms later. It includes the wait for the next poll of `/pr
   the victim's longest gap was 802 ms, against 669 to 963 ms for the other sessions.
 - Decoding the record and running all checks for each of 38 corruptions took the test to 257 s under `-race` on two cores. It now
   copies the record in memory and runs one check.
+
+## Repeats
+
+A full round passed all 17 checks at `f926890` (seed 310) and at `03ebdb4` (seed 505), after the changes to orders, reports and shares.
