@@ -64,6 +64,10 @@ A review found three more. **Renewing the lease without the order removed the bo
 as the honest ones' pushes waited. The guard now also needs three recent replies that name no newer assignment. That check hid two planted bugs, whose
 entry and test were changed to catch them again. Besides, one unanswered probe could fill a small window, and late-reply reports could keep a dead worker up for ever.
 
+The argument for that check: any three replies include one from an honest signer of the successor, and 2 s after its vote that manager either names the
+successor or does not answer. Its last usable reply therefore expires after 8 s. `guard_model_test.go` confirms this on the real guard for all 12,246 states of a model
+with one successor and ticks of 2 s, and fails without the check. It covers safety only, with no reads, restarts or handovers.
+
 ### Silence
 
 Pacing cannot help if something else fills the link. A manager cannot tell a dead worker from one that cannot reconnect, but the workers that are still connected
