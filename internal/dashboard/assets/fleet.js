@@ -4,7 +4,12 @@
 import { createBadge, createBar, createElement, formatNumber, getInputValue, setContent, setTable } from "./elements.js";
 import { maxTasks } from "./limits.js";
 
-/** @import {AuditEvent, FleetSummary, Scope, Service, Task, Worker} from "./schema.js" */
+/** @typedef {import("./schema.js").AuditEvent} AuditEvent */
+/** @typedef {import("./schema.js").FleetSummary} FleetSummary */
+/** @typedef {import("./schema.js").Scope} Scope */
+/** @typedef {import("./schema.js").Service} Service */
+/** @typedef {import("./schema.js").Task} Task */
+/** @typedef {import("./schema.js").Worker} Worker */
 
 const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 
@@ -133,7 +138,7 @@ export function renderWorkers(workers) {
 
 /** @param {AuditEvent[]} events Oldest first. */
 export function renderEvents(events) {
-  setTable("events", ["Time", "Signer", "Action", "Target"], events.toReversed(), (event) => [
+  setTable("events", ["Time", "Signer", "Action", "Target"], events.slice().reverse(), (event) => [
     timeFormat.format(event.time_ms),
     event.signer || createElement("span", "muted", "cluster"),
     createElement("span", ["applied", "unspecified"].includes(event.code) ? "" : "bad", event.action),

@@ -7,7 +7,10 @@ import { listBackoffFactor, listIntervalMs, maxRows, maxTasks, staleAgeMs, statu
 import { renderManagers } from "./managers.js";
 import { Plot } from "./plot.js";
 
-/** @import {ClusterDocument, Scope, Service, Worker} from "./schema.js" */
+/** @typedef {import("./schema.js").ClusterDocument} ClusterDocument */
+/** @typedef {import("./schema.js").Scope} Scope */
+/** @typedef {import("./schema.js").Service} Service */
+/** @typedef {import("./schema.js").Worker} Worker */
 
 const ratePlot = new Plot("rate", "");
 const latencyPlot = new Plot("latency", " ms");

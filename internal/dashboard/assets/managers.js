@@ -4,7 +4,8 @@
 import { createBadge, createElement, formatNumber, sanitizeText, setContent } from "./elements.js";
 import { maxClaimLength } from "./limits.js";
 
-/** @import {Manager, StatusDocument} from "./schema.js" */
+/** @typedef {import("./schema.js").Manager} Manager */
+/** @typedef {import("./schema.js").StatusDocument} StatusDocument */
 
 /** @param {string | number} value */
 function createClaim(value) {
