@@ -32,7 +32,14 @@ type FleetRecord struct {
 	// The token bucket of evictions, in thousandths of a worker.
 	EvictionCredit int64 `protobuf:"varint,6,opt,name=eviction_credit,json=evictionCredit,proto3" json:"eviction_credit,omitempty"`
 	// The number of further blocks that count as busy if no command arrives.
-	BusyBlocks    uint32 `protobuf:"varint,7,opt,name=busy_blocks,json=busyBlocks,proto3" json:"busy_blocks,omitempty"`
+	BusyBlocks uint32 `protobuf:"varint,7,opt,name=busy_blocks,json=busyBlocks,proto3" json:"busy_blocks,omitempty"`
+	// The recovery from the last shared outage: when it began, the time before which no worker is evicted, and how far
+	// the return of a worker from that outage extends this time.
+	RecoveryStartClockMs int64 `protobuf:"varint,20,opt,name=recovery_start_clock_ms,json=recoveryStartClockMs,proto3" json:"recovery_start_clock_ms,omitempty"`
+	RecoveryEndClockMs   int64 `protobuf:"varint,21,opt,name=recovery_end_clock_ms,json=recoveryEndClockMs,proto3" json:"recovery_end_clock_ms,omitempty"`
+	RecoveryGraceMs      int64 `protobuf:"varint,22,opt,name=recovery_grace_ms,json=recoveryGraceMs,proto3" json:"recovery_grace_ms,omitempty"`
+	// The number of workers that have been removed at feature level 2 or later.
+	RemovalCount  uint64 `protobuf:"varint,23,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +123,34 @@ func (x *FleetRecord) GetBusyBlocks() uint32 {
 	return 0
 }
 
+func (x *FleetRecord) GetRecoveryStartClockMs() int64 {
+	if x != nil {
+		return x.RecoveryStartClockMs
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetRecoveryEndClockMs() int64 {
+	if x != nil {
+		return x.RecoveryEndClockMs
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetRecoveryGraceMs() int64 {
+	if x != nil {
+		return x.RecoveryGraceMs
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetRemovalCount() uint64 {
+	if x != nil {
+		return x.RemovalCount
+	}
+	return 0
+}
+
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
 type WorkerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -129,9 +164,11 @@ type WorkerRecord struct {
 	ReviewCause *Cause `protobuf:"bytes,7,opt,name=review_cause,json=reviewCause,proto3" json:"review_cause,omitempty"`
 	Relabeled   bool   `protobuf:"varint,8,opt,name=relabeled,proto3" json:"relabeled,omitempty"`
 	// The orchestration time from which a down worker may be evicted.
-	EvictionClockMs int64 `protobuf:"varint,9,opt,name=eviction_clock_ms,json=evictionClockMs,proto3" json:"eviction_clock_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	EvictionClockMs   int64 `protobuf:"varint,9,opt,name=eviction_clock_ms,json=evictionClockMs,proto3" json:"eviction_clock_ms,omitempty"`
+	LacksLease        bool  `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	HasDuplicateAgent bool  `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -225,6 +262,20 @@ func (x *WorkerRecord) GetEvictionClockMs() int64 {
 		return x.EvictionClockMs
 	}
 	return 0
+}
+
+func (x *WorkerRecord) GetLacksLease() bool {
+	if x != nil {
+		return x.LacksLease
+	}
+	return false
+}
+
+func (x *WorkerRecord) GetHasDuplicateAgent() bool {
+	if x != nil {
+		return x.HasDuplicateAgent
+	}
+	return false
 }
 
 // TemplateRecord is a task spec of one service.
@@ -1031,9 +1082,12 @@ type ServiceHistoryRecord struct {
 	// The target of an automatic rollback.
 	Fallback *Revision `protobuf:"bytes,2,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// The newest tasks that exited by themselves, oldest first.
-	Exits         []*TaskInfo `protobuf:"bytes,3,rep,name=exits,proto3" json:"exits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exits []*TaskInfo `protobuf:"bytes,3,rep,name=exits,proto3" json:"exits,omitempty"`
+	// The newest tasks that exited after they were told to stop, oldest first, and their slots.
+	StoppedTaskIds   []uint64 `protobuf:"varint,20,rep,packed,name=stopped_task_ids,json=stoppedTaskIds,proto3" json:"stopped_task_ids,omitempty"`
+	StoppedTaskSlots []uint32 `protobuf:"varint,21,rep,packed,name=stopped_task_slots,json=stoppedTaskSlots,proto3" json:"stopped_task_slots,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServiceHistoryRecord) Reset() {
@@ -1087,13 +1141,27 @@ func (x *ServiceHistoryRecord) GetExits() []*TaskInfo {
 	return nil
 }
 
+func (x *ServiceHistoryRecord) GetStoppedTaskIds() []uint64 {
+	if x != nil {
+		return x.StoppedTaskIds
+	}
+	return nil
+}
+
+func (x *ServiceHistoryRecord) GetStoppedTaskSlots() []uint32 {
+	if x != nil {
+		return x.StoppedTaskSlots
+	}
+	return nil
+}
+
 var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\vfleet.proto\x12\n" +
 	"quorate.v1\x1a\vquery.proto\x1a\n" +
-	"spec.proto\"\x82\x02\n" +
+	"spec.proto\"\xbd\x03\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1102,7 +1170,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequence\x12'\n" +
 	"\x0feviction_credit\x18\x06 \x01(\x03R\x0eevictionCredit\x12\x1f\n" +
 	"\vbusy_blocks\x18\a \x01(\rR\n" +
-	"busyBlocks\"\xe3\x02\n" +
+	"busyBlocks\x125\n" +
+	"\x17recovery_start_clock_ms\x18\x14 \x01(\x03R\x14recoveryStartClockMs\x121\n" +
+	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
+	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
+	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\"\xb4\x03\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1112,7 +1184,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0echange_counter\x18\x06 \x01(\x04R\rchangeCounter\x124\n" +
 	"\freview_cause\x18\a \x01(\v2\x11.quorate.v1.CauseR\vreviewCause\x12\x1c\n" +
 	"\trelabeled\x18\b \x01(\bR\trelabeled\x12*\n" +
-	"\x11eviction_clock_ms\x18\t \x01(\x03R\x0fevictionClockMs\"_\n" +
+	"\x11eviction_clock_ms\x18\t \x01(\x03R\x0fevictionClockMs\x12\x1f\n" +
+	"\vlacks_lease\x18\x14 \x01(\bR\n" +
+	"lacksLease\x12.\n" +
+	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
@@ -1191,11 +1266,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\rR\x06cursor\x12)\n" +
 	"\x10remaining_passes\x18\x03 \x01(\rR\x0fremainingPasses\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12&\n" +
-	"\x0fresume_clock_ms\x18\x05 \x01(\x03R\rresumeClockMs\"\xa8\x01\n" +
+	"\x0fresume_clock_ms\x18\x05 \x01(\x03R\rresumeClockMs\"\x80\x02\n" +
 	"\x14ServiceHistoryRecord\x122\n" +
 	"\trevisions\x18\x01 \x03(\v2\x14.quorate.v1.RevisionR\trevisions\x120\n" +
 	"\bfallback\x18\x02 \x01(\v2\x14.quorate.v1.RevisionR\bfallback\x12*\n" +
-	"\x05exits\x18\x03 \x03(\v2\x14.quorate.v1.TaskInfoR\x05exitsB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x05exits\x18\x03 \x03(\v2\x14.quorate.v1.TaskInfoR\x05exits\x12(\n" +
+	"\x10stopped_task_ids\x18\x14 \x03(\x04R\x0estoppedTaskIds\x12,\n" +
+	"\x12stopped_task_slots\x18\x15 \x03(\rR\x10stoppedTaskSlotsB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once

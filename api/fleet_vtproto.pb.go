@@ -31,6 +31,10 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.QueueSequence = m.QueueSequence
 	r.EvictionCredit = m.EvictionCredit
 	r.BusyBlocks = m.BusyBlocks
+	r.RecoveryStartClockMs = m.RecoveryStartClockMs
+	r.RecoveryEndClockMs = m.RecoveryEndClockMs
+	r.RecoveryGraceMs = m.RecoveryGraceMs
+	r.RemovalCount = m.RemovalCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -56,6 +60,8 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.ReviewCause = m.ReviewCause.CloneVT()
 	r.Relabeled = m.Relabeled
 	r.EvictionClockMs = m.EvictionClockMs
+	r.LacksLease = m.LacksLease
+	r.HasDuplicateAgent = m.HasDuplicateAgent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +297,16 @@ func (m *ServiceHistoryRecord) CloneVT() *ServiceHistoryRecord {
 		}
 		r.Exits = tmpContainer
 	}
+	if rhs := m.StoppedTaskIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedTaskIds = tmpContainer
+	}
+	if rhs := m.StoppedTaskSlots; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedTaskSlots = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -327,6 +343,18 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.BusyBlocks != that.BusyBlocks {
+		return false
+	}
+	if this.RecoveryStartClockMs != that.RecoveryStartClockMs {
+		return false
+	}
+	if this.RecoveryEndClockMs != that.RecoveryEndClockMs {
+		return false
+	}
+	if this.RecoveryGraceMs != that.RecoveryGraceMs {
+		return false
+	}
+	if this.RemovalCount != that.RemovalCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -370,6 +398,12 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if this.EvictionClockMs != that.EvictionClockMs {
+		return false
+	}
+	if this.LacksLease != that.LacksLease {
+		return false
+	}
+	if this.HasDuplicateAgent != that.HasDuplicateAgent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -753,6 +787,24 @@ func (this *ServiceHistoryRecord) EqualVT(that *ServiceHistoryRecord) bool {
 			}
 		}
 	}
+	if len(this.StoppedTaskIds) != len(that.StoppedTaskIds) {
+		return false
+	}
+	for i, vx := range this.StoppedTaskIds {
+		vy := that.StoppedTaskIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.StoppedTaskSlots) != len(that.StoppedTaskSlots) {
+		return false
+	}
+	for i, vx := range this.StoppedTaskSlots {
+		vy := that.StoppedTaskSlots[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -792,6 +844,34 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovalCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.RecoveryGraceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGraceMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.RecoveryEndClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEndClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RecoveryStartClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryStartClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.BusyBlocks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyBlocks))
@@ -860,6 +940,30 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDuplicateAgent {
+		i--
+		if m.HasDuplicateAgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LacksLease {
+		i--
+		if m.LacksLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.EvictionClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionClockMs))
@@ -1650,6 +1754,50 @@ func (m *ServiceHistoryRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StoppedTaskSlots) > 0 {
+		var pksize2 int
+		for _, num := range m.StoppedTaskSlots {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.StoppedTaskSlots {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.StoppedTaskIds) > 0 {
+		var pksize4 int
+		for _, num := range m.StoppedTaskIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.StoppedTaskIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Exits) > 0 {
 		for iNdEx := len(m.Exits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Exits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1714,6 +1862,18 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.BusyBlocks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyBlocks))
 	}
+	if m.RecoveryStartClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryStartClockMs))
+	}
+	if m.RecoveryEndClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEndClockMs))
+	}
+	if m.RecoveryGraceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryGraceMs))
+	}
+	if m.RemovalCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1752,6 +1912,12 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	}
 	if m.EvictionClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictionClockMs))
+	}
+	if m.LacksLease {
+		n += 3
+	}
+	if m.HasDuplicateAgent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2062,6 +2228,20 @@ func (m *ServiceHistoryRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.StoppedTaskIds) > 0 {
+		l = 0
+		for _, e := range m.StoppedTaskIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.StoppedTaskSlots) > 0 {
+		l = 0
+		for _, e := range m.StoppedTaskSlots {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2224,6 +2404,82 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BusyBlocks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryStartClockMs", wireType)
+			}
+			m.RecoveryStartClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryStartClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEndClockMs", wireType)
+			}
+			m.RecoveryEndClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEndClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGraceMs", wireType)
+			}
+			m.RecoveryGraceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGraceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalCount", wireType)
+			}
+			m.RemovalCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2487,6 +2743,46 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLease = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDuplicateAgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDuplicateAgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4475,6 +4771,158 @@ func (m *ServiceHistoryRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.StoppedTaskIds = append(m.StoppedTaskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.StoppedTaskIds) == 0 {
+					m.StoppedTaskIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StoppedTaskIds = append(m.StoppedTaskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedTaskIds", wireType)
+			}
+		case 21:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.StoppedTaskSlots = append(m.StoppedTaskSlots, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.StoppedTaskSlots) == 0 {
+					m.StoppedTaskSlots = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StoppedTaskSlots = append(m.StoppedTaskSlots, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedTaskSlots", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

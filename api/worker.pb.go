@@ -29,7 +29,9 @@ type Assignment struct {
 	// Rises with every change of tasks.
 	ChangeCounter uint64 `protobuf:"varint,2,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
 	// Sorted by ID.
-	Tasks         []*AssignedTask `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []*AssignedTask `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// Set, without tasks, in the final assignment of a worker that has been removed.
+	Removed       bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *Assignment) GetTasks() []*AssignedTask {
 		return x.Tasks
 	}
 	return nil
+}
+
+func (x *Assignment) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // AssignedTask is a task that must run, once. IDs rise and are never reused.
@@ -316,7 +325,9 @@ type WorkerRequest struct {
 	// Set in the first request of a stream by a worker that handles order_delta and probe.
 	SupportsDeltasAndProbes bool `protobuf:"varint,5,opt,name=supports_deltas_and_probes,json=supportsDeltasAndProbes,proto3" json:"supports_deltas_and_probes,omitempty"`
 	// Echoes WorkerResponse.probe.
-	ProbeReply    uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
+	ProbeReply uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
+	// Set in the first request of a stream.
+	Agent         *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +404,84 @@ func (x *WorkerRequest) GetProbeReply() uint64 {
 	return 0
 }
 
+func (x *WorkerRequest) GetAgent() *AgentDescription {
+	if x != nil {
+		return x.Agent
+	}
+	return nil
+}
+
+// AgentDescription tells the agents that use one key apart, and states the worker's current capacity and address.
+type AgentDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the machine's boot and the data directory's path. A restart of the agent keeps it, and a copy does not.
+	InstanceId uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// A zero value keeps what the cluster has.
+	CpuMillis     uint32 `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib     uint32 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentDescription) Reset() {
+	*x = AgentDescription{}
+	mi := &file_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentDescription) ProtoMessage() {}
+
+func (x *AgentDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentDescription.ProtoReflect.Descriptor instead.
+func (*AgentDescription) Descriptor() ([]byte, []int) {
+	return file_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AgentDescription) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *AgentDescription) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *AgentDescription) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *AgentDescription) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
 type WorkerResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -405,14 +494,19 @@ type WorkerResponse struct {
 	// Replaces order.
 	OrderDelta *OrderDelta `protobuf:"bytes,6,opt,name=order_delta,json=orderDelta,proto3" json:"order_delta,omitempty"`
 	// If not zero, the worker echoes it at once, with or without a lease. It measures the manager's link.
-	Probe         uint64 `protobuf:"fixed64,7,opt,name=probe,proto3" json:"probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Probe uint64 `protobuf:"fixed64,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Set in the only response of a stream that the manager refuses because another agent uses the worker's key.
+	IsDuplicateAgent bool `protobuf:"varint,8,opt,name=is_duplicate_agent,json=isDuplicateAgent,proto3" json:"is_duplicate_agent,omitempty"`
+	// Set in the answer to a read: the sorted IDs of the assigned tasks above WorkerStatus.last_started_task_id whose
+	// start the cluster has confirmed. An agent that has no record of such a task must not start it.
+	StartedTaskIds []uint64 `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerResponse) Reset() {
 	*x = WorkerResponse{}
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +518,7 @@ func (x *WorkerResponse) String() string {
 func (*WorkerResponse) ProtoMessage() {}
 
 func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[5]
+	mi := &file_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +531,7 @@ func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerResponse.ProtoReflect.Descriptor instead.
 func (*WorkerResponse) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{5}
+	return file_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerResponse) GetHeartbeat() *HeartbeatReply {
@@ -489,6 +583,20 @@ func (x *WorkerResponse) GetProbe() uint64 {
 	return 0
 }
 
+func (x *WorkerResponse) GetIsDuplicateAgent() bool {
+	if x != nil {
+		return x.IsDuplicateAgent
+	}
+	return false
+}
+
+func (x *WorkerResponse) GetStartedTaskIds() []uint64 {
+	if x != nil {
+		return x.StartedTaskIds
+	}
+	return nil
+}
+
 // Heartbeat shows that the worker is up, and asks for a lease.
 type Heartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -500,14 +608,16 @@ type Heartbeat struct {
 	ReplyDelayMs uint32 `protobuf:"varint,3,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
 	// Set with read by a worker that holds a lease and only lacks an order. The manager may then reply at once, and push
 	// the order when its link allows.
-	AcceptsPush   bool `protobuf:"varint,4,opt,name=accepts_push,json=acceptsPush,proto3" json:"accepts_push,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsPush bool `protobuf:"varint,4,opt,name=accepts_push,json=acceptsPush,proto3" json:"accepts_push,omitempty"`
+	// Bit i is set if manager i has not confirmed the epoch within the lease duration. With two bits, there is no lease.
+	UnresponsiveManagers uint32 `protobuf:"varint,5,opt,name=unresponsive_managers,json=unresponsiveManagers,proto3" json:"unresponsive_managers,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +629,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[6]
+	mi := &file_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +642,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{6}
+	return file_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -563,6 +673,13 @@ func (x *Heartbeat) GetAcceptsPush() bool {
 	return false
 }
 
+func (x *Heartbeat) GetUnresponsiveManagers() uint32 {
+	if x != nil {
+		return x.UnresponsiveManagers
+	}
+	return 0
+}
+
 // HeartbeatReply confirms that epoch is current.
 type HeartbeatReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +694,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +706,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[7]
+	mi := &file_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +719,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{7}
+	return file_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatReply) GetNumber() uint64 {
@@ -653,7 +770,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +782,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[8]
+	mi := &file_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +795,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{8}
+	return file_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkerStatus) GetComplete() bool {
@@ -728,7 +845,7 @@ type SecretRequest struct {
 
 func (x *SecretRequest) Reset() {
 	*x = SecretRequest{}
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +857,7 @@ func (x *SecretRequest) String() string {
 func (*SecretRequest) ProtoMessage() {}
 
 func (x *SecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[9]
+	mi := &file_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +870,7 @@ func (x *SecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRequest.ProtoReflect.Descriptor instead.
 func (*SecretRequest) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{9}
+	return file_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SecretRequest) GetId() uint64 {
@@ -790,7 +907,7 @@ type SecretReply struct {
 
 func (x *SecretReply) Reset() {
 	*x = SecretReply{}
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +919,7 @@ func (x *SecretReply) String() string {
 func (*SecretReply) ProtoMessage() {}
 
 func (x *SecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[10]
+	mi := &file_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +932,7 @@ func (x *SecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReply.ProtoReflect.Descriptor instead.
 func (*SecretReply) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{10}
+	return file_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SecretReply) GetId() uint64 {
@@ -859,7 +976,7 @@ type PushedShare struct {
 
 func (x *PushedShare) Reset() {
 	*x = PushedShare{}
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +988,7 @@ func (x *PushedShare) String() string {
 func (*PushedShare) ProtoMessage() {}
 
 func (x *PushedShare) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[11]
+	mi := &file_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1001,7 @@ func (x *PushedShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushedShare.ProtoReflect.Descriptor instead.
 func (*PushedShare) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{11}
+	return file_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PushedShare) GetName() string {
@@ -929,7 +1046,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1058,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_worker_proto_msgTypes[12]
+	mi := &file_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1071,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_worker_proto_rawDescGZIP(), []int{12}
+	return file_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayMessage) GetId() uint64 {
@@ -991,13 +1108,14 @@ const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"\fworker.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\x82\x01\n" +
+	"spec.proto\"\x9c\x01\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12.\n" +
-	"\x05tasks\x18\x03 \x03(\v2\x18.quorate.v1.AssignedTaskR\x05tasks\"i\n" +
+	"\x05tasks\x18\x03 \x03(\v2\x18.quorate.v1.AssignedTaskR\x05tasks\x12\x18\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\"i\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -1018,7 +1136,7 @@ const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xb7\x02\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xeb\x02\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
@@ -1026,7 +1144,16 @@ const file_worker_proto_rawDesc = "" +
 	"\x05relay\x18\x04 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x12;\n" +
 	"\x1asupports_deltas_and_probes\x18\x05 \x01(\bR\x17supportsDeltasAndProbes\x12\x1f\n" +
 	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
-	"probeReply\"\xd4\x02\n" +
+	"probeReply\x122\n" +
+	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\"\x8b\x01\n" +
+	"\x10AgentDescription\x12\x1f\n" +
+	"\vinstance_id\x18\x01 \x01(\x06R\n" +
+	"instanceId\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xac\x03\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
 	"\x05order\x18\x02 \x01(\v2\x11.quorate.v1.OrderR\x05order\x12/\n" +
@@ -1035,12 +1162,15 @@ const file_worker_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x17.quorate.v1.PushedShareR\x06shares\x127\n" +
 	"\vorder_delta\x18\x06 \x01(\v2\x16.quorate.v1.OrderDeltaR\n" +
 	"orderDelta\x12\x14\n" +
-	"\x05probe\x18\a \x01(\x06R\x05probe\"\x80\x01\n" +
+	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
+	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
+	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\"\xb5\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
 	"\x0ereply_delay_ms\x18\x03 \x01(\rR\freplyDelayMs\x12!\n" +
-	"\faccepts_push\x18\x04 \x01(\bR\vacceptsPush\"\x80\x01\n" +
+	"\faccepts_push\x18\x04 \x01(\bR\vacceptsPush\x123\n" +
+	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\"\x80\x01\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -1084,50 +1214,52 @@ func file_worker_proto_rawDescGZIP() []byte {
 	return file_worker_proto_rawDescData
 }
 
-var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_worker_proto_goTypes = []any{
 	(*Assignment)(nil),        // 0: quorate.v1.Assignment
 	(*AssignedTask)(nil),      // 1: quorate.v1.AssignedTask
 	(*Order)(nil),             // 2: quorate.v1.Order
 	(*OrderDelta)(nil),        // 3: quorate.v1.OrderDelta
 	(*WorkerRequest)(nil),     // 4: quorate.v1.WorkerRequest
-	(*WorkerResponse)(nil),    // 5: quorate.v1.WorkerResponse
-	(*Heartbeat)(nil),         // 6: quorate.v1.Heartbeat
-	(*HeartbeatReply)(nil),    // 7: quorate.v1.HeartbeatReply
-	(*WorkerStatus)(nil),      // 8: quorate.v1.WorkerStatus
-	(*SecretRequest)(nil),     // 9: quorate.v1.SecretRequest
-	(*SecretReply)(nil),       // 10: quorate.v1.SecretReply
-	(*PushedShare)(nil),       // 11: quorate.v1.PushedShare
-	(*RelayMessage)(nil),      // 12: quorate.v1.RelayMessage
-	(*MerkleProof)(nil),       // 13: quorate.v1.MerkleProof
-	(*CommitCertificate)(nil), // 14: quorate.v1.CommitCertificate
-	(*Signature)(nil),         // 15: quorate.v1.Signature
-	(*TaskFact)(nil),          // 16: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 17: quorate.v1.SecretPayload
+	(*AgentDescription)(nil),  // 5: quorate.v1.AgentDescription
+	(*WorkerResponse)(nil),    // 6: quorate.v1.WorkerResponse
+	(*Heartbeat)(nil),         // 7: quorate.v1.Heartbeat
+	(*HeartbeatReply)(nil),    // 8: quorate.v1.HeartbeatReply
+	(*WorkerStatus)(nil),      // 9: quorate.v1.WorkerStatus
+	(*SecretRequest)(nil),     // 10: quorate.v1.SecretRequest
+	(*SecretReply)(nil),       // 11: quorate.v1.SecretReply
+	(*PushedShare)(nil),       // 12: quorate.v1.PushedShare
+	(*RelayMessage)(nil),      // 13: quorate.v1.RelayMessage
+	(*MerkleProof)(nil),       // 14: quorate.v1.MerkleProof
+	(*CommitCertificate)(nil), // 15: quorate.v1.CommitCertificate
+	(*Signature)(nil),         // 16: quorate.v1.Signature
+	(*TaskFact)(nil),          // 17: quorate.v1.TaskFact
+	(*SecretPayload)(nil),     // 18: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
-	13, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
-	14, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
-	15, // 3: quorate.v1.OrderDelta.signatures:type_name -> quorate.v1.Signature
-	6,  // 4: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	8,  // 5: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	9,  // 6: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	12, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	7,  // 8: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 9: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
-	10, // 10: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	12, // 11: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	11, // 12: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 13: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
-	16, // 14: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	17, // 15: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	17, // 16: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 1: quorate.v1.Order.path:type_name -> quorate.v1.MerkleProof
+	15, // 2: quorate.v1.Order.certificate:type_name -> quorate.v1.CommitCertificate
+	16, // 3: quorate.v1.OrderDelta.signatures:type_name -> quorate.v1.Signature
+	7,  // 4: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	9,  // 5: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	10, // 6: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	13, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	5,  // 8: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
+	8,  // 9: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 10: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
+	11, // 11: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	13, // 12: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	12, // 13: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 14: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
+	17, // 15: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	18, // 16: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	18, // 17: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1144,7 +1276,7 @@ func file_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_worker_proto_rawDesc), len(file_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
