@@ -46,6 +46,8 @@ const (
 	QueryKind_QUERY_KIND_COMMAND QueryKind = 10
 	// QueryResult.endpoints, optionally of Query.service.
 	QueryKind_QUERY_KIND_ENDPOINTS QueryKind = 11
+	// QueryResult.grants, optionally of Query.service. From feature level 2.
+	QueryKind_QUERY_KIND_GRANTS QueryKind = 12
 )
 
 // Enum value maps for QueryKind.
@@ -63,6 +65,7 @@ var (
 		9:  "QUERY_KIND_EVENTS",
 		10: "QUERY_KIND_COMMAND",
 		11: "QUERY_KIND_ENDPOINTS",
+		12: "QUERY_KIND_GRANTS",
 	}
 	QueryKind_value = map[string]int32{
 		"QUERY_KIND_UNSPECIFIED": 0,
@@ -77,6 +80,7 @@ var (
 		"QUERY_KIND_EVENTS":      9,
 		"QUERY_KIND_COMMAND":     10,
 		"QUERY_KIND_ENDPOINTS":   11,
+		"QUERY_KIND_GRANTS":      12,
 	}
 )
 
@@ -449,6 +453,7 @@ type QueryResult struct {
 	Events        []*Event       `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
 	CommandResult *Result        `protobuf:"bytes,12,opt,name=command_result,json=commandResult,proto3" json:"command_result,omitempty"`
 	Endpoints     []*Endpoint    `protobuf:"bytes,13,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Grants        []*Grant       `protobuf:"bytes,20,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +575,13 @@ func (x *QueryResult) GetCommandResult() *Result {
 func (x *QueryResult) GetEndpoints() []*Endpoint {
 	if x != nil {
 		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *QueryResult) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -751,8 +763,10 @@ type FleetSummary struct {
 	PendingTasks uint64 `protobuf:"varint,7,opt,name=pending_tasks,json=pendingTasks,proto3" json:"pending_tasks,omitempty"`
 	// Queued reconciliation items, rollouts, drains and restarts that can still progress. 0 when the fleet has settled.
 	UnfinishedWork uint64 `protobuf:"varint,8,opt,name=unfinished_work,json=unfinishedWork,proto3" json:"unfinished_work,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The workers with RUNTIME_CONTAINER.
+	ContainerWorkers uint64 `protobuf:"varint,15,opt,name=container_workers,json=containerWorkers,proto3" json:"container_workers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FleetSummary) Reset() {
@@ -837,6 +851,13 @@ func (x *FleetSummary) GetPendingTasks() uint64 {
 func (x *FleetSummary) GetUnfinishedWork() uint64 {
 	if x != nil {
 		return x.UnfinishedWork
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetContainerWorkers() uint64 {
+	if x != nil {
+		return x.ContainerWorkers
 	}
 	return 0
 }
@@ -1213,9 +1234,10 @@ type TaskInfo struct {
 	Assigned bool  `protobuf:"varint,8,opt,name=assigned,proto3" json:"assigned,omitempty"`
 	ExitCode int32 `protobuf:"varint,9,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Why the task is pending or has exited.
-	Message       string `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
-	Cause         *Cause `protobuf:"bytes,11,opt,name=cause,proto3" json:"cause,omitempty"`
-	UpdatedAtMs   int64  `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
+	Message       string  `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
+	Cause         *Cause  `protobuf:"bytes,11,opt,name=cause,proto3" json:"cause,omitempty"`
+	UpdatedAtMs   int64   `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
+	Runtime       Runtime `protobuf:"varint,20,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1354,13 @@ func (x *TaskInfo) GetUpdatedAtMs() int64 {
 		return x.UpdatedAtMs
 	}
 	return 0
+}
+
+func (x *TaskInfo) GetRuntime() Runtime {
+	if x != nil {
+		return x.Runtime
+	}
+	return Runtime_RUNTIME_STAND_IN
 }
 
 // WorkerInfo describes a worker.
@@ -1828,7 +1857,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\n" +
 	" \x01(\fR\tpageToken\x12%\n" +
-	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\"\xf9\x04\n" +
+	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\"\xa4\x05\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -1844,7 +1873,8 @@ const file_query_proto_rawDesc = "" +
 	" \x03(\v2\x16.quorate.v1.SecretInfoR\asecrets\x12)\n" +
 	"\x06events\x18\v \x03(\v2\x11.quorate.v1.EventR\x06events\x129\n" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
-	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\"\xea\x02\n" +
+	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
+	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\"\xea\x02\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -1857,7 +1887,7 @@ const file_query_proto_rawDesc = "" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xa8\x02\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xd5\x02\n" +
 	"\fFleetSummary\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\x04R\bservices\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\x04R\aworkers\x12!\n" +
@@ -1866,7 +1896,8 @@ const file_query_proto_rawDesc = "" +
 	"\x0estarting_tasks\x18\x05 \x01(\x04R\rstartingTasks\x12%\n" +
 	"\x0estopping_tasks\x18\x06 \x01(\x04R\rstoppingTasks\x12#\n" +
 	"\rpending_tasks\x18\a \x01(\x04R\fpendingTasks\x12'\n" +
-	"\x0funfinished_work\x18\b \x01(\x04R\x0eunfinishedWork\"\x95\x01\n" +
+	"\x0funfinished_work\x18\b \x01(\x04R\x0eunfinishedWork\x12+\n" +
+	"\x11container_workers\x18\x0f \x01(\x04R\x10containerWorkers\"\x95\x01\n" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
@@ -1897,7 +1928,7 @@ const file_query_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x02 \x01(\fR\tcommandId\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xdf\x02\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\"\x8e\x03\n" +
 	"\bTaskInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -1911,7 +1942,8 @@ const file_query_proto_rawDesc = "" +
 	"\amessage\x18\n" +
 	" \x01(\tR\amessage\x12'\n" +
 	"\x05cause\x18\v \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\"\n" +
-	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\"\xe0\x02\n" +
+	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
+	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xe0\x02\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -1955,7 +1987,7 @@ const file_query_proto_rawDesc = "" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
-	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xb5\x02\n" +
+	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xcc\x02\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -1969,7 +2001,8 @@ const file_query_proto_rawDesc = "" +
 	"\x11QUERY_KIND_EVENTS\x10\t\x12\x16\n" +
 	"\x12QUERY_KIND_COMMAND\x10\n" +
 	"\x12\x18\n" +
-	"\x14QUERY_KIND_ENDPOINTS\x10\v*\xdb\x01\n" +
+	"\x14QUERY_KIND_ENDPOINTS\x10\v\x12\x15\n" +
+	"\x11QUERY_KIND_GRANTS\x10\f*\xdb\x01\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -2035,13 +2068,15 @@ var file_query_proto_goTypes = []any{
 	(*Operator)(nil),          // 20: quorate.v1.Operator
 	(*JoinToken)(nil),         // 21: quorate.v1.JoinToken
 	(*Result)(nil),            // 22: quorate.v1.Result
-	(*ManagerSet)(nil),        // 23: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 24: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 25: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),        // 26: quorate.v1.WorkerSpec
-	(Availability)(0),         // 27: quorate.v1.Availability
-	(*Label)(nil),             // 28: quorate.v1.Label
-	(*Port)(nil),              // 29: quorate.v1.Port
+	(*Grant)(nil),             // 23: quorate.v1.Grant
+	(*ManagerSet)(nil),        // 24: quorate.v1.ManagerSet
+	(*Manager)(nil),           // 25: quorate.v1.Manager
+	(*ServiceSpec)(nil),       // 26: quorate.v1.ServiceSpec
+	(Runtime)(0),              // 27: quorate.v1.Runtime
+	(*WorkerSpec)(nil),        // 28: quorate.v1.WorkerSpec
+	(Availability)(0),         // 29: quorate.v1.Availability
+	(*Label)(nil),             // 30: quorate.v1.Label
+	(*Port)(nil),              // 31: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
@@ -2056,30 +2091,32 @@ var file_query_proto_depIdxs = []int32{
 	17, // 9: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
 	22, // 10: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
 	18, // 11: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	23, // 12: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	9,  // 13: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	7,  // 14: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	8,  // 15: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	24, // 16: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	23, // 17: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	25, // 18: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 19: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	11, // 20: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	25, // 21: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	3,  // 22: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	2,  // 23: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	12, // 24: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	26, // 25: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	27, // 26: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	28, // 27: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	16, // 28: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	19, // 29: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	29, // 30: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 12: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	24, // 13: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	9,  // 14: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	7,  // 15: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	8,  // 16: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	25, // 17: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	24, // 18: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	26, // 19: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 20: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	11, // 21: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	26, // 22: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	3,  // 23: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	2,  // 24: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	12, // 25: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	27, // 26: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	28, // 27: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	29, // 28: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	30, // 29: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	16, // 30: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	19, // 31: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	31, // 32: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

@@ -124,6 +124,13 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.Endpoints = tmpContainer
 	}
+	if rhs := m.Grants; rhs != nil {
+		tmpContainer := make([]*Grant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Grants = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -201,6 +208,7 @@ func (m *FleetSummary) CloneVT() *FleetSummary {
 	r.StoppingTasks = m.StoppingTasks
 	r.PendingTasks = m.PendingTasks
 	r.UnfinishedWork = m.UnfinishedWork
+	r.ContainerWorkers = m.ContainerWorkers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -328,6 +336,7 @@ func (m *TaskInfo) CloneVT() *TaskInfo {
 	r.Message = m.Message
 	r.Cause = m.Cause.CloneVT()
 	r.UpdatedAtMs = m.UpdatedAtMs
+	r.Runtime = m.Runtime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -702,6 +711,23 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 			}
 		}
 	}
+	if len(this.Grants) != len(that.Grants) {
+		return false
+	}
+	for i, vx := range this.Grants {
+		vy := that.Grants[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Grant{}
+			}
+			if q == nil {
+				q = &Grant{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -819,6 +845,9 @@ func (this *FleetSummary) EqualVT(that *FleetSummary) bool {
 		return false
 	}
 	if this.UnfinishedWork != that.UnfinishedWork {
+		return false
+	}
+	if this.ContainerWorkers != that.ContainerWorkers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1024,6 +1053,9 @@ func (this *TaskInfo) EqualVT(that *TaskInfo) bool {
 		return false
 	}
 	if this.UpdatedAtMs != that.UpdatedAtMs {
+		return false
+	}
+	if this.Runtime != that.Runtime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1406,6 +1438,20 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Grants) > 0 {
+		for iNdEx := len(m.Grants) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Grants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Endpoints) > 0 {
 		for iNdEx := len(m.Endpoints) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Endpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1718,6 +1764,11 @@ func (m *FleetSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContainerWorkers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContainerWorkers))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.UnfinishedWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfinishedWork))
@@ -2092,6 +2143,13 @@ func (m *TaskInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Runtime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Runtime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.UpdatedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpdatedAtMs))
@@ -2700,6 +2758,12 @@ func (m *QueryResult) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Grants) > 0 {
+		for _, e := range m.Grants {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2793,6 +2857,9 @@ func (m *FleetSummary) SizeVT() (n int) {
 	}
 	if m.UnfinishedWork != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnfinishedWork))
+	}
+	if m.ContainerWorkers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContainerWorkers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2971,6 +3038,9 @@ func (m *TaskInfo) SizeVT() (n int) {
 	}
 	if m.UpdatedAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpdatedAtMs))
+	}
+	if m.Runtime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Runtime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3972,6 +4042,40 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Grants = append(m.Grants, &Grant{})
+			if err := m.Grants[len(m.Grants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4563,6 +4667,25 @@ func (m *FleetSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnfinishedWork |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContainerWorkers", wireType)
+			}
+			m.ContainerWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContainerWorkers |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5742,6 +5865,25 @@ func (m *TaskInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UpdatedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Runtime", wireType)
+			}
+			m.Runtime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Runtime |= Runtime(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

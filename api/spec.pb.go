@@ -21,6 +21,105 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Runtime says what a task is. A task is placed only on workers of its own runtime.
+type Runtime int32
+
+const (
+	// A process or a record that stands in for the container. No image is pulled.
+	Runtime_RUNTIME_STAND_IN  Runtime = 0
+	Runtime_RUNTIME_CONTAINER Runtime = 1
+)
+
+// Enum value maps for Runtime.
+var (
+	Runtime_name = map[int32]string{
+		0: "RUNTIME_STAND_IN",
+		1: "RUNTIME_CONTAINER",
+	}
+	Runtime_value = map[string]int32{
+		"RUNTIME_STAND_IN":  0,
+		"RUNTIME_CONTAINER": 1,
+	}
+)
+
+func (x Runtime) Enum() *Runtime {
+	p := new(Runtime)
+	*p = x
+	return p
+}
+
+func (x Runtime) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Runtime) Descriptor() protoreflect.EnumDescriptor {
+	return file_spec_proto_enumTypes[0].Descriptor()
+}
+
+func (Runtime) Type() protoreflect.EnumType {
+	return &file_spec_proto_enumTypes[0]
+}
+
+func (x Runtime) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Runtime.Descriptor instead.
+func (Runtime) EnumDescriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{0}
+}
+
+// MountType says where the content of a Mount comes from.
+type MountType int32
+
+const (
+	MountType_MOUNT_TYPE_VOLUME MountType = 0
+	// A path of the worker's host. It needs a grant.
+	MountType_MOUNT_TYPE_BIND  MountType = 1
+	MountType_MOUNT_TYPE_TMPFS MountType = 2
+)
+
+// Enum value maps for MountType.
+var (
+	MountType_name = map[int32]string{
+		0: "MOUNT_TYPE_VOLUME",
+		1: "MOUNT_TYPE_BIND",
+		2: "MOUNT_TYPE_TMPFS",
+	}
+	MountType_value = map[string]int32{
+		"MOUNT_TYPE_VOLUME": 0,
+		"MOUNT_TYPE_BIND":   1,
+		"MOUNT_TYPE_TMPFS":  2,
+	}
+)
+
+func (x MountType) Enum() *MountType {
+	p := new(MountType)
+	*p = x
+	return p
+}
+
+func (x MountType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MountType) Descriptor() protoreflect.EnumDescriptor {
+	return file_spec_proto_enumTypes[1].Descriptor()
+}
+
+func (MountType) Type() protoreflect.EnumType {
+	return &file_spec_proto_enumTypes[1]
+}
+
+func (x MountType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MountType.Descriptor instead.
+func (MountType) EnumDescriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{1}
+}
+
 // FailureAction is what a failed rollout does.
 type FailureAction int32
 
@@ -55,11 +154,11 @@ func (x FailureAction) String() string {
 }
 
 func (FailureAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[0].Descriptor()
+	return file_spec_proto_enumTypes[2].Descriptor()
 }
 
 func (FailureAction) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[0]
+	return &file_spec_proto_enumTypes[2]
 }
 
 func (x FailureAction) Number() protoreflect.EnumNumber {
@@ -68,7 +167,7 @@ func (x FailureAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureAction.Descriptor instead.
 func (FailureAction) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{0}
+	return file_spec_proto_rawDescGZIP(), []int{2}
 }
 
 // RestartCondition selects the exits after which a task is replaced.
@@ -105,11 +204,11 @@ func (x RestartCondition) String() string {
 }
 
 func (RestartCondition) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[1].Descriptor()
+	return file_spec_proto_enumTypes[3].Descriptor()
 }
 
 func (RestartCondition) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[1]
+	return &file_spec_proto_enumTypes[3]
 }
 
 func (x RestartCondition) Number() protoreflect.EnumNumber {
@@ -118,7 +217,7 @@ func (x RestartCondition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestartCondition.Descriptor instead.
 func (RestartCondition) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{1}
+	return file_spec_proto_rawDescGZIP(), []int{3}
 }
 
 // Availability says whether a worker accepts and keeps tasks.
@@ -155,11 +254,11 @@ func (x Availability) String() string {
 }
 
 func (Availability) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[2].Descriptor()
+	return file_spec_proto_enumTypes[4].Descriptor()
 }
 
 func (Availability) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[2]
+	return &file_spec_proto_enumTypes[4]
 }
 
 func (x Availability) Number() protoreflect.EnumNumber {
@@ -168,7 +267,7 @@ func (x Availability) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Availability.Descriptor instead.
 func (Availability) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{2}
+	return file_spec_proto_rawDescGZIP(), []int{4}
 }
 
 // Role is the set of operations that an operator may run. Each role includes the ones before it.
@@ -211,11 +310,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[3].Descriptor()
+	return file_spec_proto_enumTypes[5].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[3]
+	return &file_spec_proto_enumTypes[5]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -224,7 +323,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{3}
+	return file_spec_proto_rawDescGZIP(), []int{5}
 }
 
 // Label is a key and a value. Lists of labels are sorted by key, because map fields have no canonical encoding.
@@ -412,8 +511,10 @@ func (x *ServiceSpec) GetMaxDisruptions() uint32 {
 // TaskSpec is all that a worker needs to run a task. A change to it replaces the service's tasks.
 type TaskSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Image string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
-	// The executable and its arguments. If empty, the process driver runs a sleeping process.
+	// A container's image ends in @sha256:DIGEST, unless unresolved_image is set.
+	Image string `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	// The entrypoint followed by its arguments; see entrypoint_length. If empty, a container runs its image's command,
+	// and a stand-in is a sleeping process.
 	Command []string `protobuf:"bytes,2,rep,name=command,proto3" json:"command,omitempty"`
 	// KEY=VALUE entries.
 	Env              []string           `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
@@ -428,7 +529,22 @@ type TaskSpec struct {
 	MemoryMib  uint32  `protobuf:"varint,10,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	Ports      []*Port `protobuf:"bytes,11,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Incremented to replace the tasks without another change.
-	ForceUpdate   uint64 `protobuf:"varint,12,opt,name=force_update,json=forceUpdate,proto3" json:"force_update,omitempty"`
+	ForceUpdate uint64 `protobuf:"varint,12,opt,name=force_update,json=forceUpdate,proto3" json:"force_update,omitempty"`
+	// If absent, the state machine selects RUNTIME_CONTAINER for a service that already has it, and in a cluster in which
+	// a worker has it. A stored spec without a runtime runs stand-ins.
+	Runtime *Runtime `protobuf:"varint,13,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	// Lets a container run an image without a digest. Each worker then runs what the tag names at that time.
+	UnresolvedImage bool `protobuf:"varint,14,opt,name=unresolved_image,json=unresolvedImage,proto3" json:"unresolved_image,omitempty"`
+	// The number of leading words of command that replace the image's entrypoint; 0 clears the entrypoint. If absent, all
+	// of command are arguments of the image's entrypoint.
+	EntrypointLength *uint32 `protobuf:"varint,15,opt,name=entrypoint_length,json=entrypointLength,proto3,oneof" json:"entrypoint_length,omitempty"`
+	// Makes the worker expand placeholders such as {{.Task.Slot}} in env, hostname and the sources of volume mounts.
+	ExpandTemplates bool `protobuf:"varint,16,opt,name=expand_templates,json=expandTemplates,proto3" json:"expand_templates,omitempty"`
+	// Stand-ins ignore it.
+	Container *ContainerSpec       `protobuf:"bytes,17,opt,name=container,proto3" json:"container,omitempty"`
+	Networks  []*NetworkAttachment `protobuf:"bytes,18,rep,name=networks,proto3" json:"networks,omitempty"`
+	// Time between a task's removal from the endpoints and its stop signal. Default: 2 s for a task that serves a port, else 0.
+	StopDelayMs   *uint32 `protobuf:"varint,19,opt,name=stop_delay_ms,json=stopDelayMs,proto3,oneof" json:"stop_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +663,717 @@ func (x *TaskSpec) GetForceUpdate() uint64 {
 	return 0
 }
 
+func (x *TaskSpec) GetRuntime() Runtime {
+	if x != nil && x.Runtime != nil {
+		return *x.Runtime
+	}
+	return Runtime_RUNTIME_STAND_IN
+}
+
+func (x *TaskSpec) GetUnresolvedImage() bool {
+	if x != nil {
+		return x.UnresolvedImage
+	}
+	return false
+}
+
+func (x *TaskSpec) GetEntrypointLength() uint32 {
+	if x != nil && x.EntrypointLength != nil {
+		return *x.EntrypointLength
+	}
+	return 0
+}
+
+func (x *TaskSpec) GetExpandTemplates() bool {
+	if x != nil {
+		return x.ExpandTemplates
+	}
+	return false
+}
+
+func (x *TaskSpec) GetContainer() *ContainerSpec {
+	if x != nil {
+		return x.Container
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetNetworks() []*NetworkAttachment {
+	if x != nil {
+		return x.Networks
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetStopDelayMs() uint32 {
+	if x != nil && x.StopDelayMs != nil {
+		return *x.StopDelayMs
+	}
+	return 0
+}
+
+// ContainerSpec holds the settings that only a container engine applies. Those that reach beyond the container need a Grant.
+type ContainerSpec struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// USER[:GROUP], by name or ID.
+	User string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Supplementary groups.
+	Groups   []string `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Hostname string   `protobuf:"bytes,3,opt,name=hostname,proto3" json:"hostname,omitempty"`
+	// The labels of each container. Keys that start with "quorate." or "com.docker.swarm." are reserved.
+	Labels []*Label `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
+	// For each limit, 0 means none.
+	CpuLimitMillis   uint32    `protobuf:"varint,5,opt,name=cpu_limit_millis,json=cpuLimitMillis,proto3" json:"cpu_limit_millis,omitempty"`
+	MemoryLimitBytes uint64    `protobuf:"varint,6,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	PidsLimit        uint32    `protobuf:"varint,7,opt,name=pids_limit,json=pidsLimit,proto3" json:"pids_limit,omitempty"`
+	Ulimits          []*Ulimit `protobuf:"bytes,8,rep,name=ulimits,proto3" json:"ulimits,omitempty"`
+	// Capabilities in any letter case, with or without CAP_, or ALL. cap_add needs a grant.
+	CapAdd  []string `protobuf:"bytes,9,rep,name=cap_add,json=capAdd,proto3" json:"cap_add,omitempty"`
+	CapDrop []string `protobuf:"bytes,10,rep,name=cap_drop,json=capDrop,proto3" json:"cap_drop,omitempty"`
+	// Mounts the root file system read-only.
+	ReadOnly        bool `protobuf:"varint,11,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	NoNewPrivileges bool `protobuf:"varint,12,opt,name=no_new_privileges,json=noNewPrivileges,proto3" json:"no_new_privileges,omitempty"`
+	// Runs an init process as PID 1.
+	Init      bool          `protobuf:"varint,13,opt,name=init,proto3" json:"init,omitempty"`
+	Tty       bool          `protobuf:"varint,14,opt,name=tty,proto3" json:"tty,omitempty"`
+	OpenStdin bool          `protobuf:"varint,15,opt,name=open_stdin,json=openStdin,proto3" json:"open_stdin,omitempty"`
+	Mounts    []*Mount      `protobuf:"bytes,16,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	Configs   []*ConfigFile `protobuf:"bytes,17,rep,name=configs,proto3" json:"configs,omitempty"`
+	Sysctls   []*Label      `protobuf:"bytes,18,rep,name=sysctls,proto3" json:"sysctls,omitempty"`
+	// HOSTNAME:ADDRESS entries for /etc/hosts.
+	ExtraHosts []string `protobuf:"bytes,19,rep,name=extra_hosts,json=extraHosts,proto3" json:"extra_hosts,omitempty"`
+	DnsServers []string `protobuf:"bytes,20,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	DnsSearch  []string `protobuf:"bytes,21,rep,name=dns_search,json=dnsSearch,proto3" json:"dns_search,omitempty"`
+	DnsOptions []string `protobuf:"bytes,22,rep,name=dns_options,json=dnsOptions,proto3" json:"dns_options,omitempty"`
+	// The size of /dev/shm. 0 selects the engine's default.
+	ShmSizeBytes uint64 `protobuf:"varint,23,opt,name=shm_size_bytes,json=shmSizeBytes,proto3" json:"shm_size_bytes,omitempty"`
+	// Each of these four needs a grant.
+	Privileged    bool `protobuf:"varint,24,opt,name=privileged,proto3" json:"privileged,omitempty"`
+	HostNetwork   bool `protobuf:"varint,25,opt,name=host_network,json=hostNetwork,proto3" json:"host_network,omitempty"`
+	HostPid       bool `protobuf:"varint,26,opt,name=host_pid,json=hostPid,proto3" json:"host_pid,omitempty"`
+	HostIpc       bool `protobuf:"varint,27,opt,name=host_ipc,json=hostIpc,proto3" json:"host_ipc,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContainerSpec) Reset() {
+	*x = ContainerSpec{}
+	mi := &file_spec_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContainerSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContainerSpec) ProtoMessage() {}
+
+func (x *ContainerSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContainerSpec.ProtoReflect.Descriptor instead.
+func (*ContainerSpec) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ContainerSpec) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ContainerSpec) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetHostname() string {
+	if x != nil {
+		return x.Hostname
+	}
+	return ""
+}
+
+func (x *ContainerSpec) GetLabels() []*Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetCpuLimitMillis() uint32 {
+	if x != nil {
+		return x.CpuLimitMillis
+	}
+	return 0
+}
+
+func (x *ContainerSpec) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
+}
+
+func (x *ContainerSpec) GetPidsLimit() uint32 {
+	if x != nil {
+		return x.PidsLimit
+	}
+	return 0
+}
+
+func (x *ContainerSpec) GetUlimits() []*Ulimit {
+	if x != nil {
+		return x.Ulimits
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetCapAdd() []string {
+	if x != nil {
+		return x.CapAdd
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetCapDrop() []string {
+	if x != nil {
+		return x.CapDrop
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetNoNewPrivileges() bool {
+	if x != nil {
+		return x.NoNewPrivileges
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetInit() bool {
+	if x != nil {
+		return x.Init
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetTty() bool {
+	if x != nil {
+		return x.Tty
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetOpenStdin() bool {
+	if x != nil {
+		return x.OpenStdin
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetMounts() []*Mount {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetConfigs() []*ConfigFile {
+	if x != nil {
+		return x.Configs
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetSysctls() []*Label {
+	if x != nil {
+		return x.Sysctls
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetExtraHosts() []string {
+	if x != nil {
+		return x.ExtraHosts
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetDnsServers() []string {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetDnsSearch() []string {
+	if x != nil {
+		return x.DnsSearch
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetDnsOptions() []string {
+	if x != nil {
+		return x.DnsOptions
+	}
+	return nil
+}
+
+func (x *ContainerSpec) GetShmSizeBytes() uint64 {
+	if x != nil {
+		return x.ShmSizeBytes
+	}
+	return 0
+}
+
+func (x *ContainerSpec) GetPrivileged() bool {
+	if x != nil {
+		return x.Privileged
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetHostNetwork() bool {
+	if x != nil {
+		return x.HostNetwork
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetHostPid() bool {
+	if x != nil {
+		return x.HostPid
+	}
+	return false
+}
+
+func (x *ContainerSpec) GetHostIpc() bool {
+	if x != nil {
+		return x.HostIpc
+	}
+	return false
+}
+
+// Ulimit is a resource limit of a container's processes, such as nofile. -1 means unlimited.
+type Ulimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Soft          int64                  `protobuf:"zigzag64,2,opt,name=soft,proto3" json:"soft,omitempty"`
+	Hard          int64                  `protobuf:"zigzag64,3,opt,name=hard,proto3" json:"hard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ulimit) Reset() {
+	*x = Ulimit{}
+	mi := &file_spec_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ulimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ulimit) ProtoMessage() {}
+
+func (x *Ulimit) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ulimit.ProtoReflect.Descriptor instead.
+func (*Ulimit) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Ulimit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Ulimit) GetSoft() int64 {
+	if x != nil {
+		return x.Soft
+	}
+	return 0
+}
+
+func (x *Ulimit) GetHard() int64 {
+	if x != nil {
+		return x.Hard
+	}
+	return 0
+}
+
+// Mount is a file system in a container.
+type Mount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  MountType              `protobuf:"varint,1,opt,name=type,proto3,enum=quorate.v1.MountType" json:"type,omitempty"`
+	// The name of a volume, which is local to each worker, or an absolute host path. Empty for tmpfs, and for a volume that
+	// is removed with its task.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// An absolute path in the container.
+	Target   string `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	ReadOnly bool   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// Leaves a new volume empty, instead of filling it with the image's content at target.
+	NoCopy bool `protobuf:"varint,5,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
+	// The volume was not created by this cluster, and must exist on the worker. It needs a grant.
+	External bool `protobuf:"varint,6,opt,name=external,proto3" json:"external,omitempty"`
+	// The driver and options of a new volume. Options, and any driver but "local", need a grant.
+	VolumeDriver  string   `protobuf:"bytes,7,opt,name=volume_driver,json=volumeDriver,proto3" json:"volume_driver,omitempty"`
+	VolumeOptions []*Label `protobuf:"bytes,8,rep,name=volume_options,json=volumeOptions,proto3" json:"volume_options,omitempty"`
+	// The propagation of a bind mount: private, rprivate (default), shared, rshared, slave or rslave.
+	Propagation string `protobuf:"bytes,9,opt,name=propagation,proto3" json:"propagation,omitempty"`
+	// 0 selects the engine's default.
+	TmpfsSizeBytes uint64 `protobuf:"varint,10,opt,name=tmpfs_size_bytes,json=tmpfsSizeBytes,proto3" json:"tmpfs_size_bytes,omitempty"`
+	TmpfsMode      uint32 `protobuf:"varint,11,opt,name=tmpfs_mode,json=tmpfsMode,proto3" json:"tmpfs_mode,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Mount) Reset() {
+	*x = Mount{}
+	mi := &file_spec_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mount) ProtoMessage() {}
+
+func (x *Mount) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mount.ProtoReflect.Descriptor instead.
+func (*Mount) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Mount) GetType() MountType {
+	if x != nil {
+		return x.Type
+	}
+	return MountType_MOUNT_TYPE_VOLUME
+}
+
+func (x *Mount) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Mount) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Mount) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *Mount) GetNoCopy() bool {
+	if x != nil {
+		return x.NoCopy
+	}
+	return false
+}
+
+func (x *Mount) GetExternal() bool {
+	if x != nil {
+		return x.External
+	}
+	return false
+}
+
+func (x *Mount) GetVolumeDriver() string {
+	if x != nil {
+		return x.VolumeDriver
+	}
+	return ""
+}
+
+func (x *Mount) GetVolumeOptions() []*Label {
+	if x != nil {
+		return x.VolumeOptions
+	}
+	return nil
+}
+
+func (x *Mount) GetPropagation() string {
+	if x != nil {
+		return x.Propagation
+	}
+	return ""
+}
+
+func (x *Mount) GetTmpfsSizeBytes() uint64 {
+	if x != nil {
+		return x.TmpfsSizeBytes
+	}
+	return 0
+}
+
+func (x *Mount) GetTmpfsMode() uint32 {
+	if x != nil {
+		return x.TmpfsMode
+	}
+	return 0
+}
+
+// ConfigFile is a read-only file in a container. Its content is part of the spec, so managers and viewers can read it.
+type ConfigFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// An absolute path. Default: /NAME.
+	Target  string `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	Uid     uint32 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid     uint32 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
+	// Permission bits. 0 selects 0444.
+	Mode          uint32 `protobuf:"varint,6,opt,name=mode,proto3" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigFile) Reset() {
+	*x = ConfigFile{}
+	mi := &file_spec_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigFile) ProtoMessage() {}
+
+func (x *ConfigFile) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigFile.ProtoReflect.Descriptor instead.
+func (*ConfigFile) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConfigFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ConfigFile) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *ConfigFile) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *ConfigFile) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *ConfigFile) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *ConfigFile) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+// NetworkAttachment connects a task to a network, on which other services reach its service by name.
+type NetworkAttachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Further names of the service on this network.
+	Aliases []string `protobuf:"bytes,2,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	// A task whose networks are all internal cannot reach addresses outside them.
+	Internal      bool `protobuf:"varint,3,opt,name=internal,proto3" json:"internal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkAttachment) Reset() {
+	*x = NetworkAttachment{}
+	mi := &file_spec_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkAttachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkAttachment) ProtoMessage() {}
+
+func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkAttachment.ProtoReflect.Descriptor instead.
+func (*NetworkAttachment) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NetworkAttachment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NetworkAttachment) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *NetworkAttachment) GetInternal() bool {
+	if x != nil {
+		return x.Internal
+	}
+	return false
+}
+
+// Grant lets the containers of one service reach beyond their isolation. Only an administrator can write one.
+type Grant struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,
+	// external-volume:NAME or volume-driver:NAME.
+	Permissions   []string `protobuf:"bytes,2,rep,name=permissions,proto3" json:"permissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_spec_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Grant) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Grant) GetPermissions() []string {
+	if x != nil {
+		return x.Permissions
+	}
+	return nil
+}
+
 // SecretReference gives a secret to a task as a file.
 type SecretReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -554,15 +1381,23 @@ type SecretReference struct {
 	// The file name. Default: name.
 	Target string `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// The state machine sets version and digest from the newest version of the secret.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Digest  []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The absolute directory of the file in a container. Default: /run/secrets.
+	Directory string `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	Uid       uint32 `protobuf:"varint,6,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid       uint32 `protobuf:"varint,7,opt,name=gid,proto3" json:"gid,omitempty"`
+	// Permission bits. 0 selects 0444.
+	Mode uint32 `protobuf:"varint,8,opt,name=mode,proto3" json:"mode,omitempty"`
+	// The secret is a Docker config.json, with whose "auths" the worker pulls the image. The container gets no file.
+	RegistryCredentials bool `protobuf:"varint,9,opt,name=registry_credentials,json=registryCredentials,proto3" json:"registry_credentials,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SecretReference) Reset() {
 	*x = SecretReference{}
-	mi := &file_spec_proto_msgTypes[3]
+	mi := &file_spec_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +1409,7 @@ func (x *SecretReference) String() string {
 func (*SecretReference) ProtoMessage() {}
 
 func (x *SecretReference) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[3]
+	mi := &file_spec_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +1422,7 @@ func (x *SecretReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReference.ProtoReflect.Descriptor instead.
 func (*SecretReference) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{3}
+	return file_spec_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SecretReference) GetName() string {
@@ -618,6 +1453,41 @@ func (x *SecretReference) GetDigest() []byte {
 	return nil
 }
 
+func (x *SecretReference) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *SecretReference) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *SecretReference) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *SecretReference) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *SecretReference) GetRegistryCredentials() bool {
+	if x != nil {
+		return x.RegistryCredentials
+	}
+	return false
+}
+
 // Port is a port that a task listens on.
 type Port struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -625,14 +1495,16 @@ type Port struct {
 	// The host port that the task reserves on its worker. 0 reserves none.
 	Published uint32 `protobuf:"varint,2,opt,name=published,proto3" json:"published,omitempty"`
 	// "tcp" (default) or "udp".
-	Protocol      string `protobuf:"bytes,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Protocol string `protobuf:"bytes,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The port on every worker that leads to a ready replica. 0 means none. It excludes published. From feature level 2.
+	Ingress       uint32 `protobuf:"varint,4,opt,name=ingress,proto3" json:"ingress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_spec_proto_msgTypes[4]
+	mi := &file_spec_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +1516,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[4]
+	mi := &file_spec_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +1529,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{4}
+	return file_spec_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Port) GetTarget() uint32 {
@@ -681,10 +1553,18 @@ func (x *Port) GetProtocol() string {
 	return ""
 }
 
+func (x *Port) GetIngress() uint32 {
+	if x != nil {
+		return x.Ingress
+	}
+	return 0
+}
+
 // HealthCheck probes a running task. Zero values select Docker's defaults.
 type HealthCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly one of command, http_port and tcp_port is set. Network probes go to loopback.
+	// Exactly one of command, http_port, tcp_port, image_command and disabled is set. Network probes go to a container's own
+	// address, and to loopback for a stand-in.
 	Command       []string `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
 	HttpPort      uint32   `protobuf:"varint,2,opt,name=http_port,json=httpPort,proto3" json:"http_port,omitempty"`
 	HttpPath      string   `protobuf:"bytes,3,opt,name=http_path,json=httpPath,proto3" json:"http_path,omitempty"`
@@ -693,13 +1573,19 @@ type HealthCheck struct {
 	TimeoutMs     uint32   `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Retries       uint32   `protobuf:"varint,7,opt,name=retries,proto3" json:"retries,omitempty"`
 	StartPeriodMs uint32   `protobuf:"varint,8,opt,name=start_period_ms,json=startPeriodMs,proto3" json:"start_period_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Probes with the command of the image's HEALTHCHECK, if it has one. A container without a HealthCheck does the same.
+	ImageCommand bool `protobuf:"varint,9,opt,name=image_command,json=imageCommand,proto3" json:"image_command,omitempty"`
+	// Turns off the image's HEALTHCHECK.
+	Disabled bool `protobuf:"varint,10,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// The longest interval between probes until the first success.
+	StartIntervalMs uint32 `protobuf:"varint,11,opt,name=start_interval_ms,json=startIntervalMs,proto3" json:"start_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_spec_proto_msgTypes[5]
+	mi := &file_spec_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +1597,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[5]
+	mi := &file_spec_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +1610,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{5}
+	return file_spec_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HealthCheck) GetCommand() []string {
@@ -783,6 +1669,27 @@ func (x *HealthCheck) GetStartPeriodMs() uint32 {
 	return 0
 }
 
+func (x *HealthCheck) GetImageCommand() bool {
+	if x != nil {
+		return x.ImageCommand
+	}
+	return false
+}
+
+func (x *HealthCheck) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
+func (x *HealthCheck) GetStartIntervalMs() uint32 {
+	if x != nil {
+		return x.StartIntervalMs
+	}
+	return 0
+}
+
 // Placement restricts and spreads the workers of a service.
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -798,7 +1705,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_spec_proto_msgTypes[6]
+	mi := &file_spec_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1717,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[6]
+	mi := &file_spec_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1730,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{6}
+	return file_spec_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetConstraints() []string {
@@ -867,7 +1774,7 @@ type UpdatePolicy struct {
 
 func (x *UpdatePolicy) Reset() {
 	*x = UpdatePolicy{}
-	mi := &file_spec_proto_msgTypes[7]
+	mi := &file_spec_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1786,7 @@ func (x *UpdatePolicy) String() string {
 func (*UpdatePolicy) ProtoMessage() {}
 
 func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[7]
+	mi := &file_spec_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1799,7 @@ func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
 func (*UpdatePolicy) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{7}
+	return file_spec_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdatePolicy) GetParallelism() uint32 {
@@ -959,7 +1866,7 @@ type RestartPolicy struct {
 
 func (x *RestartPolicy) Reset() {
 	*x = RestartPolicy{}
-	mi := &file_spec_proto_msgTypes[8]
+	mi := &file_spec_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1878,7 @@ func (x *RestartPolicy) String() string {
 func (*RestartPolicy) ProtoMessage() {}
 
 func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[8]
+	mi := &file_spec_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1891,7 @@ func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartPolicy.ProtoReflect.Descriptor instead.
 func (*RestartPolicy) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{8}
+	return file_spec_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestartPolicy) GetCondition() RestartCondition {
@@ -1022,17 +1929,19 @@ type WorkerSpec struct {
 	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Region string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	// The host name or IP address at which the worker's tasks are reachable.
-	Address       string   `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	CpuMillis     uint32   `protobuf:"varint,5,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     uint32   `protobuf:"varint,6,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Labels        []*Label `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty"`
+	Address   string   `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	CpuMillis uint32   `protobuf:"varint,5,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib uint32   `protobuf:"varint,6,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Labels    []*Label `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty"`
+	// What the worker's driver runs. From feature level 2.
+	Runtime       Runtime `protobuf:"varint,8,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_spec_proto_msgTypes[9]
+	mi := &file_spec_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1953,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[9]
+	mi := &file_spec_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1966,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{9}
+	return file_spec_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkerSpec) GetName() string {
@@ -1109,6 +2018,13 @@ func (x *WorkerSpec) GetLabels() []*Label {
 	return nil
 }
 
+func (x *WorkerSpec) GetRuntime() Runtime {
+	if x != nil {
+		return x.Runtime
+	}
+	return Runtime_RUNTIME_STAND_IN
+}
+
 // Operator is a key that may send commands and reads.
 type Operator struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1123,7 +2039,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_spec_proto_msgTypes[10]
+	mi := &file_spec_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +2051,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[10]
+	mi := &file_spec_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +2064,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{10}
+	return file_spec_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Operator) GetName() string {
@@ -1197,7 +2113,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_spec_proto_msgTypes[11]
+	mi := &file_spec_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +2125,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[11]
+	mi := &file_spec_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +2138,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{11}
+	return file_spec_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinToken) GetName() string {
@@ -1282,7 +2198,7 @@ type SecretPayload struct {
 
 func (x *SecretPayload) Reset() {
 	*x = SecretPayload{}
-	mi := &file_spec_proto_msgTypes[12]
+	mi := &file_spec_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +2210,7 @@ func (x *SecretPayload) String() string {
 func (*SecretPayload) ProtoMessage() {}
 
 func (x *SecretPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[12]
+	mi := &file_spec_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +2223,7 @@ func (x *SecretPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretPayload.ProtoReflect.Descriptor instead.
 func (*SecretPayload) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{12}
+	return file_spec_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SecretPayload) GetFormatVersion() uint32 {
@@ -1351,7 +2267,7 @@ type SecretShares struct {
 
 func (x *SecretShares) Reset() {
 	*x = SecretShares{}
-	mi := &file_spec_proto_msgTypes[13]
+	mi := &file_spec_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +2279,7 @@ func (x *SecretShares) String() string {
 func (*SecretShares) ProtoMessage() {}
 
 func (x *SecretShares) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[13]
+	mi := &file_spec_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +2292,7 @@ func (x *SecretShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretShares.ProtoReflect.Descriptor instead.
 func (*SecretShares) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{13}
+	return file_spec_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SecretShares) GetEpoch() uint64 {
@@ -1423,7 +2339,7 @@ const file_spec_proto_rawDesc = "" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x19.quorate.v1.RestartPolicyR\arestart\x12'\n" +
 	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptionsB\v\n" +
-	"\t_replicas\"\xe5\x03\n" +
+	"\t_replicas\"\xf2\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x10\n" +
@@ -1440,17 +2356,104 @@ const file_spec_proto_rawDesc = "" +
 	"memory_mib\x18\n" +
 	" \x01(\rR\tmemoryMib\x12&\n" +
 	"\x05ports\x18\v \x03(\v2\x10.quorate.v1.PortR\x05ports\x12!\n" +
-	"\fforce_update\x18\f \x01(\x04R\vforceUpdateB\x17\n" +
-	"\x15_stop_grace_period_ms\"o\n" +
+	"\fforce_update\x18\f \x01(\x04R\vforceUpdate\x122\n" +
+	"\aruntime\x18\r \x01(\x0e2\x13.quorate.v1.RuntimeH\x01R\aruntime\x88\x01\x01\x12)\n" +
+	"\x10unresolved_image\x18\x0e \x01(\bR\x0funresolvedImage\x120\n" +
+	"\x11entrypoint_length\x18\x0f \x01(\rH\x02R\x10entrypointLength\x88\x01\x01\x12)\n" +
+	"\x10expand_templates\x18\x10 \x01(\bR\x0fexpandTemplates\x127\n" +
+	"\tcontainer\x18\x11 \x01(\v2\x19.quorate.v1.ContainerSpecR\tcontainer\x129\n" +
+	"\bnetworks\x18\x12 \x03(\v2\x1d.quorate.v1.NetworkAttachmentR\bnetworks\x12'\n" +
+	"\rstop_delay_ms\x18\x13 \x01(\rH\x03R\vstopDelayMs\x88\x01\x01B\x17\n" +
+	"\x15_stop_grace_period_msB\n" +
+	"\n" +
+	"\b_runtimeB\x14\n" +
+	"\x12_entrypoint_lengthB\x10\n" +
+	"\x0e_stop_delay_ms\"\x94\a\n" +
+	"\rContainerSpec\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x1a\n" +
+	"\bhostname\x18\x03 \x01(\tR\bhostname\x12)\n" +
+	"\x06labels\x18\x04 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12(\n" +
+	"\x10cpu_limit_millis\x18\x05 \x01(\rR\x0ecpuLimitMillis\x12,\n" +
+	"\x12memory_limit_bytes\x18\x06 \x01(\x04R\x10memoryLimitBytes\x12\x1d\n" +
+	"\n" +
+	"pids_limit\x18\a \x01(\rR\tpidsLimit\x12,\n" +
+	"\aulimits\x18\b \x03(\v2\x12.quorate.v1.UlimitR\aulimits\x12\x17\n" +
+	"\acap_add\x18\t \x03(\tR\x06capAdd\x12\x19\n" +
+	"\bcap_drop\x18\n" +
+	" \x03(\tR\acapDrop\x12\x1b\n" +
+	"\tread_only\x18\v \x01(\bR\breadOnly\x12*\n" +
+	"\x11no_new_privileges\x18\f \x01(\bR\x0fnoNewPrivileges\x12\x12\n" +
+	"\x04init\x18\r \x01(\bR\x04init\x12\x10\n" +
+	"\x03tty\x18\x0e \x01(\bR\x03tty\x12\x1d\n" +
+	"\n" +
+	"open_stdin\x18\x0f \x01(\bR\topenStdin\x12)\n" +
+	"\x06mounts\x18\x10 \x03(\v2\x11.quorate.v1.MountR\x06mounts\x120\n" +
+	"\aconfigs\x18\x11 \x03(\v2\x16.quorate.v1.ConfigFileR\aconfigs\x12+\n" +
+	"\asysctls\x18\x12 \x03(\v2\x11.quorate.v1.LabelR\asysctls\x12\x1f\n" +
+	"\vextra_hosts\x18\x13 \x03(\tR\n" +
+	"extraHosts\x12\x1f\n" +
+	"\vdns_servers\x18\x14 \x03(\tR\n" +
+	"dnsServers\x12\x1d\n" +
+	"\n" +
+	"dns_search\x18\x15 \x03(\tR\tdnsSearch\x12\x1f\n" +
+	"\vdns_options\x18\x16 \x03(\tR\n" +
+	"dnsOptions\x12$\n" +
+	"\x0eshm_size_bytes\x18\x17 \x01(\x04R\fshmSizeBytes\x12\x1e\n" +
+	"\n" +
+	"privileged\x18\x18 \x01(\bR\n" +
+	"privileged\x12!\n" +
+	"\fhost_network\x18\x19 \x01(\bR\vhostNetwork\x12\x19\n" +
+	"\bhost_pid\x18\x1a \x01(\bR\ahostPid\x12\x19\n" +
+	"\bhost_ipc\x18\x1b \x01(\bR\ahostIpc\"D\n" +
+	"\x06Ulimit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04soft\x18\x02 \x01(\x12R\x04soft\x12\x12\n" +
+	"\x04hard\x18\x03 \x01(\x12R\x04hard\"\xfe\x02\n" +
+	"\x05Mount\x12)\n" +
+	"\x04type\x18\x01 \x01(\x0e2\x15.quorate.v1.MountTypeR\x04type\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\tR\x06target\x12\x1b\n" +
+	"\tread_only\x18\x04 \x01(\bR\breadOnly\x12\x17\n" +
+	"\ano_copy\x18\x05 \x01(\bR\x06noCopy\x12\x1a\n" +
+	"\bexternal\x18\x06 \x01(\bR\bexternal\x12#\n" +
+	"\rvolume_driver\x18\a \x01(\tR\fvolumeDriver\x128\n" +
+	"\x0evolume_options\x18\b \x03(\v2\x11.quorate.v1.LabelR\rvolumeOptions\x12 \n" +
+	"\vpropagation\x18\t \x01(\tR\vpropagation\x12(\n" +
+	"\x10tmpfs_size_bytes\x18\n" +
+	" \x01(\x04R\x0etmpfsSizeBytes\x12\x1d\n" +
+	"\n" +
+	"tmpfs_mode\x18\v \x01(\rR\ttmpfsMode\"\x8a\x01\n" +
+	"\n" +
+	"ConfigFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\x12\x10\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x05 \x01(\rR\x03gid\x12\x12\n" +
+	"\x04mode\x18\x06 \x01(\rR\x04mode\"]\n" +
+	"\x11NetworkAttachment\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaliases\x18\x02 \x03(\tR\aaliases\x12\x1a\n" +
+	"\binternal\x18\x03 \x01(\bR\binternal\"C\n" +
+	"\x05Grant\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
+	"\vpermissions\x18\x02 \x03(\tR\vpermissions\"\xf8\x01\n" +
 	"\x0fSecretReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"X\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
+	"\tdirectory\x18\x05 \x01(\tR\tdirectory\x12\x10\n" +
+	"\x03uid\x18\x06 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\a \x01(\rR\x03gid\x12\x12\n" +
+	"\x04mode\x18\b \x01(\rR\x04mode\x121\n" +
+	"\x14registry_credentials\x18\t \x01(\bR\x13registryCredentials\"r\n" +
 	"\x04Port\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\rR\tpublished\x12\x1a\n" +
-	"\bprotocol\x18\x03 \x01(\tR\bprotocol\"\xfe\x01\n" +
+	"\bprotocol\x18\x03 \x01(\tR\bprotocol\x12\x18\n" +
+	"\aingress\x18\x04 \x01(\rR\aingress\"\xeb\x02\n" +
 	"\vHealthCheck\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12\x1b\n" +
 	"\thttp_port\x18\x02 \x01(\rR\bhttpPort\x12\x1b\n" +
@@ -1461,7 +2464,11 @@ const file_spec_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x18\n" +
 	"\aretries\x18\a \x01(\rR\aretries\x12&\n" +
-	"\x0fstart_period_ms\x18\b \x01(\rR\rstartPeriodMs\"|\n" +
+	"\x0fstart_period_ms\x18\b \x01(\rR\rstartPeriodMs\x12#\n" +
+	"\rimage_command\x18\t \x01(\bR\fimageCommand\x12\x1a\n" +
+	"\bdisabled\x18\n" +
+	" \x01(\bR\bdisabled\x12*\n" +
+	"\x11start_interval_ms\x18\v \x01(\rR\x0fstartIntervalMs\"|\n" +
 	"\tPlacement\x12 \n" +
 	"\vconstraints\x18\x01 \x03(\tR\vconstraints\x12\x16\n" +
 	"\x06spread\x18\x02 \x03(\tR\x06spread\x125\n" +
@@ -1483,7 +2490,7 @@ const file_spec_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x02 \x01(\rH\x00R\adelayMs\x88\x01\x01\x12!\n" +
 	"\fmax_attempts\x18\x03 \x01(\rR\vmaxAttempts\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\rR\bwindowMsB\v\n" +
-	"\t_delay_ms\"\xcd\x01\n" +
+	"\t_delay_ms\"\xfc\x01\n" +
 	"\n" +
 	"WorkerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1494,7 +2501,8 @@ const file_spec_proto_rawDesc = "" +
 	"cpu_millis\x18\x05 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x06 \x01(\rR\tmemoryMib\x12)\n" +
-	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\"}\n" +
+	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12-\n" +
+	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"}\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12$\n" +
@@ -1517,7 +2525,14 @@ const file_spec_proto_rawDesc = "" +
 	"\fSecretShares\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10manager_set_hash\x18\x02 \x01(\fR\x0emanagerSetHash\x12#\n" +
-	"\rsealed_shares\x18\x03 \x03(\fR\fsealedShares*c\n" +
+	"\rsealed_shares\x18\x03 \x03(\fR\fsealedShares*6\n" +
+	"\aRuntime\x12\x14\n" +
+	"\x10RUNTIME_STAND_IN\x10\x00\x12\x15\n" +
+	"\x11RUNTIME_CONTAINER\x10\x01*M\n" +
+	"\tMountType\x12\x15\n" +
+	"\x11MOUNT_TYPE_VOLUME\x10\x00\x12\x13\n" +
+	"\x0fMOUNT_TYPE_BIND\x10\x01\x12\x14\n" +
+	"\x10MOUNT_TYPE_TMPFS\x10\x02*c\n" +
 	"\rFailureAction\x12\x18\n" +
 	"\x14FAILURE_ACTION_PAUSE\x10\x00\x12\x1b\n" +
 	"\x17FAILURE_ACTION_CONTINUE\x10\x01\x12\x1b\n" +
@@ -1550,48 +2565,67 @@ func file_spec_proto_rawDescGZIP() []byte {
 	return file_spec_proto_rawDescData
 }
 
-var file_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_spec_proto_goTypes = []any{
-	(FailureAction)(0),      // 0: quorate.v1.FailureAction
-	(RestartCondition)(0),   // 1: quorate.v1.RestartCondition
-	(Availability)(0),       // 2: quorate.v1.Availability
-	(Role)(0),               // 3: quorate.v1.Role
-	(*Label)(nil),           // 4: quorate.v1.Label
-	(*ServiceSpec)(nil),     // 5: quorate.v1.ServiceSpec
-	(*TaskSpec)(nil),        // 6: quorate.v1.TaskSpec
-	(*SecretReference)(nil), // 7: quorate.v1.SecretReference
-	(*Port)(nil),            // 8: quorate.v1.Port
-	(*HealthCheck)(nil),     // 9: quorate.v1.HealthCheck
-	(*Placement)(nil),       // 10: quorate.v1.Placement
-	(*UpdatePolicy)(nil),    // 11: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),   // 12: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),      // 13: quorate.v1.WorkerSpec
-	(*Operator)(nil),        // 14: quorate.v1.Operator
-	(*JoinToken)(nil),       // 15: quorate.v1.JoinToken
-	(*SecretPayload)(nil),   // 16: quorate.v1.SecretPayload
-	(*SecretShares)(nil),    // 17: quorate.v1.SecretShares
+	(Runtime)(0),              // 0: quorate.v1.Runtime
+	(MountType)(0),            // 1: quorate.v1.MountType
+	(FailureAction)(0),        // 2: quorate.v1.FailureAction
+	(RestartCondition)(0),     // 3: quorate.v1.RestartCondition
+	(Availability)(0),         // 4: quorate.v1.Availability
+	(Role)(0),                 // 5: quorate.v1.Role
+	(*Label)(nil),             // 6: quorate.v1.Label
+	(*ServiceSpec)(nil),       // 7: quorate.v1.ServiceSpec
+	(*TaskSpec)(nil),          // 8: quorate.v1.TaskSpec
+	(*ContainerSpec)(nil),     // 9: quorate.v1.ContainerSpec
+	(*Ulimit)(nil),            // 10: quorate.v1.Ulimit
+	(*Mount)(nil),             // 11: quorate.v1.Mount
+	(*ConfigFile)(nil),        // 12: quorate.v1.ConfigFile
+	(*NetworkAttachment)(nil), // 13: quorate.v1.NetworkAttachment
+	(*Grant)(nil),             // 14: quorate.v1.Grant
+	(*SecretReference)(nil),   // 15: quorate.v1.SecretReference
+	(*Port)(nil),              // 16: quorate.v1.Port
+	(*HealthCheck)(nil),       // 17: quorate.v1.HealthCheck
+	(*Placement)(nil),         // 18: quorate.v1.Placement
+	(*UpdatePolicy)(nil),      // 19: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 20: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 21: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 22: quorate.v1.Operator
+	(*JoinToken)(nil),         // 23: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 24: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 25: quorate.v1.SecretShares
 }
 var file_spec_proto_depIdxs = []int32{
-	4,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
-	6,  // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
-	10, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	11, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	11, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	12, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
-	7,  // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	9,  // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	8,  // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
-	0,  // 9: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	1,  // 10: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	4,  // 11: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	3,  // 12: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	4,  // 13: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
+	8,  // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
+	18, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
+	19, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	19, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	20, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	15, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	17, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	16, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	0,  // 9: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
+	9,  // 10: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
+	13, // 11: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	6,  // 12: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
+	10, // 13: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	11, // 14: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	12, // 15: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	6,  // 16: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
+	1,  // 17: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
+	6,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	2,  // 19: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	3,  // 20: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	6,  // 21: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	0,  // 22: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	5,  // 23: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	6,  // 24: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_spec_proto_init() }
@@ -1601,15 +2635,15 @@ func file_spec_proto_init() {
 	}
 	file_spec_proto_msgTypes[1].OneofWrappers = []any{}
 	file_spec_proto_msgTypes[2].OneofWrappers = []any{}
-	file_spec_proto_msgTypes[7].OneofWrappers = []any{}
-	file_spec_proto_msgTypes[8].OneofWrappers = []any{}
+	file_spec_proto_msgTypes[13].OneofWrappers = []any{}
+	file_spec_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spec_proto_rawDesc), len(file_spec_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   14,
+			NumEnums:      6,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,4 +21,13 @@ const (
 	maxConstraintCount  = 32
 	maxSpreadCount      = 4
 	maxPortNumber       = 65535
+
+	// maxListLength bounds each list of a ContainerSpec, a task's networks and a network's aliases.
+	maxListLength = 64
+	// maxPermissionCount bounds the permissions of one grant.
+	maxPermissionCount = 64
+	// minMemoryLimitBytes is the lowest memory limit that Docker Engine accepts.
+	minMemoryLimitBytes = 6 << 20
+	// minCPULimitMillis is the kernel's lowest quota, 1 ms, in the engine's period of 100 ms.
+	minCPULimitMillis = 10
 )

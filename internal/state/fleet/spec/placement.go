@@ -42,6 +42,9 @@ func ListWorkerTerms(worker *api.WorkerSpec) []Term {
 	for _, label := range worker.GetLabels() {
 		terms = append(terms, labelPrefix+label.GetKey(), makeTerm(labelPrefix+label.GetKey(), label.GetValue()))
 	}
+	if worker.GetRuntime() == api.Runtime_RUNTIME_CONTAINER {
+		terms = append(terms, ContainerTerm)
+	}
 	slices.Sort(terms)
 	return terms
 }
@@ -50,10 +53,15 @@ func ListWorkerTerms(worker *api.WorkerSpec) []Term {
 func ListPortTerms(task *api.TaskSpec) (terms []Term) {
 	for _, port := range task.GetPorts() {
 		if port.GetPublished() != 0 {
-			terms = append(terms, fmt.Sprintf("%d/%s", port.GetPublished(), cmp.Or(port.GetProtocol(), "tcp")))
+			terms = append(terms, formatPort(port.GetPublished(), port))
 		}
 	}
 	return terms
+}
+
+// formatPort returns number with the protocol of port.
+func formatPort(number uint32, port *api.Port) string {
+	return fmt.Sprintf("%d/%s", number, cmp.Or(port.GetProtocol(), "tcp"))
 }
 
 // Constraint requires that a worker has a term, or that it lacks it.

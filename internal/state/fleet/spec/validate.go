@@ -45,7 +45,8 @@ func NormalizeWorker(worker *api.WorkerSpec) (*api.WorkerSpec, error) {
 	labels, labelsErr := NormalizeLabels(worker.GetLabels())
 	worker.Labels = labels
 	_, keyErr := certificate.ParsePublicKey(worker.GetKey())
-	err := cmp.Or(keyErr, labelsErr, validateOptionalName("region", worker.GetRegion()))
+	err := cmp.Or(keyErr, labelsErr, validateOptionalName("region", worker.GetRegion()),
+		checkEnum("runtime", worker.GetRuntime(), api.Runtime_name))
 	if worker.GetAddress() != "" {
 		err = cmp.Or(err, checkWord("address", worker.GetAddress(), maxAddressLength))
 	}
@@ -97,6 +98,7 @@ func checkTask(task *api.TaskSpec) error {
 		checkHealthCheck(task.GetHealthCheck()),
 		validateOptionalName("stop signal", task.GetStopSignal()),
 		checkPorts(task),
+		checkContainerFields(task),
 	)
 }
 
@@ -137,10 +139,13 @@ func checkSecrets(secrets []*api.SecretReference) error {
 		if target == "." || target == ".." || strings.ContainsAny(target, `/\`) {
 			return fmt.Errorf("target %s of secret %q is not a file name without a directory", Quote(target), secret.GetName())
 		}
-		if slices.Contains(targets, target) {
+		if secret.GetRegistryCredentials() {
+			continue
+		}
+		if slices.Contains(targets, secret.GetPath()) {
 			return fmt.Errorf("two secrets have the target %s", Quote(target))
 		}
-		targets = append(targets, target)
+		targets = append(targets, secret.GetPath())
 	}
 	return nil
 }
@@ -150,6 +155,11 @@ func checkHealthCheck(check *api.HealthCheck) error {
 		return nil
 	}
 	probeCount := min(uint32(len(check.GetCommand())), 1) + min(check.GetHttpPort(), 1) + min(check.GetTcpPort(), 1)
+	for _, isSet := range []bool{check.GetImageCommand(), check.GetDisabled()} {
+		if isSet {
+			probeCount++
+		}
+	}
 	if probeCount != 1 {
 		return fmt.Errorf("a health check needs exactly one of a command, an HTTP port and a TCP port, and has %d", probeCount)
 	}
@@ -174,17 +184,11 @@ func checkPorts(task *api.TaskSpec) error {
 		if port.GetTarget() == 0 {
 			return fmt.Errorf("published port %d has no target port", port.GetPublished())
 		}
-		if err := checkPortNumber("port", max(port.GetTarget(), port.GetPublished())); err != nil {
+		if err := checkPortNumber("port", max(port.GetTarget(), port.GetPublished(), port.GetIngress())); err != nil {
 			return err
 		}
 	}
-	published := ListPortTerms(task)
-	for index, port := range published {
-		if slices.Contains(published[:index], port) {
-			return fmt.Errorf("port %s is published twice", port)
-		}
-	}
-	return nil
+	return checkPublishedPorts(task.GetPorts())
 }
 
 func checkPortNumber(subject string, number uint32) error {

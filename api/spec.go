@@ -1,0 +1,28 @@
+package api
+
+import (
+	"cmp"
+	"path"
+	"strings"
+)
+
+// SecretsDirectory is the default directory of a container's secrets.
+const SecretsDirectory = "/run/secrets"
+
+// IsContainer reports whether the task is a container, and not a stand-in.
+func (t *TaskSpec) IsContainer() bool { return t.GetRuntime() == Runtime_RUNTIME_CONTAINER }
+
+// HasImageDigest reports whether the task's image ends in a SHA-256 digest.
+func (t *TaskSpec) HasImageDigest() bool {
+	const digestLength = 64
+	name, digest, _ := strings.Cut(t.GetImage(), "@sha256:")
+	return name != "" && len(digest) == digestLength && strings.Trim(digest, "0123456789abcdef") == ""
+}
+
+// GetPath returns the path of the secret's file in a container.
+func (s *SecretReference) GetPath() string {
+	return path.Join(cmp.Or(s.GetDirectory(), SecretsDirectory), cmp.Or(s.GetTarget(), s.GetName()))
+}
+
+// GetPath returns the path of the file in a container.
+func (c *ConfigFile) GetPath() string { return path.Join("/", cmp.Or(c.GetTarget(), c.GetName())) }

@@ -1,0 +1,124 @@
+package spec
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+)
+
+// The permissions of an api.Grant. Those that end in a colon take an argument.
+const (
+	permissionPrivileged     = "privileged"
+	permissionHostNetwork    = "host-network"
+	permissionHostPID        = "host-pid"
+	permissionHostIPC        = "host-ipc"
+	permissionCapability     = "capability:"
+	permissionBind           = "bind:"
+	permissionBindReadOnly   = "bind-read-only:"
+	permissionExternalVolume = "external-volume:"
+	permissionVolumeDriver   = "volume-driver:"
+
+	allCapabilities = "ALL"
+)
+
+// capabilityNames are those of capabilities(7) in Linux 5.9 and later.
+var capabilityNames = strings.Fields(`ALL AUDIT_CONTROL AUDIT_READ AUDIT_WRITE BLOCK_SUSPEND BPF CHECKPOINT_RESTORE CHOWN
+	DAC_OVERRIDE DAC_READ_SEARCH FOWNER FSETID IPC_LOCK IPC_OWNER KILL LEASE LINUX_IMMUTABLE MAC_ADMIN MAC_OVERRIDE MKNOD
+	NET_ADMIN NET_BIND_SERVICE NET_BROADCAST NET_RAW PERFMON SETFCAP SETGID SETPCAP SETUID SYSLOG SYS_ADMIN SYS_BOOT
+	SYS_CHROOT SYS_MODULE SYS_NICE SYS_PACCT SYS_PTRACE SYS_RAWIO SYS_RESOURCE SYS_TIME SYS_TTY_CONFIG WAKE_ALARM`)
+
+// normalizeCapability changes only ASCII letters, so that the result does not depend on the Unicode version.
+func normalizeCapability(name string) string {
+	upper := []byte(name)
+	for index, character := range upper {
+		if 'a' <= character && character <= 'z' {
+			upper[index] -= 'a' - 'A'
+		}
+	}
+	return strings.TrimPrefix(string(upper), "CAP_")
+}
+
+func checkCapability(name string) error {
+	if !slices.Contains(capabilityNames, normalizeCapability(name)) {
+		return fmt.Errorf("unknown capability %s", Quote(name))
+	}
+	return nil
+}
+
+// NormalizePermissions validates permissions and returns their canonical forms, sorted and without duplicates.
+func NormalizePermissions(permissions []string) ([]string, error) {
+	if err := checkCount("permissions", len(permissions), maxPermissionCount); err != nil {
+		return nil, err
+	}
+	normalized := make([]string, len(permissions))
+	for index, permission := range permissions {
+		var err error
+		if normalized[index], err = normalizePermission(permission); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(normalized)
+	return slices.Compact(normalized), nil
+}
+
+func normalizePermission(permission string) (string, error) {
+	kind, argument, hasArgument := strings.Cut(permission, ":")
+	if hasArgument {
+		kind += ":"
+	}
+	switch kind {
+	case permissionPrivileged, permissionHostNetwork, permissionHostPID, permissionHostIPC:
+		return kind, nil
+	case permissionCapability:
+		return kind + normalizeCapability(argument), checkCapability(argument)
+	case permissionBind, permissionBindReadOnly:
+		return kind + path.Clean(argument), checkAbsolutePath("host path", argument)
+	case permissionExternalVolume:
+		return permission, ValidateName("volume", argument)
+	case permissionVolumeDriver:
+		return permission, checkWord("volume driver", argument, maxImageLength)
+	}
+	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, capability:NAME, "+
+		"bind:PATH, bind-read-only:PATH, external-volume:NAME or volume-driver:NAME", Quote(permission))
+}
+
+// ListMissingPermissions returns the sorted permissions that task needs and that the normalized granted does not cover.
+// A stand-in needs none.
+//
+// A host path covers no path below it: a container that can write there could replace that path with a symbolic link.
+func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []string) {
+	container := task.GetContainer()
+	if container == nil || !task.IsContainer() {
+		return nil
+	}
+	// requireAny records the first of alternatives, unless one of them is granted.
+	requireAny := func(isNeeded bool, alternatives ...string) {
+		if isNeeded && !slices.ContainsFunc(alternatives, func(permission string) bool { return slices.Contains(granted, permission) }) {
+			missing = append(missing, alternatives[0])
+		}
+	}
+	requireAny(container.GetPrivileged(), permissionPrivileged)
+	requireAny(container.GetHostNetwork(), permissionHostNetwork)
+	requireAny(container.GetHostPid(), permissionHostPID)
+	requireAny(container.GetHostIpc(), permissionHostIPC)
+	for _, name := range container.GetCapAdd() {
+		requireAny(true, permissionCapability+normalizeCapability(name), permissionCapability+allCapabilities)
+	}
+	for _, mount := range container.GetMounts() {
+		isBind, source := mount.GetType() == api.MountType_MOUNT_TYPE_BIND, path.Clean(mount.GetSource())
+		// Shared propagation lets mounts inside the container appear on the host.
+		isReadOnly := mount.GetReadOnly() && !strings.HasSuffix(mount.GetPropagation(), "shared")
+		requireAny(isBind && isReadOnly, permissionBindReadOnly+source, permissionBind+source)
+		requireAny(isBind && !isReadOnly, permissionBind+source)
+		requireAny(mount.GetExternal(), permissionExternalVolume+mount.GetSource())
+		// With options, the local driver mounts any host path or device.
+		isLocal := mount.GetVolumeDriver() == "" || mount.GetVolumeDriver() == "local"
+		requireAny(isLocal && len(mount.GetVolumeOptions()) > 0, permissionVolumeDriver+"local")
+		requireAny(!isLocal, permissionVolumeDriver+mount.GetVolumeDriver())
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
+}
