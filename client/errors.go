@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
 )
 
 // Errors to test for with errors.Is.
@@ -16,6 +17,9 @@ var (
 	ErrRefused = errors.New("refused")
 	// ErrUnknown matches the error of a command that was sent and has no receipt. It may have applied, or apply later.
 	ErrUnknown = errors.New("outcome unknown")
+	// ErrUnknownKey matches the refusal of a key that three managers do not know: it was removed, has expired, or was
+	// never added. A retry does not help.
+	ErrUnknownKey = errors.New("the key belongs to no operator and no valid join token")
 	// ErrOverloaded matches the refusal of a command for which the managers have granted no credit.
 	ErrOverloaded = errors.New("overloaded")
 	// ErrTooLarge matches the refusal of a command or a secret that exceeds a size limit.
@@ -51,6 +55,8 @@ type QuorumError struct {
 	Summary string
 	// Problems has one entry for each manager that did not take part. Text that a manager chose is quoted.
 	Problems []string
+
+	isKeyUnknown bool
 }
 
 // Error implements error.
@@ -61,8 +67,25 @@ func (e *QuorumError) Error() string {
 // Unwrap returns ErrRefused.
 func (e *QuorumError) Unwrap() error { return ErrRefused }
 
+// Is matches ErrUnknownKey if that is the cause.
+func (e *QuorumError) Is(target error) bool { return e.isKeyUnknown && target == ErrUnknownKey }
+
+// isKeyUnknown reports whether problems, by manager index, hold three refusals of the client's key.
+func isKeyUnknown(problems [certificate.ManagerCount]error) bool {
+	refusalCount := 0
+	for _, problem := range problems {
+		if refusal, found := errors.AsType[*link.RefusalError](problem); found && strings.HasSuffix(refusal.Reason, link.UnknownKeyReason) {
+			refusalCount++
+		}
+	}
+	return refusalCount >= certificate.Quorum
+}
+
 func newQuorumError(summary string, managers *certificate.Managers, problems [certificate.ManagerCount]error) *QuorumError {
-	result := &QuorumError{Summary: summary}
+	result := &QuorumError{Summary: summary, isKeyUnknown: isKeyUnknown(problems)}
+	if result.isKeyUnknown {
+		result.Summary = ErrUnknownKey.Error()
+	}
 	for index, problem := range problems {
 		if problem != nil {
 			result.Problems = append(result.Problems, fmt.Sprintf("%s: %v", describeManager(managers, index), problem))

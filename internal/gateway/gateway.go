@@ -122,6 +122,8 @@ func getHTTPStatus(err error) int {
 	case errors.Is(err, client.ErrUnknown):
 		// Not 202: a caller that only checks for success must not take an unknown outcome for an applied one.
 		return http.StatusGatewayTimeout
+	case errors.Is(err, client.ErrUnknownKey):
+		return http.StatusForbidden
 	case errors.Is(err, client.ErrOverloaded):
 		return http.StatusTooManyRequests
 	case errors.Is(err, client.ErrRefused):

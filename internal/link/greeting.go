@@ -22,6 +22,9 @@ type RefusalError struct{ Reason string }
 // Error implements error.
 func (e *RefusalError) Error() string { return "refused the connection: " + QuoteRemoteText(e.Reason) }
 
+// UnknownKeyReason ends the refusal of a client's key by a manager that has caught up.
+const UnknownKeyReason = "is not the key of an operator or of a valid join token"
+
 // HandoverError reports that the dialed manager set has been replaced.
 type HandoverError struct {
 	// Trust extends the dialer's chain by the verified handovers.

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -89,8 +90,9 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 }
 
 func (m *Manager) authorizeClient(key certificate.PublicKey) error {
-	if !m.canSignCommands(key) {
-		return fmt.Errorf("key %s is not the key of an operator or of a valid join token", key)
+	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
+	if readyErr := m.CheckReady(); !m.canSignCommands(key) {
+		return cmp.Or(readyErr, fmt.Errorf("key %s %s", key, link.UnknownKeyReason))
 	}
 	if m.clients.countStreams(key) >= maxOperatorStreams {
 		return fmt.Errorf("key %s already has %d open streams", key, maxOperatorStreams)

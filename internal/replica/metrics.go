@@ -50,6 +50,17 @@ func (d *description) findPeer(index int) *api.PeerStatus {
 	return nil
 }
 
+// countEvidence counts the evidence of the current epoch against manager index. A node stores at most one.
+func (d *description) countEvidence(index int) (count int) {
+	for _, encoded := range d.status.Evidence {
+		evidence := &api.Evidence{}
+		if evidence.UnmarshalVT(encoded) == nil && evidence.Epoch == d.status.Epoch && int(evidence.Signer) == index {
+			count++
+		}
+	}
+	return count
+}
+
 type metrics struct {
 	sentBytes, receivedBytes              [trafficKindCount]prometheus.Counter
 	createdSignatures, verifiedSignatures prometheus.Counter
@@ -90,6 +101,8 @@ func newMetrics(describe func() *description) *metrics {
 	addGauge("evidence", "Stored proofs of conflicting signatures.", nil, func(d *description) float64 { return float64(len(d.status.Evidence)) })
 	for index := range certificate.ManagerCount {
 		labels := prometheus.Labels{"peer": strconv.Itoa(index)}
+		addGauge("peer_proven_faulty", "1 if stored evidence of the current epoch proves that the manager with this index signed conflicting messages.", labels,
+			func(d *description) float64 { return float64(d.countEvidence(index)) })
 		addGauge("peer_suspected", "1 if the peer is the suspect.", labels, func(d *description) float64 {
 			return float64(min(len(d.findPeer(index).GetSuspicion()), 1))
 		})

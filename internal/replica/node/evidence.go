@@ -27,7 +27,7 @@ func (n *Node) storeEvidence(evidence *api.Evidence) {
 	if !n.addEvidence(evidence) {
 		return
 	}
-	n.config.Logger.Error("a manager signed conflicting messages", "manager", evidence.Signer, "epoch", evidence.Epoch)
+	n.config.Logger.Error("a manager signed conflicting messages", "signer_index", evidence.Signer, "epoch", evidence.Epoch)
 	n.stopOnError(n.log.appendEvidence(evidence))
 	n.sendMessage(consensus.AllManagers, &api.PeerMessage{Evidence: evidence})
 }
