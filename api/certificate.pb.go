@@ -210,8 +210,10 @@ type Genesis struct {
 	Nonce       []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// SHA-256 of the state snapshot that a restored cluster starts from. Empty for a new cluster.
 	RestoredSnapshotDigest []byte `protobuf:"bytes,6,opt,name=restored_snapshot_digest,json=restoredSnapshotDigest,proto3" json:"restored_snapshot_digest,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The feature level at which a new cluster starts; 0 means 1. A restored cluster keeps the level of its backup.
+	FeatureLevel  uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Genesis) Reset() {
@@ -284,6 +286,13 @@ func (x *Genesis) GetRestoredSnapshotDigest() []byte {
 		return x.RestoredSnapshotDigest
 	}
 	return nil
+}
+
+func (x *Genesis) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // Signature is a signature by the manager with index signer.
@@ -868,14 +877,15 @@ const file_certificate_proto_rawDesc = "" +
 	"\bmanagers\x18\x02 \x03(\v2\x13.quorate.v1.ManagerR\bmanagers\"5\n" +
 	"\rAdministrator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\x9a\x02\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xbf\x02\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bmanagers\x18\x02 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12A\n" +
 	"\x0eadministrators\x18\x03 \x03(\v2\x19.quorate.v1.AdministratorR\x0eadministrators\x12!\n" +
 	"\frecovery_key\x18\x04 \x01(\fR\vrecoveryKey\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x128\n" +
-	"\x18restored_snapshot_digest\x18\x06 \x01(\fR\x16restoredSnapshotDigest\"A\n" +
+	"\x18restored_snapshot_digest\x18\x06 \x01(\fR\x16restoredSnapshotDigest\x12#\n" +
+	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"j\n" +

@@ -100,6 +100,7 @@ func (m *Genesis) CloneVT() *Genesis {
 	r := new(Genesis)
 	r.FormatVersion = m.FormatVersion
 	r.Managers = m.Managers.CloneVT()
+	r.FeatureLevel = m.FeatureLevel
 	if rhs := m.Administrators; rhs != nil {
 		tmpContainer := make([]*Administrator, len(rhs))
 		for k, v := range rhs {
@@ -492,6 +493,9 @@ func (this *Genesis) EqualVT(that *Genesis) bool {
 		return false
 	}
 	if string(this.RestoredSnapshotDigest) != string(that.RestoredSnapshotDigest) {
+		return false
+	}
+	if this.FeatureLevel != that.FeatureLevel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -968,6 +972,11 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeatureLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.RestoredSnapshotDigest) > 0 {
 		i -= len(m.RestoredSnapshotDigest)
@@ -1629,6 +1638,9 @@ func (m *Genesis) SizeVT() (n int) {
 	l = len(m.RestoredSnapshotDigest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FeatureLevel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2453,6 +2465,25 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 				m.RestoredSnapshotDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/storage"
 )
 
@@ -53,6 +54,7 @@ func NewTrust(managers []*api.Manager, admin *api.Administrator, recoveryKey, re
 		RecoveryKey:            recoveryKey,
 		Nonce:                  nonce,
 		RestoredSnapshotDigest: restoredDigest,
+		FeatureLevel:           state.FeatureLevel,
 	}))
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // signer is a key that may send commands.
@@ -59,13 +60,13 @@ func (s *State) checkKeyUnused(encoded []byte) error {
 
 func (s *State) describeKeyHolder(key certificate.PublicKey) string {
 	if operator, found := s.FindOperator(key); found {
-		return fmt.Sprintf("operator %q", operator.Name)
+		return stable.Sprintf("operator %q", operator.Name)
 	}
 	if token, found := s.joinTokens.byKey.Get(string(key[:])); found {
-		return fmt.Sprintf("join token %q", token.Name)
+		return stable.Sprintf("join token %q", token.Name)
 	}
 	if index, found := s.fleet.FindWorkerByKey(key); found {
-		return fmt.Sprintf("worker %q", s.fleet.GetWorkerSpec(index).GetName())
+		return stable.Sprintf("worker %q", s.fleet.GetWorkerSpec(index).GetName())
 	}
 	if retired, found := s.retiredKeys.Get(string(key[:])); found {
 		return fmt.Sprintf("a manager of epoch %d", retired.Epoch)
@@ -75,7 +76,7 @@ func (s *State) describeKeyHolder(key certificate.PublicKey) string {
 		s.membership.Managers.GetManagers(), replacement.GetStagedManagers().GetManagers(), []*api.Manager{replacement.GetNewcomer()},
 	) {
 		if bytes.Equal(manager.GetSigningKey(), key[:]) {
-			return fmt.Sprintf("manager %q", manager.Name)
+			return stable.Sprintf("manager %q", manager.Name)
 		}
 	}
 	return ""
@@ -104,9 +105,9 @@ func (s *State) addOperator(operator *api.Operator) error {
 	}
 	switch {
 	case operator.Role < api.Role_ROLE_VIEWER || operator.Role > api.Role_ROLE_ADMIN:
-		return fmt.Errorf("operator %q has role %d, expected viewer, scaler, deployer or admin", operator.Name, operator.Role)
+		return stable.Errorf("operator %q has role %d, expected viewer, scaler, deployer or admin", operator.Name, operator.Role)
 	case isAdministrator(operator) && operator.ServicePrefix != "":
-		return fmt.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
+		return stable.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
 	case s.operators.byName.Has(operator.Name):
 		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
 	case s.joinTokens.byName.Has(operator.Name):
@@ -154,9 +155,9 @@ func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
 	existing, exists := s.joinTokens.byName.Get(token.Name)
 	switch {
 	case token.ExpiresAtMs <= s.header.TimeMs:
-		return fmt.Errorf("join token %q has expires_at_ms %d, expected more than the cluster time %d", token.Name, token.ExpiresAtMs, s.header.TimeMs)
+		return stable.Errorf("join token %q has expires_at_ms %d, expected more than the cluster time %d", token.Name, token.ExpiresAtMs, s.header.TimeMs)
 	case token.RemainingUses == 0:
-		return fmt.Errorf("join token %q has 0 uses, expected at least 1", token.Name)
+		return stable.Errorf("join token %q has 0 uses, expected at least 1", token.Name)
 	case exists && !slices.Contains(displaced, existing):
 		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "join token %q already exists", token.Name)
 	case s.operators.byName.Has(token.Name):
@@ -215,7 +216,7 @@ func (s *State) joinWorker(request *request, spec *api.WorkerSpec) error {
 
 func (s *State) addWorker(commandID certificate.Hash, spec *api.WorkerSpec) error {
 	if err := s.checkKeyUnused(spec.GetKey()); err != nil {
-		return fmt.Errorf("worker %.64q: %w", spec.GetName(), err)
+		return stable.Errorf("worker %.64q: %w", spec.GetName(), err)
 	}
 	_, err := s.fleet.AddWorker(commandID, spec)
 	return err

@@ -30,7 +30,7 @@ func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {
 			results := c.executeBlock(nil, command).Results
 			expectEqual(t, "result count", len(results), 1)
 			expectEqual(t, "code", results[0].Code, codeInvalid)
-			expectEqual(t, "message", results[0].Message, fmt.Sprintf("field 99 of %s is unknown at feature level 1", messageName))
+			expectEqual(t, "message", results[0].Message, fmt.Sprintf("field 99 of %s is unknown at feature level %d", messageName, FeatureLevel))
 			if !bytes.Equal(encodeResources(t, c.state), resources) {
 				t.Error("the rejected command changed the state")
 			}

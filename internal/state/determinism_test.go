@@ -48,8 +48,8 @@ func drawReport(c *cluster, random *rand.Rand, silentWorker uint32) *api.Report 
 
 // generateHistory returns seeded blocks of valid and invalid commands and reports, and the state before each block
 // and after the last.
-func generateHistory(t testing.TB, seed uint64, blockCount int) (blocks []Block, states []*State) {
-	c, random := newCluster(t), rand.New(rand.NewPCG(seed, 0))
+func generateHistory(t testing.TB, level uint32, seed uint64, blockCount int) (blocks []Block, states []*State) {
+	c, random := newClusterAtLevel(t, level), rand.New(rand.NewPCG(seed, 0))
 	sessions := []*session{c.openSession("root"), c.openSession("root"), c.openSession("alice"), c.openSession("token")}
 	for blockIndex := range blockCount {
 		block := Block{Height: c.state.Height() + 1}
@@ -90,7 +90,7 @@ func executeAndEnterEpoch(state *State, block Block) (*State, *Effects) {
 
 func TestStateFromASnapshotContinuesIdentically(t *testing.T) {
 	for seed := range uint64(4) {
-		blocks, states := generateHistory(t, seed, 300)
+		blocks, states := generateHistory(t, 1+uint32(seed)%FeatureLevel, seed, 300)
 		for index, block := range blocks {
 			next, effects := executeAndEnterEpoch(reloadState(t, states[index]), block)
 			_, expected := states[index].Execute(block)
@@ -104,7 +104,7 @@ func TestStateFromASnapshotContinuesIdentically(t *testing.T) {
 }
 
 func TestConcurrentExecutionModifiesNeitherParentNorBlock(t *testing.T) {
-	blocks, states := generateHistory(t, 9, 150)
+	blocks, states := generateHistory(t, FeatureLevel, 9, 150)
 	var snapshots [][]byte
 	for _, state := range states {
 		snapshots = append(snapshots, encodeSnapshot(t, state))
@@ -137,13 +137,13 @@ func TestConcurrentExecutionModifiesNeitherParentNorBlock(t *testing.T) {
 // The golden values pin every hashed encoding and every decision across processes, machines and releases.
 // If one changes, managers of the old and the new release diverge: put the change behind a feature level.
 func TestReplayMatchesGoldenHashes(t *testing.T) {
-	_, states := generateHistory(t, 1, 600)
+	_, states := generateHistory(t, 1, 1, 600)
 	last := states[len(states)-1]
 	if last.Managers().Epoch < 2 || last.Fleet().CountWorkers() == 0 {
 		t.Fatalf("the history ends in epoch %d with %d workers, and covers too little", last.Managers().Epoch, last.Fleet().CountWorkers())
 	}
 	actual := fmt.Sprintf("genesis %s\nstate %s\nassignments %s\nsnapshot %x\n",
-		newUntimedCluster(t).state.Hash(), last.Hash(), last.AssignmentsRoot(), sha256.Sum256(encodeSnapshot(t, last)))
+		newUntimedClusterAtLevel(t, 1).state.Hash(), last.Hash(), last.AssignmentsRoot(), sha256.Sum256(encodeSnapshot(t, last)))
 	const path = "testdata/golden-hashes.txt"
 	if *updateGolden {
 		if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // eventClass selects a trail. Each trail is bounded by itself, so that an autoscaler or a stream of rejected
@@ -82,7 +83,7 @@ func summarizeOperation(operation *api.Operation) string {
 		return "image " + kind.DeployService.GetSpec().GetTask().GetImage()
 	case *api.Operation_UpdateWorker:
 		if availability := kind.UpdateWorker.Availability; availability != nil {
-			return "availability " + strings.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))
+			return "availability " + stable.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))
 		}
 	case *api.Operation_AddOperator:
 		return "role " + formatRole(kind.AddOperator.Role)

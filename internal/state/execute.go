@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -213,7 +214,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 }
 
 func reject(code api.ResultCode, format string, arguments ...any) error {
-	return &fleet.Rejection{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	return &fleet.Rejection{Code: code, Message: stable.Sprintf(format, arguments...)}
 }
 
 // getRejectionCode returns the code of a *fleet.Rejection, and RESULT_CODE_INVALID for any other error.

@@ -64,6 +64,7 @@ func buildGenesis(managerPrefix, administrator string) *api.Genesis {
 		Managers:       &api.ManagerSet{Epoch: 1},
 		Administrators: []*api.Administrator{{Name: administrator, Key: derivePublicKey(administrator)}},
 		RecoveryKey:    deriveSealingKey("recovery").PublicKey().Bytes(),
+		FeatureLevel:   FeatureLevel,
 	}
 	for index := range certificate.ManagerCount {
 		genesis.Managers.Managers = append(genesis.Managers.Managers, deriveManager(fmt.Sprint(managerPrefix, index), 1))
@@ -92,7 +93,16 @@ type cluster struct {
 // newUntimedCluster returns a cluster that has executed no report.
 func newUntimedCluster(t testing.TB) *cluster {
 	t.Helper()
-	state, err := New(buildTrust(t, buildGenesis("m", "root")))
+	return newUntimedClusterAtLevel(t, FeatureLevel)
+}
+
+func newUntimedClusterAtLevel(t testing.TB, level uint32) *cluster {
+	t.Helper()
+	genesis := buildGenesis("m", "root")
+	if genesis.FeatureLevel = level; level == 1 {
+		genesis.FeatureLevel = 0 // As the first release encodes it.
+	}
+	state, err := New(buildTrust(t, genesis))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -102,7 +112,12 @@ func newUntimedCluster(t testing.TB) *cluster {
 // newCluster returns a cluster in which all four managers have recent reports.
 func newCluster(t testing.TB) *cluster {
 	t.Helper()
-	c := newUntimedCluster(t)
+	return newClusterAtLevel(t, FeatureLevel)
+}
+
+func newClusterAtLevel(t testing.TB, level uint32) *cluster {
+	t.Helper()
+	c := newUntimedClusterAtLevel(t, level)
 	c.advanceTime(500)
 	return c
 }
@@ -116,7 +131,7 @@ func (c *cluster) executeBlock(reports []Report, commands ...*Command) (effects 
 func (c *cluster) buildReports(template *api.Report, signers ...int) []Report {
 	var reports []Report
 	for _, signer := range signers {
-		body := &api.Report{FeatureLevel: FeatureLevel}
+		body := &api.Report{FeatureLevel: c.state.ActiveFeatureLevel()}
 		if template != nil {
 			body = template.CloneVT()
 		}

@@ -25,7 +25,7 @@ func drawLargeBlockOperation(random *rand.Rand) *api.Operation {
 
 // The blocks of generateHistory are too small for the parallel paths of Execute.
 func TestLargeBlocksMatchSequentialExecution(t *testing.T) {
-	c, random, hasher := newCluster(t), rand.New(rand.NewPCG(1, 0)), sha256.New()
+	c, random, hasher := newClusterAtLevel(t, 1), rand.New(rand.NewPCG(1, 0)), sha256.New()
 	client := c.openSession("root")
 	maxChangedWorkers := 0
 	for range 25 {

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // A replacement takes three commands. Begin admits the newcomer as an observer. Stage fixes the next set from the
@@ -27,10 +27,9 @@ func copyManager(manager *api.Manager) *api.Manager {
 }
 
 func validateAddress(address string) error {
-	_, port, err := net.SplitHostPort(address)
 	isUnprintable := func(character rune) bool { return character <= ' ' || character > '~' }
-	if err != nil || port == "" || len(address) > maxAddressBytes || strings.ContainsFunc(address, isUnprintable) {
-		return fmt.Errorf("manager address %.64q is not host:port in at most %d ASCII characters", address, maxAddressBytes)
+	if !stable.IsHostPort(address) || len(address) > maxAddressBytes || strings.ContainsFunc(address, isUnprintable) {
+		return stable.Errorf("manager address %.64q is not host:port in at most %d ASCII characters", address, maxAddressBytes)
 	}
 	return nil
 }
@@ -38,11 +37,11 @@ func validateAddress(address string) error {
 // checkKeysFresh validates the keys of a manager of the next epoch. others are the next keys accepted so far.
 func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) error {
 	if err := s.checkKeyUnused(manager.SigningKey); err != nil {
-		return fmt.Errorf("manager %q needs a fresh signing key: %w", manager.Name, err)
+		return stable.Errorf("manager %q needs a fresh signing key: %w", manager.Name, err)
 	}
 	// One unusable sealing key in the set would make every secret write fail.
 	if secret.ValidatePublicKey(manager.SealingKey) != nil {
-		return fmt.Errorf("manager %q has the sealing key %.32x, which is not a valid X25519 key", manager.Name, manager.SealingKey)
+		return stable.Errorf("manager %q has the sealing key %.32x, which is not a valid X25519 key", manager.Name, manager.SealingKey)
 	}
 	isReused := s.retiredKeys.Has(string(manager.SealingKey)) || bytes.Equal(manager.SealingKey, s.membership.RecoveryKey)
 	for _, other := range slices.Concat(s.membership.Managers.Managers, others) {
@@ -123,7 +122,7 @@ func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 		offered := copyManager(offers[0].Manager)
 		offers = offers[1:]
 		if offered.Name != current.Name || offered.Address != current.Address {
-			return fmt.Errorf("the key offer of manager %q at %s names %.64q at %.64q: a survivor keeps its name and address",
+			return stable.Errorf("the key offer of manager %q at %s names %.64q at %.64q: a survivor keeps its name and address",
 				current.Name, current.Address, offered.Name, offered.Address)
 		}
 		staged.Managers = append(staged.Managers, offered)
@@ -209,5 +208,6 @@ func (s *State) setFeatureLevel(level uint32) error {
 	}
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
+	s.fleet.RaiseFeatureLevel(level)
 	return nil
 }

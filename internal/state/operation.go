@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // request is a command in execution, with the outputs that count only if all its operations apply.
@@ -85,7 +86,7 @@ func describeOperation(operation *api.Operation) description {
 
 // formatRole returns the name that users know a role by.
 func formatRole(role api.Role) string {
-	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+	return stable.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
 }
 
 func authorizeOperation(signer signer, operation *api.Operation) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 func encodePayloadKey(name string, version uint64) string {
@@ -51,11 +52,11 @@ func (s *State) GetSecretForWorker(workerIndex uint32, name string, version uint
 	stored, _ := s.secrets.Get(name)
 	index := findVersionIndex(stored, version)
 	if index < 0 || !s.fleet.WorkerUsesSecret(workerIndex, name, version) {
-		return nil, nil, fmt.Errorf("no task of the worker uses version %d of secret %.64q", version, name)
+		return nil, nil, stable.Errorf("no task of the worker uses version %d of secret %.64q", version, name)
 	}
 	sealedShares := findShares(stored.Versions[index], s.managers.Hash()).GetSealedShares()
 	if managerIndex < 0 || managerIndex >= len(sealedShares) {
-		return nil, nil, fmt.Errorf("version %d of secret %q has no share for manager %d of epoch %d", version, name, managerIndex, s.managers.Epoch())
+		return nil, nil, stable.Errorf("version %d of secret %q has no share for manager %d of epoch %d", version, name, managerIndex, s.managers.Epoch())
 	}
 	payload, _ := s.payloads.Get(encodePayloadKey(name, version))
 	return payload, sealedShares[managerIndex], nil

@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -52,9 +53,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	}
 	reader.ReadMessage(s.header)
 	reader.ReadMessage(s.membership)
-	if level := s.membership.FeatureLevel; level > FeatureLevel {
-		reader.Fail(fmt.Errorf("the cluster has feature level %d, and this release supports %d: upgrade it", level, FeatureLevel))
-	}
+	reader.Fail(checkLevelSupported(s.membership.FeatureLevel))
 	table.ReadSnapshot(reader, &s.retiredKeys)
 	table.ReadSnapshot(reader, &s.operators.byName)
 	table.ReadSnapshot(reader, &s.joinTokens.byName)
@@ -73,7 +72,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		return nil, err
 	}
 	var err error
-	if s.fleet, err = fleet.ReadSnapshot(reader); err != nil {
+	if s.fleet, err = fleet.ReadSnapshot(reader, s.membership.FeatureLevel); err != nil {
 		return nil, err
 	}
 	reader.Fail(s.rebuildIndexes())
@@ -96,7 +95,7 @@ func (s *State) rebuildIndexes() (err error) {
 	}
 	for name, stored := range s.secrets.All() {
 		if len(stored.Versions) == 0 {
-			return fmt.Errorf("secret %.64q has no version", name)
+			return stable.Errorf("secret %.64q has no version", name)
 		}
 	}
 	for taskID, claims := range s.witnesses.claims.All() {

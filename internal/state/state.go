@@ -13,14 +13,12 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
 // FeatureLevel is the newest state machine behavior that this release implements.
-const FeatureLevel = 1
-
-// initialFeatureLevel is the level of a new cluster.
-const initialFeatureLevel = 1
+const FeatureLevel = 2
 
 // State is the cluster state after one block. It is safe for concurrent use. Callers must not modify the
 // messages that its methods return.
@@ -51,7 +49,18 @@ func New(trust *certificate.Trust) (*State, error) {
 	if digest := trust.Genesis().RestoredSnapshotDigest; len(digest) > 0 {
 		return nil, fmt.Errorf("the genesis starts from the backup snapshot %x, which was not given", digest)
 	}
-	return (&State{header: &api.StateHeader{}, fleet: fleet.New()}).applyGenesis(trust, initialFeatureLevel)
+	level := max(trust.Genesis().FeatureLevel, 1)
+	if err := checkLevelSupported(level); err != nil {
+		return nil, err
+	}
+	return (&State{header: &api.StateHeader{}, fleet: fleet.New(level)}).applyGenesis(trust, level)
+}
+
+func checkLevelSupported(level uint32) error {
+	if level > FeatureLevel {
+		return fmt.Errorf("the cluster has feature level %d, and this release supports %d: upgrade it", level, FeatureLevel)
+	}
+	return nil
 }
 
 // applyGenesis gives s, which nothing else refers to, the identity and the administrators of trust's genesis.
@@ -73,7 +82,7 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	}
 	for _, administrator := range genesis.Administrators {
 		if err := s.addOperator(&api.Operator{Name: administrator.Name, Key: administrator.Key, Role: api.Role_ROLE_ADMIN}); err != nil {
-			return nil, fmt.Errorf("genesis: administrator %q: %w", administrator.Name, err)
+			return nil, stable.Errorf("genesis: administrator %q: %w", administrator.Name, err)
 		}
 	}
 	s.fleet.BeginBlock(0, s.header.TimeMs)

@@ -35,7 +35,7 @@ func NewChain(t testing.TB) *Chain {
 		require.NoError(chain.t, err)
 		return key.PublicKey().Bytes()
 	}
-	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey()}
+	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, FeatureLevel: state.FeatureLevel, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey()}
 	var reports []state.Report
 	for index := range chain.ManagerKeys {
 		chain.ManagerKeys[index] = certificate.GenerateKey()

@@ -9,7 +9,6 @@
 package fleet
 
 import (
-	"fmt"
 	"io"
 	"slices"
 
@@ -17,11 +16,15 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet/bitmap"
 	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
 // Fleet is one version of the services, tasks and workers.
 type Fleet struct {
+	// featureLevel is derived from the cluster's membership.
+	featureLevel uint32
+
 	timeMs int64
 	// clockMs is the orchestration clock, which all timers use.
 	clockMs         int64
@@ -126,7 +129,7 @@ type Rejection struct {
 func (r *Rejection) Error() string { return r.Message }
 
 func reject(code api.ResultCode, format string, arguments ...any) error {
-	return &Rejection{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	return &Rejection{Code: code, Message: stable.Sprintf(format, arguments...)}
 }
 
 // rejectInvalid converts a validation error, which may be nil, to a Rejection.
@@ -137,8 +140,10 @@ func rejectInvalid(err error) error {
 	return &Rejection{Code: api.ResultCode_RESULT_CODE_INVALID, Message: err.Error()}
 }
 
-// New returns a fleet without services or workers.
-func New() *Fleet { return &Fleet{owner: table.NewOwner()} }
+// New returns a fleet at featureLevel without services or workers.
+func New(featureLevel uint32) *Fleet {
+	return &Fleet{featureLevel: featureLevel, owner: table.NewOwner()}
+}
 
 // Fork returns a copy in O(1). It only reads f, and f must not be written while the copy is in use.
 // Inside a block, at most one fork of f may be in use at a time.

@@ -39,8 +39,20 @@ type simulation struct {
 
 var regions = []string{"north", "east", "south", "west"}
 
+const newestFeatureLevel = 2
+
+// level1Reporter makes the simulations that it is passed to start at feature level 1.
+type level1Reporter struct{ reporter }
+
+func getFeatureLevel(t reporter) uint32 {
+	if _, isLevel1 := t.(level1Reporter); isLevel1 {
+		return 1
+	}
+	return newestFeatureLevel
+}
+
 func newSimulation(t reporter) *simulation {
-	return &simulation{t: t, fleet: New(), budget: &blockBudget, timeMs: 1_800_000_000_000, checked: true, secretVersions: map[string]uint64{}}
+	return &simulation{t: t, fleet: New(getFeatureLevel(t)), budget: &blockBudget, timeMs: 1_800_000_000_000, checked: true, secretVersions: map[string]uint64{}}
 }
 
 // newRegionalSimulation has workerCount workers, worker-0 and so on, that take turns among the four regions.
@@ -304,7 +316,7 @@ func encodeSnapshot(f *Fleet) []byte {
 }
 
 func decodeSnapshot(snapshot []byte) (*Fleet, error) {
-	return ReadSnapshot(table.NewReader(bytes.NewReader(snapshot)))
+	return ReadSnapshot(table.NewReader(bytes.NewReader(snapshot)), newestFeatureLevel)
 }
 
 // Short names of the enumeration values that most tests use.

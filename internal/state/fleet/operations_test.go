@@ -108,7 +108,7 @@ func TestGlobalServiceAndSpecSizeQuotas(t *testing.T) {
 }
 
 // newMixedSimulation has running, pending, stopping and exited tasks, a rollout and a drain.
-func newMixedSimulation(t *testing.T) *simulation {
+func newMixedSimulation(t reporter) *simulation {
 	s, service := newRolloutSimulation(t, 5, &api.UpdatePolicy{StartFirst: true})
 	s.secretVersions["key"] = 1
 	limited := makeServiceSpec("shop_api", "v1", 7)
@@ -204,7 +204,7 @@ func TestOneVersionServesConcurrentForksAndReaders(t *testing.T) {
 // Replicas that run different releases must compute the same hashes. A change that alters these values, such as a
 // new record field, cost or tie-break, needs a new feature level.
 func TestGoldenHashes(t *testing.T) {
-	s := newMixedSimulation(t)
+	s := newMixedSimulation(level1Reporter{t})
 	s.checked = false
 	s.deployService(makeServiceSpec("large", "v1", 1000))
 	s.runStep(250)

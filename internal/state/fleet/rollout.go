@@ -2,10 +2,10 @@ package fleet
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // rolloutStage says what an active rollout's cursor walks. Snapshots store these values.
@@ -80,7 +80,7 @@ func (f *Fleet) advanceRollout(s *service) {
 		return
 	}
 	if s.updatingCount > 0 && f.clockMs >= s.getRolloutWakeTime() {
-		deadline := time.Duration(spec.GetProgressDeadlineMs(s.getRolloutPolicy())) * time.Millisecond
+		deadline := stable.FormatDuration(int64(spec.GetProgressDeadlineMs(s.getRolloutPolicy())))
 		f.failRollout(s, fmt.Sprintf("no progress for %s: %s", deadline, f.explainStalledRollout(s)))
 		f.advanceRollout(s)
 		return

@@ -8,7 +8,7 @@ import (
 )
 
 // newRolloutSimulation runs the service web, of image v1 with a health check, and returns its spec.
-func newRolloutSimulation(t *testing.T, replicas uint32, policy *api.UpdatePolicy) (*simulation, *api.ServiceSpec) {
+func newRolloutSimulation(t reporter, replicas uint32, policy *api.UpdatePolicy) (*simulation, *api.ServiceSpec) {
 	s, service := newRegionalSimulation(t, 4), makeServiceSpec("web", "v1", replicas)
 	service.Update, service.Task.HealthCheck = policy, &api.HealthCheck{HttpPort: 80}
 	s.deployService(service)

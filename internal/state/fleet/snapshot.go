@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -67,8 +68,8 @@ type snapshotLoader struct {
 }
 
 // ReadSnapshot reads what WriteSnapshot wrote, checks the references between its records, and rebuilds the indexes.
-func ReadSnapshot(reader *table.Reader) (*Fleet, error) {
-	loader := snapshotLoader{Fleet: New(), reader: reader, templates: map[templateKey]*template{}, causes: map[string]*api.Cause{}}
+func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
+	loader := snapshotLoader{Fleet: New(featureLevel), reader: reader, templates: map[templateKey]*template{}, causes: map[string]*api.Cause{}}
 	loader.getScratch().discardWrites = true
 	if version := reader.ReadUint(); version != snapshotVersion {
 		reader.Fail(fmt.Errorf("fleet format version is %d, expected %d", version, snapshotVersion))
@@ -125,13 +126,13 @@ func (l *snapshotLoader) readService() error {
 		sl, number := parseSlotRecord(&slotRecord), slotRecord.GetNumber()
 		if number == 0 || number >= 1<<slotNumberBits || sl.phase < phaseFinished || sl.phase > phaseSteady ||
 			(sl.taskID != 0) != (sl.phase >= phaseDisplaced) || sl.phase <= phaseDelayed && sl.restart == nil {
-			return fmt.Errorf("slot %d of service %q is malformed", number, s.getName())
+			return stable.Errorf("slot %d of service %q is malformed", number, s.getName())
 		}
 		l.writeSlot(s, number, sl)
 	}
 	if count := len(s.resizes); (s.removed || !s.isGlobal()) && s.slots.Len() != int(s.replicas) &&
 		(count == 0 || s.resizes[count-1].target != s.replicas) {
-		return fmt.Errorf("service %q has %d slots and no resize to its %d replicas", s.getName(), s.slots.Len(), s.replicas)
+		return stable.Errorf("service %q has %d slots and no resize to its %d replicas", s.getName(), s.slots.Len(), s.replicas)
 	}
 	return nil
 }
@@ -153,7 +154,7 @@ func (l *snapshotLoader) readWorker() error {
 		taskRecord = api.TaskRecord{}
 		l.reader.ReadMessage(&taskRecord)
 		if err := l.loadTask(w, &taskRecord); err != nil {
-			return fmt.Errorf("task %d on worker %q: %w", taskRecord.GetId(), w.spec.GetName(), err)
+			return stable.Errorf("task %d on worker %q: %w", taskRecord.GetId(), w.spec.GetName(), err)
 		}
 	}
 	return nil
@@ -199,7 +200,7 @@ func (l *snapshotLoader) checkSlots(s *service) error {
 			return id != 0 && (t == nil || t.template.serviceID != s.id || t.slot != index+1 || t.isStopping() != (sl.phase == phaseAwaitingExit))
 		})
 		if dangling || s.isGlobal() && !s.removed && l.workers.Get(index) == nil {
-			return fmt.Errorf("slot %d of service %q refers to a missing task or worker", index+1, s.getName())
+			return stable.Errorf("slot %d of service %q refers to a missing task or worker", index+1, s.getName())
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 
 // A block holds its writes in memory, so small operations must not each copy a large stored spec into them.
 func TestSmallDeployDoesNotLogALargeFallbackAgain(t *testing.T) {
-	f := New().Fork()
+	f := New(newestFeatureLevel).Fork()
 	f.BeginBlock(1, 1)
 	deployTask := func(task *api.TaskSpec) {
 		if _, err := f.DeployService(certificate.Hash{1}, &api.DeployService{Spec: &api.ServiceSpec{Name: "web", Task: task}}, nil); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 const (
@@ -30,7 +31,7 @@ func GetValuePrefix(attribute string) string { return attribute + valueSeparator
 
 // makeTerm folds the case of value, because Swarm's constraints do.
 func makeTerm(attribute, value string) Term {
-	return GetValuePrefix(attribute) + strings.ToLower(value)
+	return GetValuePrefix(attribute) + stable.ToLower(value)
 }
 
 // ListWorkerTerms returns the sorted terms of a worker's attributes.
@@ -131,15 +132,15 @@ func (p *Placement) addConstraint(expression string) error {
 	if err != nil {
 		return err
 	}
-	negated, value := expression[position] == '!', strings.TrimSpace(expression[position+2:])
+	negated, value := expression[position] == '!', stable.TrimSpace(expression[position+2:])
 	if value == "" || strings.ContainsAny(value[:1], `="'`) {
 		return fmt.Errorf("expected a value without quotes after %s", expression[position:position+2])
 	}
 	switch attribute {
 	case roleAttribute:
-		return checkRole(strings.ToLower(value), negated)
+		return checkRole(stable.ToLower(value), negated)
 	case systemAttribute:
-		if strings.EqualFold(value, "linux") == negated {
+		if stable.EqualFoldASCII(value, "linux") == negated {
 			return errors.New("every worker runs Linux")
 		}
 		return nil
@@ -161,11 +162,11 @@ func checkRole(role string, negated bool) error {
 }
 
 func parseAttribute(text string) (string, error) {
-	text = strings.TrimSpace(text)
-	if len(text) > len(labelPrefix) && strings.EqualFold(text[:len(labelPrefix)], labelPrefix) {
+	text = stable.TrimSpace(text)
+	if len(text) > len(labelPrefix) && stable.EqualFoldASCII(text[:len(labelPrefix)], labelPrefix) {
 		return labelPrefix + text[len(labelPrefix):], checkLabelKey(text[len(labelPrefix):])
 	}
-	switch attribute := strings.ToLower(text); attribute {
+	switch attribute := stable.ToLower(text); attribute {
 	case hostnameAttribute, "node.name", "node.id":
 		return hostnameAttribute, nil
 	case regionAttribute, roleAttribute, systemAttribute:

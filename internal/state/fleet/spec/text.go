@@ -5,21 +5,20 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // Quote quotes untrusted text for a message, and truncates it if it is long.
 func Quote(text string) string {
 	const maxQuotedBytes = 160
 	if len(text) > maxQuotedBytes {
-		return strconv.Quote(text[:maxQuotedBytes]) + "..."
+		return stable.Quote(text[:maxQuotedBytes]) + "..."
 	}
-	return strconv.Quote(text)
+	return stable.Quote(text)
 }
 
 // ValidateName checks the name of an object. kind, such as "service", appears in the error.
@@ -92,7 +91,7 @@ func checkText(subject, text string, maxBytes int) error {
 
 // checkLine accepts text without control characters other than tabs.
 func checkLine(subject, text string, maxBytes int) error {
-	if strings.ContainsFunc(text, func(character rune) bool { return character != '\t' && unicode.IsControl(character) }) {
+	if strings.ContainsFunc(text, func(character rune) bool { return character != '\t' && stable.IsControl(character) }) {
 		return fmt.Errorf("%s contains a control character: %s", subject, Quote(text))
 	}
 	return checkText(subject, text, maxBytes)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // NormalizeService validates service and returns a deep copy with sorted labels.
@@ -17,7 +18,7 @@ func NormalizeService(service *api.ServiceSpec) (*api.ServiceSpec, error) {
 		return nil, err
 	}
 	if size := service.SizeVT(); size > MaxServiceBytes {
-		return nil, fmt.Errorf("service %q: the spec has %d bytes, the limit is %d", service.GetName(), size, MaxServiceBytes)
+		return nil, stable.Errorf("service %q: the spec has %d bytes, the limit is %d", service.GetName(), size, MaxServiceBytes)
 	}
 	service = service.CloneVT()
 	labels, labelsErr := NormalizeLabels(service.GetLabels())
@@ -28,7 +29,7 @@ func NormalizeService(service *api.ServiceSpec) (*api.ServiceSpec, error) {
 		placementErr, checkUpdatePolicy("update", service.GetUpdate()), checkUpdatePolicy("rollback", service.GetRollback()),
 		checkEnum("restart condition", service.GetRestart().GetCondition(), api.RestartCondition_name),
 	); err != nil {
-		return nil, fmt.Errorf("service %q: %w", service.GetName(), err)
+		return nil, stable.Errorf("service %q: %w", service.GetName(), err)
 	}
 	return service, nil
 }
@@ -39,7 +40,7 @@ func NormalizeWorker(worker *api.WorkerSpec) (*api.WorkerSpec, error) {
 		return nil, err
 	}
 	if size := worker.SizeVT(); size > maxWorkerBytes {
-		return nil, fmt.Errorf("worker %q: the spec has %d bytes, the limit is %d", worker.GetName(), size, maxWorkerBytes)
+		return nil, stable.Errorf("worker %q: the spec has %d bytes, the limit is %d", worker.GetName(), size, maxWorkerBytes)
 	}
 	worker = worker.CloneVT()
 	labels, labelsErr := NormalizeLabels(worker.GetLabels())
@@ -51,7 +52,7 @@ func NormalizeWorker(worker *api.WorkerSpec) (*api.WorkerSpec, error) {
 		err = cmp.Or(err, checkWord("address", worker.GetAddress(), maxAddressLength))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("worker %q: %w", worker.GetName(), err)
+		return nil, stable.Errorf("worker %q: %w", worker.GetName(), err)
 	}
 	return worker, nil
 }
@@ -137,7 +138,7 @@ func checkSecrets(secrets []*api.SecretReference) error {
 			return err
 		}
 		if target == "." || target == ".." || strings.ContainsAny(target, `/\`) {
-			return fmt.Errorf("target %s of secret %q is not a file name without a directory", Quote(target), secret.GetName())
+			return stable.Errorf("target %s of secret %q is not a file name without a directory", Quote(target), secret.GetName())
 		}
 		if secret.GetRegistryCredentials() {
 			continue
