@@ -2020,9 +2020,11 @@ type Report struct {
 	// The highest feature level that the manager's release supports.
 	FeatureLevel uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The manager's committed height when it signed the report.
-	Height        uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
+	// The conditions of workers that differ from the state. Since feature level 2.
+	WorkerConditions []*WorkerCondition `protobuf:"bytes,20,rep,name=worker_conditions,json=workerConditions,proto3" json:"worker_conditions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -2104,6 +2106,108 @@ func (x *Report) GetHeight() uint64 {
 	return 0
 }
 
+func (x *Report) GetWorkerConditions() []*WorkerCondition {
+	if x != nil {
+		return x.WorkerConditions
+	}
+	return nil
+}
+
+// WorkerCondition is what a manager has recently observed of a connected worker.
+type WorkerCondition struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	WorkerKey  []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
+	LacksLease bool                   `protobuf:"varint,2,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	// The manager has refused a second agent with the worker's key.
+	HasDuplicateAgent bool `protobuf:"varint,3,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
+	// What the agent states. A zero or absent value keeps what the state has.
+	CpuMillis     uint32   `protobuf:"varint,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib     uint32   `protobuf:"varint,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Address       string   `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Runtime       *Runtime `protobuf:"varint,7,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerCondition) Reset() {
+	*x = WorkerCondition{}
+	mi := &file_command_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerCondition) ProtoMessage() {}
+
+func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerCondition.ProtoReflect.Descriptor instead.
+func (*WorkerCondition) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WorkerCondition) GetWorkerKey() []byte {
+	if x != nil {
+		return x.WorkerKey
+	}
+	return nil
+}
+
+func (x *WorkerCondition) GetLacksLease() bool {
+	if x != nil {
+		return x.LacksLease
+	}
+	return false
+}
+
+func (x *WorkerCondition) GetHasDuplicateAgent() bool {
+	if x != nil {
+		return x.HasDuplicateAgent
+	}
+	return false
+}
+
+func (x *WorkerCondition) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *WorkerCondition) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *WorkerCondition) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *WorkerCondition) GetRuntime() Runtime {
+	if x != nil && x.Runtime != nil {
+		return *x.Runtime
+	}
+	return Runtime_RUNTIME_STAND_IN
+}
+
 // TaskFact is everything that has happened to a task. Each flag, once set, stays set.
 type TaskFact struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2121,7 +2225,7 @@ type TaskFact struct {
 
 func (x *TaskFact) Reset() {
 	*x = TaskFact{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2237,7 @@ func (x *TaskFact) String() string {
 func (*TaskFact) ProtoMessage() {}
 
 func (x *TaskFact) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2250,7 @@ func (x *TaskFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFact.ProtoReflect.Descriptor instead.
 func (*TaskFact) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TaskFact) GetTaskId() uint64 {
@@ -2203,7 +2307,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2319,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2332,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Gossip) GetReport() *SignedReport {
@@ -2377,7 +2481,7 @@ const file_command_proto_rawDesc = "" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf4\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbe\x02\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12*\n" +
@@ -2385,7 +2489,22 @@ const file_command_proto_rawDesc = "" +
 	"\x0esilent_workers\x18\x04 \x03(\rR\rsilentWorkers\x12#\n" +
 	"\rheard_workers\x18\x05 \x03(\rR\fheardWorkers\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
-	"\x06height\x18\a \x01(\x04R\x06height\"\xa6\x01\n" +
+	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
+	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\x99\x02\n" +
+	"\x0fWorkerCondition\x12\x1d\n" +
+	"\n" +
+	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
+	"\vlacks_lease\x18\x02 \x01(\bR\n" +
+	"lacksLease\x12.\n" +
+	"\x13has_duplicate_agent\x18\x03 \x01(\bR\x11hasDuplicateAgent\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x04 \x01(\rR\tcpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x05 \x01(\rR\tmemoryMib\x12\x18\n" +
+	"\aaddress\x18\x06 \x01(\tR\aaddress\x122\n" +
+	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01B\n" +
+	"\n" +
+	"\b_runtime\"\xa6\x01\n" +
 	"\bTaskFact\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x18\n" +
@@ -2425,7 +2544,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_command_proto_goTypes = []any{
 	(WriteMode)(0),              // 0: quorate.v1.WriteMode
 	(ResultCode)(0),             // 1: quorate.v1.ResultCode
@@ -2457,18 +2576,20 @@ var file_command_proto_goTypes = []any{
 	(*Payload)(nil),             // 27: quorate.v1.Payload
 	(*SignedReport)(nil),        // 28: quorate.v1.SignedReport
 	(*Report)(nil),              // 29: quorate.v1.Report
-	(*TaskFact)(nil),            // 30: quorate.v1.TaskFact
-	(*Gossip)(nil),              // 31: quorate.v1.Gossip
-	(*Operator)(nil),            // 32: quorate.v1.Operator
-	(*JoinToken)(nil),           // 33: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),         // 34: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),          // 35: quorate.v1.WorkerSpec
-	(Availability)(0),           // 36: quorate.v1.Availability
-	(*Label)(nil),               // 37: quorate.v1.Label
-	(*SecretPayload)(nil),       // 38: quorate.v1.SecretPayload
-	(*SecretShares)(nil),        // 39: quorate.v1.SecretShares
-	(*Manager)(nil),             // 40: quorate.v1.Manager
-	(*KeyOffer)(nil),            // 41: quorate.v1.KeyOffer
+	(*WorkerCondition)(nil),     // 30: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),            // 31: quorate.v1.TaskFact
+	(*Gossip)(nil),              // 32: quorate.v1.Gossip
+	(*Operator)(nil),            // 33: quorate.v1.Operator
+	(*JoinToken)(nil),           // 34: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),         // 35: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),          // 36: quorate.v1.WorkerSpec
+	(Availability)(0),           // 37: quorate.v1.Availability
+	(*Label)(nil),               // 38: quorate.v1.Label
+	(*SecretPayload)(nil),       // 39: quorate.v1.SecretPayload
+	(*SecretShares)(nil),        // 40: quorate.v1.SecretShares
+	(*Manager)(nil),             // 41: quorate.v1.Manager
+	(*KeyOffer)(nil),            // 42: quorate.v1.KeyOffer
+	(Runtime)(0),                // 43: quorate.v1.Runtime
 }
 var file_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -2481,9 +2602,9 @@ var file_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	32, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	33, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	33, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	34, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	15, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	16, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	17, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -2494,31 +2615,33 @@ var file_command_proto_depIdxs = []int32{
 	22, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
 	23, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
 	24, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	34, // 23: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	35, // 23: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
 	0,  // 24: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	35, // 25: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	35, // 26: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	36, // 27: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	37, // 28: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	36, // 25: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	36, // 26: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	37, // 27: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	38, // 28: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
 	0,  // 29: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	38, // 30: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	39, // 31: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	37, // 32: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	39, // 33: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	40, // 34: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	41, // 35: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	39, // 30: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	40, // 31: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	38, // 32: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	40, // 33: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	41, // 34: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	42, // 35: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
 	1,  // 36: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
 	25, // 37: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
 	28, // 38: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
 	2,  // 39: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	30, // 40: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
-	28, // 41: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	2,  // 42: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	31, // 40: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
+	30, // 41: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	43, // 42: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
+	28, // 43: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	2,  // 44: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2553,13 +2676,14 @@ func file_command_proto_init() {
 		(*Operation_SetFeatureLevel)(nil),
 	}
 	file_command_proto_msgTypes[10].OneofWrappers = []any{}
+	file_command_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

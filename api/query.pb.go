@@ -324,8 +324,10 @@ type Query struct {
 	PageToken []byte `protobuf:"bytes,10,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Only the services whose names start with this, and their tasks and endpoints.
 	ServicePrefix string `protobuf:"bytes,11,opt,name=service_prefix,json=servicePrefix,proto3" json:"service_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also list the newest tasks of each service that exited after they were told to stop.
+	IncludeStoppedTasks bool `protobuf:"varint,20,opt,name=include_stopped_tasks,json=includeStoppedTasks,proto3" json:"include_stopped_tasks,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -433,6 +435,13 @@ func (x *Query) GetServicePrefix() string {
 		return x.ServicePrefix
 	}
 	return ""
+}
+
+func (x *Query) GetIncludeStoppedTasks() bool {
+	if x != nil {
+		return x.IncludeStoppedTasks
+	}
+	return false
 }
 
 // QueryResult is one page of an answer. It depends only on the state, the query and the reader's rights,
@@ -1377,8 +1386,12 @@ type WorkerInfo struct {
 	// What blocks a drain.
 	Message       string `protobuf:"bytes,8,opt,name=message,proto3" json:"message,omitempty"`
 	ChangeCounter uint64 `protobuf:"varint,9,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The worker reaches fewer than three managers, so it cannot start or stop tasks and gets no new ones.
+	LacksLease bool `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	// The managers have recently refused a second agent with the worker's key.
+	HasDuplicateAgent bool `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerInfo) Reset() {
@@ -1472,6 +1485,20 @@ func (x *WorkerInfo) GetChangeCounter() uint64 {
 		return x.ChangeCounter
 	}
 	return 0
+}
+
+func (x *WorkerInfo) GetLacksLease() bool {
+	if x != nil {
+		return x.LacksLease
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetHasDuplicateAgent() bool {
+	if x != nil {
+		return x.HasDuplicateAgent
+	}
+	return false
 }
 
 // SecretInfo describes a secret without its value.
@@ -1840,7 +1867,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\xcd\x02\n" +
+	"spec.proto\"\x81\x03\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -1857,7 +1884,8 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\n" +
 	" \x01(\fR\tpageToken\x12%\n" +
-	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\"\xa4\x05\n" +
+	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\x122\n" +
+	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\"\xa4\x05\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -1943,7 +1971,7 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\tR\amessage\x12'\n" +
 	"\x05cause\x18\v \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
-	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xe0\x02\n" +
+	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xb1\x03\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -1955,7 +1983,10 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"task_count\x18\a \x01(\rR\ttaskCount\x12\x18\n" +
 	"\amessage\x18\b \x01(\tR\amessage\x12%\n" +
-	"\x0echange_counter\x18\t \x01(\x04R\rchangeCounter\"\xce\x01\n" +
+	"\x0echange_counter\x18\t \x01(\x04R\rchangeCounter\x12\x1f\n" +
+	"\vlacks_lease\x18\x14 \x01(\bR\n" +
+	"lacksLease\x12.\n" +
+	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\"\xce\x01\n" +
 	"\n" +
 	"SecretInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +

@@ -33,6 +33,7 @@ func (m *Query) CloneVT() *Query {
 	r.Limit = m.Limit
 	r.OmitTasks = m.OmitTasks
 	r.ServicePrefix = m.ServicePrefix
+	r.IncludeStoppedTasks = m.IncludeStoppedTasks
 	if rhs := m.CommandId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -362,6 +363,8 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.TaskCount = m.TaskCount
 	r.Message = m.Message
 	r.ChangeCounter = m.ChangeCounter
+	r.LacksLease = m.LacksLease
+	r.HasDuplicateAgent = m.HasDuplicateAgent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -542,6 +545,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		return false
 	}
 	if this.ServicePrefix != that.ServicePrefix {
+		return false
+	}
+	if this.IncludeStoppedTasks != that.IncludeStoppedTasks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1101,6 +1107,12 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 	if this.ChangeCounter != that.ChangeCounter {
 		return false
 	}
+	if this.LacksLease != that.LacksLease {
+		return false
+	}
+	if this.HasDuplicateAgent != that.HasDuplicateAgent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1330,6 +1342,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludeStoppedTasks {
+		i--
+		if m.IncludeStoppedTasks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.ServicePrefix) > 0 {
 		i -= len(m.ServicePrefix)
@@ -2262,6 +2286,30 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDuplicateAgent {
+		i--
+		if m.HasDuplicateAgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LacksLease {
+		i--
+		if m.LacksLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ChangeCounter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCounter))
 		i--
@@ -2681,6 +2729,9 @@ func (m *Query) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IncludeStoppedTasks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3080,6 +3131,12 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	}
 	if m.ChangeCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCounter))
+	}
+	if m.LacksLease {
+		n += 3
+	}
+	if m.HasDuplicateAgent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3562,6 +3619,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ServicePrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeStoppedTasks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeStoppedTasks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6141,6 +6218,46 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLease = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDuplicateAgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDuplicateAgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -452,10 +452,11 @@ type Reporter struct {
 	ReportedAtMs int64  `protobuf:"varint,4,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
 	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// Sorted, without duplicates.
-	SilentWorkers []uint32 `protobuf:"varint,6,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
-	HeardWorkers  []uint32 `protobuf:"varint,7,rep,packed,name=heard_workers,json=heardWorkers,proto3" json:"heard_workers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SilentWorkers    []uint32           `protobuf:"varint,6,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
+	HeardWorkers     []uint32           `protobuf:"varint,7,rep,packed,name=heard_workers,json=heardWorkers,proto3" json:"heard_workers,omitempty"`
+	WorkerConditions []*WorkerCondition `protobuf:"bytes,20,rep,name=worker_conditions,json=workerConditions,proto3" json:"worker_conditions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reporter) Reset() {
@@ -533,6 +534,13 @@ func (x *Reporter) GetSilentWorkers() []uint32 {
 func (x *Reporter) GetHeardWorkers() []uint32 {
 	if x != nil {
 		return x.HeardWorkers
+	}
+	return nil
+}
+
+func (x *Reporter) GetWorkerConditions() []*WorkerCondition {
+	if x != nil {
+		return x.WorkerConditions
 	}
 	return nil
 }
@@ -715,7 +723,7 @@ const file_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xf0\x01\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xba\x02\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +
@@ -723,7 +731,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0ereported_at_ms\x18\x04 \x01(\x03R\freportedAtMs\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12%\n" +
 	"\x0esilent_workers\x18\x06 \x03(\rR\rsilentWorkers\x12#\n" +
-	"\rheard_workers\x18\a \x03(\rR\fheardWorkers\"%\n" +
+	"\rheard_workers\x18\a \x03(\rR\fheardWorkers\x12H\n" +
+	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"%\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"'\n" +
@@ -747,21 +756,22 @@ func file_state_proto_rawDescGZIP() []byte {
 
 var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_state_proto_goTypes = []any{
-	(*StateHeader)(nil),   // 0: quorate.v1.StateHeader
-	(*Membership)(nil),    // 1: quorate.v1.Membership
-	(*RetiredKey)(nil),    // 2: quorate.v1.RetiredKey
-	(*Session)(nil),       // 3: quorate.v1.Session
-	(*Secret)(nil),        // 4: quorate.v1.Secret
-	(*SecretVersion)(nil), // 5: quorate.v1.SecretVersion
-	(*Reporter)(nil),      // 6: quorate.v1.Reporter
-	(*TimeSample)(nil),    // 7: quorate.v1.TimeSample
-	(*SuspectWorker)(nil), // 8: quorate.v1.SuspectWorker
-	(*TaskClaims)(nil),    // 9: quorate.v1.TaskClaims
-	(*ManagerSet)(nil),    // 10: quorate.v1.ManagerSet
-	(*Replacement)(nil),   // 11: quorate.v1.Replacement
-	(*Label)(nil),         // 12: quorate.v1.Label
-	(*SecretShares)(nil),  // 13: quorate.v1.SecretShares
-	(*TaskFact)(nil),      // 14: quorate.v1.TaskFact
+	(*StateHeader)(nil),     // 0: quorate.v1.StateHeader
+	(*Membership)(nil),      // 1: quorate.v1.Membership
+	(*RetiredKey)(nil),      // 2: quorate.v1.RetiredKey
+	(*Session)(nil),         // 3: quorate.v1.Session
+	(*Secret)(nil),          // 4: quorate.v1.Secret
+	(*SecretVersion)(nil),   // 5: quorate.v1.SecretVersion
+	(*Reporter)(nil),        // 6: quorate.v1.Reporter
+	(*TimeSample)(nil),      // 7: quorate.v1.TimeSample
+	(*SuspectWorker)(nil),   // 8: quorate.v1.SuspectWorker
+	(*TaskClaims)(nil),      // 9: quorate.v1.TaskClaims
+	(*ManagerSet)(nil),      // 10: quorate.v1.ManagerSet
+	(*Replacement)(nil),     // 11: quorate.v1.Replacement
+	(*Label)(nil),           // 12: quorate.v1.Label
+	(*SecretShares)(nil),    // 13: quorate.v1.SecretShares
+	(*WorkerCondition)(nil), // 14: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),        // 15: quorate.v1.TaskFact
 }
 var file_state_proto_depIdxs = []int32{
 	10, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
@@ -769,12 +779,13 @@ var file_state_proto_depIdxs = []int32{
 	12, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
 	5,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
 	13, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
-	14, // 5: quorate.v1.TaskClaims.facts:type_name -> quorate.v1.TaskFact
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	14, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	15, // 6: quorate.v1.TaskClaims.facts:type_name -> quorate.v1.TaskFact
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -189,6 +189,13 @@ func (m *Reporter) CloneVT() *Reporter {
 		copy(tmpContainer, rhs)
 		r.HeardWorkers = tmpContainer
 	}
+	if rhs := m.WorkerConditions; rhs != nil {
+		tmpContainer := make([]*WorkerCondition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.WorkerConditions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -504,6 +511,23 @@ func (this *Reporter) EqualVT(that *Reporter) bool {
 		vy := that.HeardWorkers[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.WorkerConditions) != len(that.WorkerConditions) {
+		return false
+	}
+	for i, vx := range this.WorkerConditions {
+		vy := that.WorkerConditions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &WorkerCondition{}
+			}
+			if q == nil {
+				q = &WorkerCondition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -979,6 +1003,20 @@ func (m *Reporter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WorkerConditions) > 0 {
+		for iNdEx := len(m.WorkerConditions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WorkerConditions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.HeardWorkers) > 0 {
 		var pksize2 int
 		for _, num := range m.HeardWorkers {
@@ -1349,6 +1387,12 @@ func (m *Reporter) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.WorkerConditions) > 0 {
+		for _, e := range m.WorkerConditions {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2572,6 +2616,40 @@ func (m *Reporter) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeardWorkers", wireType)
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerConditions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WorkerConditions = append(m.WorkerConditions, &WorkerCondition{})
+			if err := m.WorkerConditions[len(m.WorkerConditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

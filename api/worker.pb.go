@@ -417,9 +417,10 @@ type AgentDescription struct {
 	// A hash of the machine's boot and the data directory's path. A restart of the agent keeps it, and a copy does not.
 	InstanceId uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// A zero value keeps what the cluster has.
-	CpuMillis     uint32 `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     uint32 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	CpuMillis     uint32   `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib     uint32   `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Address       string   `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Runtime       *Runtime `protobuf:"varint,5,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +481,13 @@ func (x *AgentDescription) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *AgentDescription) GetRuntime() Runtime {
+	if x != nil && x.Runtime != nil {
+		return *x.Runtime
+	}
+	return Runtime_RUNTIME_STAND_IN
 }
 
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
@@ -1145,7 +1153,7 @@ const file_worker_proto_rawDesc = "" +
 	"\x1asupports_deltas_and_probes\x18\x05 \x01(\bR\x17supportsDeltasAndProbes\x12\x1f\n" +
 	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
 	"probeReply\x122\n" +
-	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\"\x8b\x01\n" +
+	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\"\xcb\x01\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1153,7 +1161,10 @@ const file_worker_proto_rawDesc = "" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xac\x03\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x122\n" +
+	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01B\n" +
+	"\n" +
+	"\b_runtime\"\xac\x03\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
 	"\x05order\x18\x02 \x01(\v2\x11.quorate.v1.OrderR\x05order\x12/\n" +
@@ -1233,8 +1244,9 @@ var file_worker_proto_goTypes = []any{
 	(*MerkleProof)(nil),       // 14: quorate.v1.MerkleProof
 	(*CommitCertificate)(nil), // 15: quorate.v1.CommitCertificate
 	(*Signature)(nil),         // 16: quorate.v1.Signature
-	(*TaskFact)(nil),          // 17: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 18: quorate.v1.SecretPayload
+	(Runtime)(0),              // 17: quorate.v1.Runtime
+	(*TaskFact)(nil),          // 18: quorate.v1.TaskFact
+	(*SecretPayload)(nil),     // 19: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
@@ -1246,20 +1258,21 @@ var file_worker_proto_depIdxs = []int32{
 	10, // 6: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
 	13, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
 	5,  // 8: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
-	8,  // 9: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 10: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
-	11, // 11: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	13, // 12: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	12, // 13: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 14: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
-	17, // 15: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	18, // 16: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	18, // 17: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 9: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	8,  // 10: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 11: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
+	11, // 12: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	13, // 13: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	12, // 14: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 15: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
+	18, // 16: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	19, // 17: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	19, // 18: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1270,6 +1283,7 @@ func file_worker_proto_init() {
 	file_certificate_proto_init()
 	file_command_proto_init()
 	file_spec_proto_init()
+	file_worker_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

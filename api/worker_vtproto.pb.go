@@ -185,6 +185,10 @@ func (m *AgentDescription) CloneVT() *AgentDescription {
 	r.CpuMillis = m.CpuMillis
 	r.MemoryMib = m.MemoryMib
 	r.Address = m.Address
+	if rhs := m.Runtime; rhs != nil {
+		tmpVal := *rhs
+		r.Runtime = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -598,6 +602,9 @@ func (this *AgentDescription) EqualVT(that *AgentDescription) bool {
 		return false
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if p, q := this.Runtime, that.Runtime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1282,6 +1289,11 @@ func (m *AgentDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Runtime != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Runtime))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -2035,6 +2047,9 @@ func (m *AgentDescription) SizeVT() (n int) {
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Runtime != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Runtime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3350,6 +3365,26 @@ func (m *AgentDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Runtime", wireType)
+			}
+			var v Runtime
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= Runtime(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Runtime = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
