@@ -2300,9 +2300,13 @@ type Gossip struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *SignedReport          `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// Commands that have stayed pending.
-	Commands      []*SignedCommand `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commands []*SignedCommand `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The IDs of large commands that the sender holds, so that blocks need not carry them.
+	HeldCommands [][]byte `protobuf:"bytes,3,rep,name=held_commands,json=heldCommands,proto3" json:"held_commands,omitempty"`
+	// The IDs of commands that a block has omitted and the sender lacks.
+	MissingCommands [][]byte `protobuf:"bytes,4,rep,name=missing_commands,json=missingCommands,proto3" json:"missing_commands,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -2345,6 +2349,20 @@ func (x *Gossip) GetReport() *SignedReport {
 func (x *Gossip) GetCommands() []*SignedCommand {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *Gossip) GetHeldCommands() [][]byte {
+	if x != nil {
+		return x.HeldCommands
+	}
+	return nil
+}
+
+func (x *Gossip) GetMissingCommands() [][]byte {
+	if x != nil {
+		return x.MissingCommands
 	}
 	return nil
 }
@@ -2511,10 +2529,12 @@ const file_command_proto_rawDesc = "" +
 	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12\x16\n" +
 	"\x06exited\x18\x04 \x01(\bR\x06exited\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"q\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\"\xc1\x01\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
-	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands*P\n" +
+	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +
+	"\rheld_commands\x18\x03 \x03(\fR\fheldCommands\x12)\n" +
+	"\x10missing_commands\x18\x04 \x03(\fR\x0fmissingCommands*P\n" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +

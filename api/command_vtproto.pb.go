@@ -917,6 +917,24 @@ func (m *Gossip) CloneVT() *Gossip {
 		}
 		r.Commands = tmpContainer
 	}
+	if rhs := m.HeldCommands; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.HeldCommands = tmpContainer
+	}
+	if rhs := m.MissingCommands; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.MissingCommands = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2374,6 +2392,24 @@ func (this *Gossip) EqualVT(that *Gossip) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.HeldCommands) != len(that.HeldCommands) {
+		return false
+	}
+	for i, vx := range this.HeldCommands {
+		vy := that.HeldCommands[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if len(this.MissingCommands) != len(that.MissingCommands) {
+		return false
+	}
+	for i, vx := range this.MissingCommands {
+		vy := that.MissingCommands[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4492,6 +4528,24 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingCommands) > 0 {
+		for iNdEx := len(m.MissingCommands) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MissingCommands[iNdEx])
+			copy(dAtA[i:], m.MissingCommands[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingCommands[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.HeldCommands) > 0 {
+		for iNdEx := len(m.HeldCommands) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeldCommands[iNdEx])
+			copy(dAtA[i:], m.HeldCommands[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldCommands[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Commands) > 0 {
 		for iNdEx := len(m.Commands) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Commands[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5419,6 +5473,18 @@ func (m *Gossip) SizeVT() (n int) {
 	if len(m.Commands) > 0 {
 		for _, e := range m.Commands {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HeldCommands) > 0 {
+		for _, b := range m.HeldCommands {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MissingCommands) > 0 {
+		for _, b := range m.MissingCommands {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -10365,6 +10431,70 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 			if err := m.Commands[len(m.Commands)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldCommands", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldCommands = append(m.HeldCommands, make([]byte, postIndex-iNdEx))
+			copy(m.HeldCommands[len(m.HeldCommands)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCommands", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingCommands = append(m.MissingCommands, make([]byte, postIndex-iNdEx))
+			copy(m.MissingCommands[len(m.MissingCommands)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1072,11 +1072,13 @@ type PeerMessage struct {
 	Ping         *Ping         `protobuf:"bytes,8,opt,name=ping,proto3" json:"ping,omitempty"`
 	StartupReply *StartupReply `protobuf:"bytes,9,opt,name=startup_reply,json=startupReply,proto3" json:"startup_reply,omitempty"`
 	// Opaque to consensus.
-	Gossip        []byte        `protobuf:"bytes,10,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	SyncRequest   *SyncRequest  `protobuf:"bytes,11,opt,name=sync_request,json=syncRequest,proto3" json:"sync_request,omitempty"`
-	SyncResponse  *SyncResponse `protobuf:"bytes,12,opt,name=sync_response,json=syncResponse,proto3" json:"sync_response,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gossip       []byte        `protobuf:"bytes,10,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	SyncRequest  *SyncRequest  `protobuf:"bytes,11,opt,name=sync_request,json=syncRequest,proto3" json:"sync_request,omitempty"`
+	SyncResponse *SyncResponse `protobuf:"bytes,12,opt,name=sync_response,json=syncResponse,proto3" json:"sync_response,omitempty"`
+	// The commands that were cut out of block.payload because the receiver holds them, by rising offset.
+	OmittedCommands []*OmittedCommand `protobuf:"bytes,30,rep,name=omitted_commands,json=omittedCommands,proto3" json:"omitted_commands,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -1189,6 +1191,13 @@ func (x *PeerMessage) GetSyncRequest() *SyncRequest {
 func (x *PeerMessage) GetSyncResponse() *SyncResponse {
 	if x != nil {
 		return x.SyncResponse
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetOmittedCommands() []*OmittedCommand {
+	if x != nil {
+		return x.OmittedCommands
 	}
 	return nil
 }
@@ -1516,6 +1525,60 @@ func (x *LogRecord) GetEvidence() *Evidence {
 	return nil
 }
 
+// OmittedCommand stands for an encoded Command in a payload.
+type OmittedCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position in the payload as it was sent.
+	Offset        uint32 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmittedCommand) Reset() {
+	*x = OmittedCommand{}
+	mi := &file_consensus_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmittedCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmittedCommand) ProtoMessage() {}
+
+func (x *OmittedCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmittedCommand.ProtoReflect.Descriptor instead.
+func (*OmittedCommand) Descriptor() ([]byte, []int) {
+	return file_consensus_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OmittedCommand) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *OmittedCommand) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 var File_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_proto_rawDesc = "" +
@@ -1601,7 +1664,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12'\n" +
 	"\x0fsnapshot_height\x18\x06 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
 	"\vchunk_index\x18\a \x01(\x04R\n" +
-	"chunkIndex\"\xb9\x04\n" +
+	"chunkIndex\"\x80\x05\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12$\n" +
@@ -1615,7 +1678,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06gossip\x18\n" +
 	" \x01(\fR\x06gossip\x12:\n" +
 	"\fsync_request\x18\v \x01(\v2\x17.quorate.v1.SyncRequestR\vsyncRequest\x12=\n" +
-	"\rsync_response\x18\f \x01(\v2\x18.quorate.v1.SyncResponseR\fsyncResponse\"\xfd\x01\n" +
+	"\rsync_response\x18\f \x01(\v2\x18.quorate.v1.SyncResponseR\fsyncResponse\x12E\n" +
+	"\x10omitted_commands\x18\x1e \x03(\v2\x1a.quorate.v1.OmittedCommandR\x0fomittedCommands\"\xfd\x01\n" +
 	"\x0eSigningHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12,\n" +
@@ -1642,7 +1706,10 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\v2\x11.quorate.v1.BlockR\x05block\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x18.quorate.v1.CommitRecordR\x06commit\x123\n" +
 	"\asigning\x18\x03 \x01(\v2\x19.quorate.v1.SigningRecordR\asigning\x120\n" +
-	"\bevidence\x18\x04 \x01(\v2\x14.quorate.v1.EvidenceR\bevidenceB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\bevidence\x18\x04 \x01(\v2\x14.quorate.v1.EvidenceR\bevidence\"8\n" +
+	"\x0eOmittedCommand\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02idB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_consensus_proto_rawDescOnce sync.Once
@@ -1656,7 +1723,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_consensus_proto_goTypes = []any{
 	(*SignedHeader)(nil),      // 0: quorate.v1.SignedHeader
 	(*Vote)(nil),              // 1: quorate.v1.Vote
@@ -1678,54 +1745,56 @@ var file_consensus_proto_goTypes = []any{
 	(*SigningRecord)(nil),     // 17: quorate.v1.SigningRecord
 	(*CommitRecord)(nil),      // 18: quorate.v1.CommitRecord
 	(*LogRecord)(nil),         // 19: quorate.v1.LogRecord
-	(*CommitCertificate)(nil), // 20: quorate.v1.CommitCertificate
-	(*CheckpointProof)(nil),   // 21: quorate.v1.CheckpointProof
+	(*OmittedCommand)(nil),    // 20: quorate.v1.OmittedCommand
+	(*CommitCertificate)(nil), // 21: quorate.v1.CommitCertificate
+	(*CheckpointProof)(nil),   // 22: quorate.v1.CheckpointProof
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Vote.header:type_name -> quorate.v1.SignedHeader
 	0,  // 1: quorate.v1.Lock.header:type_name -> quorate.v1.SignedHeader
 	1,  // 2: quorate.v1.Lock.votes:type_name -> quorate.v1.Vote
 	1,  // 3: quorate.v1.SkipCertificate.votes:type_name -> quorate.v1.Vote
-	20, // 4: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
+	21, // 4: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
 	2,  // 5: quorate.v1.Justification.lock:type_name -> quorate.v1.Lock
 	3,  // 6: quorate.v1.Justification.skips:type_name -> quorate.v1.SkipCertificate
 	0,  // 7: quorate.v1.Block.header:type_name -> quorate.v1.SignedHeader
 	4,  // 8: quorate.v1.Block.justification:type_name -> quorate.v1.Justification
 	6,  // 9: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
 	6,  // 10: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
-	20, // 11: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
-	20, // 12: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
+	21, // 11: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
+	21, // 12: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
 	0,  // 13: quorate.v1.StartupReply.proposal:type_name -> quorate.v1.SignedHeader
 	1,  // 14: quorate.v1.StartupReply.votes:type_name -> quorate.v1.Vote
 	10, // 15: quorate.v1.SnapshotOffer.manifest:type_name -> quorate.v1.SnapshotManifest
-	21, // 16: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
-	20, // 17: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
+	22, // 16: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
+	21, // 17: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
 	5,  // 18: quorate.v1.SyncEntry.block:type_name -> quorate.v1.Block
 	13, // 19: quorate.v1.SyncResponse.entries:type_name -> quorate.v1.SyncEntry
 	11, // 20: quorate.v1.SyncResponse.offers:type_name -> quorate.v1.SnapshotOffer
 	5,  // 21: quorate.v1.PeerMessage.block:type_name -> quorate.v1.Block
 	1,  // 22: quorate.v1.PeerMessage.vote:type_name -> quorate.v1.Vote
 	4,  // 23: quorate.v1.PeerMessage.justification:type_name -> quorate.v1.Justification
-	20, // 24: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
+	21, // 24: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
 	7,  // 25: quorate.v1.PeerMessage.evidence:type_name -> quorate.v1.Evidence
 	8,  // 26: quorate.v1.PeerMessage.ping:type_name -> quorate.v1.Ping
 	9,  // 27: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
 	12, // 28: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
 	14, // 29: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	16, // 30: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
-	0,  // 31: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
-	1,  // 32: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
-	4,  // 33: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
-	20, // 34: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
-	5,  // 35: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
-	18, // 36: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
-	17, // 37: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
-	7,  // 38: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	20, // 30: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
+	16, // 31: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
+	0,  // 32: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
+	1,  // 33: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
+	4,  // 34: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
+	21, // 35: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
+	5,  // 36: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
+	18, // 37: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
+	17, // 38: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
+	7,  // 39: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1740,7 +1809,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
