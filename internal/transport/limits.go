@@ -15,6 +15,22 @@ const (
 	maxPendingConnections = 1024
 	// acceptRetryDelay follows a temporary failure of Accept, such as too many open files.
 	acceptRetryDelay = 50 * time.Millisecond
+
+	// maxUnfragmentedBytes is the size above which a message that is not urgent is sent in fragments.
+	maxUnfragmentedBytes = 16 << 10
+	// minFragmentBytes and maxFragmentBytes bound the allowance for one write of fragments.
+	minFragmentBytes = 4 << 10
+	maxFragmentBytes = 256 << 10
+	// targetQueueDelay is how long a queue the fragments of a stream may build in the network.
+	targetQueueDelay = 20 * time.Millisecond
+	// minWindowBytes is the smallest fragmentWindow. A window that is unused for windowIdleTimeout returns to it.
+	minWindowBytes    = 32 << 10
+	windowIdleTimeout = time.Second
+	// At most 1/unsentDivisor of a large window waits in the socket's buffer.
+	unsentDivisor = 8
+	// Each poll of a full window waits pollDelayStep longer than the last, up to maxPollDelay.
+	pollDelayStep = 500 * time.Microsecond
+	maxPollDelay  = 50 * time.Millisecond
 )
 
 // limits holds the values that tests reduce.

@@ -163,9 +163,11 @@ func TestOversizedFirstMessageIsRefused(t *testing.T) {
 
 func TestMalformedFramesFailTheStream(t *testing.T) {
 	for name, frames := range map[string][]byte{
-		"size above the limit": {1, 0, 0, 1},
-		"largest size":         {0xff, 0xff, 0xff, 0xff},
-		"invalid protobuf":     {0, 0, 0, 1, 0xff},
+		"size above the limit":      {1, 0, 0, 1},
+		"largest size":              {0xff, 0xff, 0xff, 0xff},
+		"urgent fragment":           {0x20, 0, 0, 1},
+		"fragments above the limit": {0x60, 0, 0, 1, 0, 0x61, 0, 0, 0},
+		"invalid protobuf":          {0, 0, 0, 1, 0xff},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dialed, accepted := openPair(t, NewNetwork(nil).(*network))
@@ -266,7 +268,7 @@ func TestInvalidTLSClientsNeverReachTheHandler(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, n *network) {
 		server := startServer(t, n, func(context.Context, Channel, Stream) { t.Error("the handler was called") })
 		for name, mutate := range cases {
-			config, err := newClientTLSConfig(getALPN(ChannelPeer), certificate.GenerateKey())
+			config, err := newClientTLSConfig(n.listALPNs(ChannelPeer), certificate.GenerateKey())
 			if err != nil {
 				t.Fatal(err)
 			}

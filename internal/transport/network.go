@@ -15,15 +15,29 @@ import (
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient}
 
-// alpnPrefix, which ends in the protocol version, precedes the channel in the TLS application protocol.
-const alpnPrefix = "quorate/1/"
+// alpnPrefix starts every TLS application protocol. The version of the frame format, a slash and the channel follow.
+const alpnPrefix = "quorate/"
 
-func getALPN(channel Channel) string { return alpnPrefix + string(channel) }
+// listALPNs returns the application protocols of channels, the newest version first.
+func (n *network) listALPNs(channels ...Channel) (protocols []string) {
+	for _, version := range n.versions {
+		for _, channel := range channels {
+			protocols = append(protocols, alpnPrefix+version+"/"+string(channel))
+		}
+	}
+	return protocols
+}
+
+func parseALPN(connection *tls.Conn) (version string, channel Channel) {
+	version, name, _ := strings.Cut(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix), "/")
+	return version, Channel(name)
+}
 
 // network implements Network, with one TCP connection for each stream.
 type network struct {
-	dial   DialFunc
-	limits limits
+	dial     DialFunc
+	limits   limits
+	versions []string
 }
 
 // NewNetwork returns a Network that writes length-prefixed frames on TLS. A nil dial opens plain TCP connections;
@@ -34,13 +48,13 @@ func NewNetwork(dial DialFunc) Network {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	return &network{dial: dial, limits: defaultLimits}
+	return &network{dial: dial, limits: defaultLimits, versions: []string{"2", "1"}}
 }
 
 func (n *network) Dial(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	config, err := newClientTLSConfig(getALPN(channel), key)
+	config, err := newClientTLSConfig(n.listALPNs(channel), key)
 	if err != nil {
 		return nil, err
 	}
@@ -73,12 +87,8 @@ type server struct {
 }
 
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
-	var protocols []string
-	for _, channel := range allChannels {
-		protocols = append(protocols, getALPN(channel))
-	}
 	server := &server{
-		limits: &n.limits, config: newServerTLSConfig(protocols, getKey), handler: handler,
+		limits: &n.limits, config: newServerTLSConfig(n.listALPNs(allChannels...), getKey), handler: handler,
 		budgets: budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
 	}
 	admission := newAdmission(&n.limits)
@@ -131,7 +141,7 @@ func (s *server) serveConnection(ctx context.Context, raw *socket, releaseSlot f
 	s.handler(ctx, channel, accepted)
 	accepted.Close()
 	<-accepted.done
-	accepted.wire.releaseLastMessage()
+	accepted.wire.releaseReceivedBytes()
 	s.budgets.removeStream(accepted.peerKey)
 }
 
@@ -143,7 +153,7 @@ func (s *server) acceptStream(ctx context.Context, raw *socket, onFirstMessage, 
 	if err != nil {
 		return nil, ""
 	}
-	channel := Channel(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix))
+	_, channel := parseALPN(connection)
 	budget := s.budgets.addStream(peerKey, s.limits.maxKeyBytes)
 	return newStream(newWire(connection, budget), peerKey, s.limits, onFirstMessage, onFailure), channel
 }

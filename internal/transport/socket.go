@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -14,6 +15,8 @@ import (
 // link does not look like a dead peer.
 type socket struct {
 	net.Conn
+	// raw is nil unless the connection is a plain TCP connection.
+	raw         syscall.RawConn
 	idleTimeout time.Duration
 	interrupted atomic.Bool
 	closed      chan struct{}
@@ -21,7 +24,11 @@ type socket struct {
 }
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
-	return &socket{Conn: useRawSyscalls(connection), idleTimeout: idleTimeout, closed: make(chan struct{})}
+	s := &socket{Conn: useRawSyscalls(connection), idleTimeout: idleTimeout, closed: make(chan struct{})}
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+	}
+	return s
 }
 
 func (s *socket) Close() error {

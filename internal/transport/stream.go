@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -22,26 +21,6 @@ var (
 	ErrMessageTooLarge = errors.New("message is too large")
 )
 
-// A frame is a big-endian 32-bit size and an encoded message.
-const frameHeaderSize = 4
-
-// keepaliveMessage sets only the highest protobuf field number, which no message of the schema uses.
-var keepaliveMessage = []byte{0xf8, 0xff, 0xff, 0xff, 0x0f, 0}
-
-// buffer is pooled, so that an idle stream holds none.
-type buffer struct{ data []byte }
-
-var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
-
-func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }
-
-func (b *buffer) release() {
-	if cap(b.data) <= maxPooledBufferBytes {
-		b.data = b.data[:0]
-		bufferPool.Put(b)
-	}
-}
-
 // stream implements Stream. It has a goroutine only while it has something to write.
 type stream struct {
 	wire    *wire
@@ -57,12 +36,17 @@ type stream struct {
 	mutex sync.Mutex
 	// failure is what Receive reports. Once it is set, the writer drains the queue and closes the connection.
 	failure error
-	queue   *buffer
+	queue   sendQueue
 	// queuedBytes counts queue and the write in progress.
 	queuedBytes    int
 	writerRunning  bool
 	keepaliveTimer *time.Timer
 	closeTimer     *time.Timer
+
+	window fragmentWindow
+	// isPolling is set while a timer of pollDelay will restart the writer, which has found the window full.
+	isPolling bool
+	pollDelay time.Duration
 }
 
 func newStream(wire *wire, peerKey certificate.PublicKey, limits *limits, onFirstMessage, onFailure func()) *stream {
@@ -79,20 +63,24 @@ func newStream(wire *wire, peerKey certificate.PublicKey, limits *limits, onFirs
 func (s *stream) PeerKey() certificate.PublicKey { return s.peerKey }
 
 func (s *stream) Send(message api.Message) {
-	s.enqueueFrame(message.SizeVT(), func(body []byte) error {
+	size, level := message.SizeVT(), priorityUrgent
+	if s.wire.hasFragments {
+		level = getPriority(message, size)
+	}
+	s.enqueueFrame(level, size, func(body []byte) error {
 		_, err := message.MarshalToSizedBufferVT(body)
 		return err
 	})
 }
 
 func (s *stream) sendKeepalive() {
-	s.enqueueFrame(len(keepaliveMessage), func(body []byte) error {
+	s.enqueueFrame(priorityUrgent, len(keepaliveMessage), func(body []byte) error {
 		copy(body, keepaliveMessage)
 		return nil
 	})
 }
 
-func (s *stream) enqueueFrame(size int, encode func(body []byte) error) {
+func (s *stream) enqueueFrame(level priority, size int, encode func(body []byte) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -109,17 +97,11 @@ func (s *stream) enqueueFrame(size int, encode func(body []byte) error) {
 		s.failLocked(fmt.Errorf("send: %w", err), 0)
 		return
 	}
-	if s.queue == nil {
-		s.queue = acquireBuffer()
-	}
-	frames := binary.BigEndian.AppendUint32(s.queue.data, uint32(size))
-	frames = append(frames, make([]byte, size)...)
-	if err := encode(frames[len(frames)-size:]); err != nil {
+	if err := s.queue.addMessage(level, size, encode); err != nil {
 		s.wire.budget.releaseBytes(frameHeaderSize + size)
 		s.failLocked(fmt.Errorf("encode message: %w", err), s.limits.closeTimeout)
 		return
 	}
-	s.queue.data = frames
 	s.queuedBytes += frameHeaderSize + size
 	s.startWriterLocked()
 }
@@ -131,22 +113,24 @@ func (s *stream) startWriterLocked() {
 	}
 }
 
-// runWriter writes the queue, in as few writes as possible, until it is empty.
+// runWriter writes the queue, in as few writes as possible, until it is empty or the window is full.
 func (s *stream) runWriter() {
 	s.mutex.Lock()
-	for s.queue != nil {
-		frames, size := s.queue, len(s.queue.data)
-		s.queue = nil
+	hasWritten := false
+	for frames, size := s.takeWriteLocked(); frames != nil; frames, size = s.takeWriteLocked() {
 		s.mutex.Unlock()
 		// A broken connection fails reads too. Receive reports that, after the messages that did arrive.
 		_ = s.wire.writeFrames(frames)
 		s.mutex.Lock()
+		hasWritten = true
 		s.queuedBytes -= size
 		s.wire.budget.releaseBytes(size)
 	}
 	if s.failure == nil {
 		s.writerRunning = false
-		s.keepaliveTimer.Reset(s.limits.keepaliveInterval)
+		if hasWritten {
+			s.keepaliveTimer.Reset(s.limits.keepaliveInterval)
+		}
 		s.mutex.Unlock()
 		return
 	}
@@ -155,6 +139,35 @@ func (s *stream) runWriter() {
 	s.closeTimer.Stop()
 	s.wire.abort()
 	close(s.done)
+}
+
+// takeWriteLocked returns the frames to write next, or nil, and the number of queued bytes that the write releases.
+func (s *stream) takeWriteLocked() (*buffer, int) {
+	if frames := s.queue.takeFrames(); frames != nil {
+		return frames, len(frames.data)
+	}
+	if s.queue.findFragmented() < 0 {
+		return nil, 0
+	}
+	allowance := minWindowBytes
+	if path, ok := s.wire.socket.readStatistics(); ok && s.failure == nil {
+		allowance = s.window.computeAllowance(path, time.Now())
+	}
+	if allowance > 0 {
+		s.pollDelay = 0
+		return s.queue.takeFragments(allowance)
+	}
+	if !s.isPolling {
+		// The kernel has no event for acknowledged bytes.
+		s.isPolling, s.pollDelay = true, min(s.pollDelay+pollDelayStep, maxPollDelay)
+		time.AfterFunc(s.pollDelay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.isPolling = false
+			s.startWriterLocked()
+		})
+	}
+	return nil, 0
 }
 
 func (s *stream) Receive(message api.Message) error {
@@ -215,11 +228,4 @@ func (s *stream) failLocked(err error, timeout time.Duration) {
 	if s.onFailure != nil {
 		s.onFailure()
 	}
-}
-
-func checkMessageSize(size uint64, maxBytes int) error {
-	if size > uint64(maxBytes) {
-		return fmt.Errorf("receive: %w: %d bytes, limit %d", ErrMessageTooLarge, size, maxBytes)
-	}
-	return nil
 }

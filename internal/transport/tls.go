@@ -59,12 +59,12 @@ func newTLSConfig(protocols []string) *tls.Config {
 	}
 }
 
-func newClientTLSConfig(protocol string, key *certificate.PrivateKey) (*tls.Config, error) {
+func newClientTLSConfig(protocols []string, key *certificate.PrivateKey) (*tls.Config, error) {
 	identity, err := createCertificate(key)
 	if err != nil {
 		return nil, err
 	}
-	config := newTLSConfig([]string{protocol})
+	config := newTLSConfig(protocols)
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return identity, nil }
 	return config, nil
 }

@@ -27,7 +27,8 @@ const (
 	ChannelClient Channel = "Client"
 )
 
-// Stream is an ordered, authenticated, bidirectional sequence of messages. Implementations must be comparable.
+// Stream is an authenticated, bidirectional sequence of messages. They arrive in order, except that others overtake
+// large blocks and bulk data (see getPriority). Implementations must be comparable.
 type Stream interface {
 	// Send encodes message and queues it. It never blocks, and is safe for concurrent use. If the peer falls
 	// too far behind, the stream fails instead. After a failure Send does nothing, and Receive reports it.

@@ -15,16 +15,22 @@ type wire struct {
 	connection *tls.Conn
 	socket     *socket
 	budget     *keyBudget
+	// hasFragments is set from protocol version 2 on.
+	hasFragments bool
+	// incompleteBytes is charged to budget for the messages that have begun to arrive.
+	incompleteBytes atomic.Int64
 	// lastMessageBytes stays charged to budget until the next read, because the handler holds the decoded message.
 	lastMessageBytes atomic.Int64
 
 	readMutex  sync.Mutex
 	isDraining bool
 	header     [frameHeaderSize]byte
+	incomplete [priorityCount]*buffer
 }
 
 func newWire(connection *tls.Conn, budget *keyBudget) *wire {
-	return &wire{connection: connection, socket: connection.NetConn().(*socket), budget: budget}
+	version, _ := parseALPN(connection)
+	return &wire{connection: connection, socket: connection.NetConn().(*socket), budget: budget, hasFragments: version != "1"}
 }
 
 // writeFrames sends whole frames, and takes ownership of the buffer.
@@ -42,26 +48,56 @@ func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 		return nil, ErrClosed
 	}
 	w.releaseLastMessage()
+	for {
+		if message, err := w.readFrame(maxBytes); message != nil || err != nil {
+			return message, err
+		}
+	}
+}
+
+// readFrame returns the message that the next frame completes, or nil.
+func (w *wire) readFrame(maxBytes int) (*buffer, error) {
 	if _, err := io.ReadFull(w.connection, w.header[:]); err != nil {
 		return nil, err
 	}
-	size := binary.BigEndian.Uint32(w.header[:])
-	if err := checkMessageSize(uint64(size), maxBytes); err != nil {
+	header := binary.BigEndian.Uint32(w.header[:])
+	level, size := priority(header>>framePriorityShift), int(header&frameSizeMask)
+	if isFragment := header > frameSizeMask; isFragment && (!w.hasFragments || level == priorityUrgent || level >= priorityCount) {
+		return nil, fmt.Errorf("receive: frame header %#x is invalid", header)
+	}
+	message := w.incomplete[level]
+	if message == nil {
+		message = acquireBuffer()
+	}
+	offset := len(message.data)
+	if err := checkMessageSize(offset+size, maxBytes); err != nil {
 		return nil, err
 	}
-	if err := w.budget.reserveBytes(int(size)); err != nil {
+	if err := w.budget.reserveBytes(size); err != nil {
 		return nil, fmt.Errorf("receive: %w", err)
 	}
-	w.lastMessageBytes.Store(int64(size))
-	message := acquireBuffer()
-	message.data = slices.Grow(message.data, int(size))[:size]
-	if _, err := io.ReadFull(w.connection, message.data); err != nil {
+	w.incompleteBytes.Add(int64(size))
+	message.data = slices.Grow(message.data, size)[:offset+size]
+	if _, err := io.ReadFull(w.connection, message.data[offset:]); err != nil {
 		return nil, err
 	}
+	if header&frameIncompleteBit != 0 {
+		w.incomplete[level] = message
+		return nil, nil
+	}
+	w.incomplete[level] = nil
+	w.incompleteBytes.Add(-int64(len(message.data)))
+	w.lastMessageBytes.Store(int64(len(message.data)))
 	return message, nil
 }
 
 func (w *wire) releaseLastMessage() { w.budget.releaseBytes(int(w.lastMessageBytes.Swap(0))) }
+
+// releaseReceivedBytes returns to the budget all that reads have reserved.
+func (w *wire) releaseReceivedBytes() {
+	w.releaseLastMessage()
+	w.budget.releaseBytes(int(w.incompleteBytes.Swap(0)))
+}
 
 // interruptReads makes the current readMessage and all later ones fail.
 func (w *wire) interruptReads() { w.socket.interruptReads() }

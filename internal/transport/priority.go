@@ -1,0 +1,39 @@
+package transport
+
+import "github.com/quorate/quorate/api"
+
+// priority selects the queue of a message. Messages of one priority keep their order, and overtake large messages of
+// a lower one.
+type priority uint32
+
+const (
+	priorityUrgent priority = iota
+	priorityBlock
+	priorityBulk
+	priorityCount
+)
+
+// getPriority returns a lower priority only for a message that its receiver lets others overtake. Orders are urgent
+// at any size, because each is a delta against the one before.
+func getPriority(message api.Message, size int) priority {
+	isBulk, isLarge := false, size > maxUnfragmentedBytes
+	switch message := message.(type) {
+	case *api.PeerMessage:
+		if message.Block != nil {
+			return priorityBlock
+		}
+		isBulk = message.SyncResponse != nil || isLarge && len(message.Gossip) > 0
+	case *api.ClientRequest:
+		isBulk = len(message.Commands) > 0
+	case *api.ClientResponse:
+		isBulk = isLarge && (message.Read != nil || message.Backup != nil || message.Relay != nil)
+	case *api.WorkerRequest:
+		isBulk = isLarge && message.Relay != nil && message.Status == nil
+	case *api.WorkerResponse:
+		isBulk = isLarge && (message.Secret != nil || message.Relay != nil) && message.Order == nil && message.OrderDelta == nil
+	}
+	if isBulk {
+		return priorityBulk
+	}
+	return priorityUrgent
+}
