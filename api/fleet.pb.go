@@ -31,8 +31,12 @@ type FleetRecord struct {
 	QueueSequence   uint64                 `protobuf:"varint,5,opt,name=queue_sequence,json=queueSequence,proto3" json:"queue_sequence,omitempty"`
 	// The token bucket of evictions, in thousandths of a worker.
 	EvictionCredit int64 `protobuf:"varint,6,opt,name=eviction_credit,json=evictionCredit,proto3" json:"eviction_credit,omitempty"`
-	// The number of further blocks that count as busy if no command arrives.
+	// At feature level 1: the number of further blocks that count as busy if no command arrives.
 	BusyBlocks uint32 `protobuf:"varint,7,opt,name=busy_blocks,json=busyBlocks,proto3" json:"busy_blocks,omitempty"`
+	// The time until which blocks count as busy if no command arrives.
+	BusyUntilClockMs int64 `protobuf:"varint,8,opt,name=busy_until_clock_ms,json=busyUntilClockMs,proto3" json:"busy_until_clock_ms,omitempty"`
+	// The highest version that a removed service had.
+	RemovedServiceVersion uint64 `protobuf:"varint,9,opt,name=removed_service_version,json=removedServiceVersion,proto3" json:"removed_service_version,omitempty"`
 	// The recovery from the last shared outage: when it began, the time before which no worker is evicted, and how far
 	// the return of a worker from that outage extends this time.
 	RecoveryStartClockMs int64 `protobuf:"varint,20,opt,name=recovery_start_clock_ms,json=recoveryStartClockMs,proto3" json:"recovery_start_clock_ms,omitempty"`
@@ -123,6 +127,20 @@ func (x *FleetRecord) GetBusyBlocks() uint32 {
 	return 0
 }
 
+func (x *FleetRecord) GetBusyUntilClockMs() int64 {
+	if x != nil {
+		return x.BusyUntilClockMs
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetRemovedServiceVersion() uint64 {
+	if x != nil {
+		return x.RemovedServiceVersion
+	}
+	return 0
+}
+
 func (x *FleetRecord) GetRecoveryStartClockMs() int64 {
 	if x != nil {
 		return x.RecoveryStartClockMs
@@ -164,9 +182,11 @@ type WorkerRecord struct {
 	ReviewCause *Cause `protobuf:"bytes,7,opt,name=review_cause,json=reviewCause,proto3" json:"review_cause,omitempty"`
 	Relabeled   bool   `protobuf:"varint,8,opt,name=relabeled,proto3" json:"relabeled,omitempty"`
 	// The orchestration time from which a down worker may be evicted.
-	EvictionClockMs   int64 `protobuf:"varint,9,opt,name=eviction_clock_ms,json=evictionClockMs,proto3" json:"eviction_clock_ms,omitempty"`
-	LacksLease        bool  `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
-	HasDuplicateAgent bool  `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
+	EvictionClockMs int64 `protobuf:"varint,9,opt,name=eviction_clock_ms,json=evictionClockMs,proto3" json:"eviction_clock_ms,omitempty"`
+	// Set while the worker is draining. It is the cause of the stops of its global tasks.
+	DrainCause        *Cause `protobuf:"bytes,10,opt,name=drain_cause,json=drainCause,proto3" json:"drain_cause,omitempty"`
+	LacksLease        bool   `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	HasDuplicateAgent bool   `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -262,6 +282,13 @@ func (x *WorkerRecord) GetEvictionClockMs() int64 {
 		return x.EvictionClockMs
 	}
 	return 0
+}
+
+func (x *WorkerRecord) GetDrainCause() *Cause {
+	if x != nil {
+		return x.DrainCause
+	}
+	return nil
 }
 
 func (x *WorkerRecord) GetLacksLease() bool {
@@ -503,6 +530,8 @@ type SlotRecord struct {
 	Rollout       uint32                 `protobuf:"varint,7,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Cause         *Cause                 `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
 	Restart       *RestartRecord         `protobuf:"bytes,9,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The revision of the slot's current or next task.
+	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +629,13 @@ func (x *SlotRecord) GetRestart() *RestartRecord {
 	return nil
 }
 
+func (x *SlotRecord) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // RestartRecord is the history of a slot's exits.
 type RestartRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -608,8 +644,12 @@ type RestartRecord struct {
 	WindowAttempts   uint32                 `protobuf:"varint,3,opt,name=window_attempts,json=windowAttempts,proto3" json:"window_attempts,omitempty"`
 	ConsecutiveExits uint32                 `protobuf:"varint,4,opt,name=consecutive_exits,json=consecutiveExits,proto3" json:"consecutive_exits,omitempty"`
 	ExitRollout      uint32                 `protobuf:"varint,5,opt,name=exit_rollout,json=exitRollout,proto3" json:"exit_rollout,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The newest exit had a code other than 0.
+	Failed bool `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The indexes of the workers of the newest consecutive failures, oldest first.
+	FailedWorkers []uint32 `protobuf:"varint,7,rep,packed,name=failed_workers,json=failedWorkers,proto3" json:"failed_workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestartRecord) Reset() {
@@ -677,6 +717,20 @@ func (x *RestartRecord) GetExitRollout() uint32 {
 	return 0
 }
 
+func (x *RestartRecord) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *RestartRecord) GetFailedWorkers() []uint32 {
+	if x != nil {
+		return x.FailedWorkers
+	}
+	return nil
+}
+
 // ServiceRecord is the progress of a service. A record with only an ID is a deletion.
 type ServiceRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -692,10 +746,17 @@ type ServiceRecord struct {
 	Resizes       []*ResizeRecord        `protobuf:"bytes,10,rep,name=resizes,proto3" json:"resizes,omitempty"`
 	Rollout       *RolloutRecord         `protobuf:"bytes,11,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// The scan over slots of a rebalance, or over workers for a global service.
-	Scan          *ScanRecord `protobuf:"bytes,12,opt,name=scan,proto3" json:"scan,omitempty"`
-	LastFailure   string      `protobuf:"bytes,13,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scan        *ScanRecord `protobuf:"bytes,12,opt,name=scan,proto3" json:"scan,omitempty"`
+	LastFailure string      `protobuf:"bytes,13,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	// The current task spec has worked.
+	Proven bool `protobuf:"varint,14,opt,name=proven,proto3" json:"proven,omitempty"`
+	// The replica count that a rollback of the unfinished update restores.
+	FallbackReplicas *uint32 `protobuf:"varint,15,opt,name=fallback_replicas,json=fallbackReplicas,proto3,oneof" json:"fallback_replicas,omitempty"`
+	// The severity of the newest event about a task failure, and the time until which it suppresses events that are no more severe.
+	FailureEventSeverity      uint32 `protobuf:"varint,16,opt,name=failure_event_severity,json=failureEventSeverity,proto3" json:"failure_event_severity,omitempty"`
+	FailureEventExpiryClockMs int64  `protobuf:"varint,17,opt,name=failure_event_expiry_clock_ms,json=failureEventExpiryClockMs,proto3" json:"failure_event_expiry_clock_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -819,6 +880,34 @@ func (x *ServiceRecord) GetLastFailure() string {
 	return ""
 }
 
+func (x *ServiceRecord) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
+func (x *ServiceRecord) GetFallbackReplicas() uint32 {
+	if x != nil && x.FallbackReplicas != nil {
+		return *x.FallbackReplicas
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFailureEventSeverity() uint32 {
+	if x != nil {
+		return x.FailureEventSeverity
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFailureEventExpiryClockMs() int64 {
+	if x != nil {
+		return x.FailureEventExpiryClockMs
+	}
+	return 0
+}
+
 // ResizeRecord attributes the slots added or removed until their number reaches target.
 type ResizeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -886,8 +975,12 @@ type RolloutRecord struct {
 	Cause            *Cause                 `protobuf:"bytes,9,opt,name=cause,proto3" json:"cause,omitempty"`
 	Message          string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	PlacementChanged bool                   `protobuf:"varint,11,opt,name=placement_changed,json=placementChanged,proto3" json:"placement_changed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of slots up to which new ones get the rollout's revision.
+	Replicas uint32 `protobuf:"varint,12,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// A task of one of the rollout's batches has become ready.
+	HasReadyTask  bool `protobuf:"varint,13,opt,name=has_ready_task,json=hasReadyTask,proto3" json:"has_ready_task,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RolloutRecord) Reset() {
@@ -997,6 +1090,20 @@ func (x *RolloutRecord) GetPlacementChanged() bool {
 	return false
 }
 
+func (x *RolloutRecord) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *RolloutRecord) GetHasReadyTask() bool {
+	if x != nil {
+		return x.HasReadyTask
+	}
+	return false
+}
+
 // ScanRecord is the position of a scan that spans blocks.
 type ScanRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1083,6 +1190,8 @@ type ServiceHistoryRecord struct {
 	Fallback *Revision `protobuf:"bytes,2,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// The newest tasks that exited by themselves, oldest first.
 	Exits []*TaskInfo `protobuf:"bytes,3,rep,name=exits,proto3" json:"exits,omitempty"`
+	// The earlier revisions that slots may still have, oldest first.
+	Retained []*Revision `protobuf:"bytes,4,rep,name=retained,proto3" json:"retained,omitempty"`
 	// The newest tasks that exited after they were told to stop, oldest first, and their slots.
 	StoppedTaskIds   []uint64 `protobuf:"varint,20,rep,packed,name=stopped_task_ids,json=stoppedTaskIds,proto3" json:"stopped_task_ids,omitempty"`
 	StoppedTaskSlots []uint32 `protobuf:"varint,21,rep,packed,name=stopped_task_slots,json=stoppedTaskSlots,proto3" json:"stopped_task_slots,omitempty"`
@@ -1141,6 +1250,13 @@ func (x *ServiceHistoryRecord) GetExits() []*TaskInfo {
 	return nil
 }
 
+func (x *ServiceHistoryRecord) GetRetained() []*Revision {
+	if x != nil {
+		return x.Retained
+	}
+	return nil
+}
+
 func (x *ServiceHistoryRecord) GetStoppedTaskIds() []uint64 {
 	if x != nil {
 		return x.StoppedTaskIds
@@ -1161,7 +1277,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\vfleet.proto\x12\n" +
 	"quorate.v1\x1a\vquery.proto\x1a\n" +
-	"spec.proto\"\xbd\x03\n" +
+	"spec.proto\"\xa4\x04\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1170,11 +1286,13 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0equeue_sequence\x18\x05 \x01(\x04R\rqueueSequence\x12'\n" +
 	"\x0feviction_credit\x18\x06 \x01(\x03R\x0eevictionCredit\x12\x1f\n" +
 	"\vbusy_blocks\x18\a \x01(\rR\n" +
-	"busyBlocks\x125\n" +
+	"busyBlocks\x12-\n" +
+	"\x13busy_until_clock_ms\x18\b \x01(\x03R\x10busyUntilClockMs\x126\n" +
+	"\x17removed_service_version\x18\t \x01(\x04R\x15removedServiceVersion\x125\n" +
 	"\x17recovery_start_clock_ms\x18\x14 \x01(\x03R\x14recoveryStartClockMs\x121\n" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
-	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\"\xb4\x03\n" +
+	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\"\xe8\x03\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1184,7 +1302,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0echange_counter\x18\x06 \x01(\x04R\rchangeCounter\x124\n" +
 	"\freview_cause\x18\a \x01(\v2\x11.quorate.v1.CauseR\vreviewCause\x12\x1c\n" +
 	"\trelabeled\x18\b \x01(\bR\trelabeled\x12*\n" +
-	"\x11eviction_clock_ms\x18\t \x01(\x03R\x0fevictionClockMs\x12\x1f\n" +
+	"\x11eviction_clock_ms\x18\t \x01(\x03R\x0fevictionClockMs\x122\n" +
+	"\vdrain_cause\x18\n" +
+	" \x01(\v2\x11.quorate.v1.CauseR\n" +
+	"drainCause\x12\x1f\n" +
 	"\vlacks_lease\x18\x14 \x01(\bR\n" +
 	"lacksLease\x12.\n" +
 	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\"_\n" +
@@ -1209,7 +1330,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x19removed_at_change_counter\x18\v \x01(\x04R\x16removedAtChangeCounter\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12(\n" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
-	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xa9\x02\n" +
+	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xc5\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1221,14 +1342,18 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06moving\x18\x06 \x01(\bR\x06moving\x12\x18\n" +
 	"\arollout\x18\a \x01(\rR\arollout\x12'\n" +
 	"\x05cause\x18\b \x01(\v2\x11.quorate.v1.CauseR\x05cause\x123\n" +
-	"\arestart\x18\t \x01(\v2\x19.quorate.v1.RestartRecordR\arestart\"\xd2\x01\n" +
+	"\arestart\x18\t \x01(\v2\x19.quorate.v1.RestartRecordR\arestart\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\"\x91\x02\n" +
 	"\rRestartRecord\x12 \n" +
 	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
 	"dueClockMs\x12&\n" +
 	"\x0fwindow_clock_ms\x18\x02 \x01(\x03R\rwindowClockMs\x12'\n" +
 	"\x0fwindow_attempts\x18\x03 \x01(\rR\x0ewindowAttempts\x12+\n" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
-	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\"\xd4\x03\n" +
+	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
+	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xac\x05\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1243,10 +1368,15 @@ const file_fleet_proto_rawDesc = "" +
 	" \x03(\v2\x18.quorate.v1.ResizeRecordR\aresizes\x123\n" +
 	"\arollout\x18\v \x01(\v2\x19.quorate.v1.RolloutRecordR\arollout\x12*\n" +
 	"\x04scan\x18\f \x01(\v2\x16.quorate.v1.ScanRecordR\x04scan\x12!\n" +
-	"\flast_failure\x18\r \x01(\tR\vlastFailure\"O\n" +
+	"\flast_failure\x18\r \x01(\tR\vlastFailure\x12\x16\n" +
+	"\x06proven\x18\x0e \x01(\bR\x06proven\x120\n" +
+	"\x11fallback_replicas\x18\x0f \x01(\rH\x00R\x10fallbackReplicas\x88\x01\x01\x124\n" +
+	"\x16failure_event_severity\x18\x10 \x01(\rR\x14failureEventSeverity\x12@\n" +
+	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMsB\x14\n" +
+	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
-	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x8d\x03\n" +
+	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xcf\x03\n" +
 	"\rRolloutRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quorate.v1.RolloutStateR\x05state\x12\x14\n" +
@@ -1259,18 +1389,21 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05cause\x18\t \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\n" +
 	" \x01(\tR\amessage\x12+\n" +
-	"\x11placement_changed\x18\v \x01(\bR\x10placementChanged\"\xb6\x01\n" +
+	"\x11placement_changed\x18\v \x01(\bR\x10placementChanged\x12\x1a\n" +
+	"\breplicas\x18\f \x01(\rR\breplicas\x12$\n" +
+	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\"\xb6\x01\n" +
 	"\n" +
 	"ScanRecord\x12'\n" +
 	"\x05cause\x18\x01 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\rR\x06cursor\x12)\n" +
 	"\x10remaining_passes\x18\x03 \x01(\rR\x0fremainingPasses\x12\x14\n" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12&\n" +
-	"\x0fresume_clock_ms\x18\x05 \x01(\x03R\rresumeClockMs\"\x80\x02\n" +
+	"\x0fresume_clock_ms\x18\x05 \x01(\x03R\rresumeClockMs\"\xb2\x02\n" +
 	"\x14ServiceHistoryRecord\x122\n" +
 	"\trevisions\x18\x01 \x03(\v2\x14.quorate.v1.RevisionR\trevisions\x120\n" +
 	"\bfallback\x18\x02 \x01(\v2\x14.quorate.v1.RevisionR\bfallback\x12*\n" +
-	"\x05exits\x18\x03 \x03(\v2\x14.quorate.v1.TaskInfoR\x05exits\x12(\n" +
+	"\x05exits\x18\x03 \x03(\v2\x14.quorate.v1.TaskInfoR\x05exits\x120\n" +
+	"\bretained\x18\x04 \x03(\v2\x14.quorate.v1.RevisionR\bretained\x12(\n" +
 	"\x10stopped_task_ids\x18\x14 \x03(\x04R\x0estoppedTaskIds\x12,\n" +
 	"\x12stopped_task_slots\x18\x15 \x03(\rR\x10stoppedTaskSlotsB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
@@ -1310,25 +1443,27 @@ var file_fleet_proto_depIdxs = []int32{
 	11, // 0: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
 	12, // 1: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
 	13, // 2: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	2,  // 3: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	13, // 4: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	13, // 5: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	5,  // 6: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	7,  // 7: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	8,  // 8: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	9,  // 9: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	13, // 10: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	14, // 11: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	13, // 12: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	13, // 13: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	15, // 14: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	15, // 15: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	16, // 16: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 3: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	2,  // 4: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	13, // 5: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	13, // 6: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	5,  // 7: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	7,  // 8: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	8,  // 9: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	9,  // 10: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	13, // 11: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	14, // 12: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	13, // 13: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	13, // 14: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	15, // 15: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	15, // 16: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	16, // 17: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	15, // 18: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -1338,6 +1473,7 @@ func file_fleet_proto_init() {
 	}
 	file_query_proto_init()
 	file_spec_proto_init()
+	file_fleet_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -31,6 +31,8 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.QueueSequence = m.QueueSequence
 	r.EvictionCredit = m.EvictionCredit
 	r.BusyBlocks = m.BusyBlocks
+	r.BusyUntilClockMs = m.BusyUntilClockMs
+	r.RemovedServiceVersion = m.RemovedServiceVersion
 	r.RecoveryStartClockMs = m.RecoveryStartClockMs
 	r.RecoveryEndClockMs = m.RecoveryEndClockMs
 	r.RecoveryGraceMs = m.RecoveryGraceMs
@@ -60,6 +62,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.ReviewCause = m.ReviewCause.CloneVT()
 	r.Relabeled = m.Relabeled
 	r.EvictionClockMs = m.EvictionClockMs
+	r.DrainCause = m.DrainCause.CloneVT()
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
 	if len(m.unknownFields) > 0 {
@@ -144,6 +147,7 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Rollout = m.Rollout
 	r.Cause = m.Cause.CloneVT()
 	r.Restart = m.Restart.CloneVT()
+	r.Revision = m.Revision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -165,6 +169,12 @@ func (m *RestartRecord) CloneVT() *RestartRecord {
 	r.WindowAttempts = m.WindowAttempts
 	r.ConsecutiveExits = m.ConsecutiveExits
 	r.ExitRollout = m.ExitRollout
+	r.Failed = m.Failed
+	if rhs := m.FailedWorkers; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FailedWorkers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -193,12 +203,19 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 	r.Rollout = m.Rollout.CloneVT()
 	r.Scan = m.Scan.CloneVT()
 	r.LastFailure = m.LastFailure
+	r.Proven = m.Proven
+	r.FailureEventSeverity = m.FailureEventSeverity
+	r.FailureEventExpiryClockMs = m.FailureEventExpiryClockMs
 	if rhs := m.Resizes; rhs != nil {
 		tmpContainer := make([]*ResizeRecord, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Resizes = tmpContainer
+	}
+	if rhs := m.FallbackReplicas; rhs != nil {
+		tmpVal := *rhs
+		r.FallbackReplicas = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -245,6 +262,8 @@ func (m *RolloutRecord) CloneVT() *RolloutRecord {
 	r.Cause = m.Cause.CloneVT()
 	r.Message = m.Message
 	r.PlacementChanged = m.PlacementChanged
+	r.Replicas = m.Replicas
+	r.HasReadyTask = m.HasReadyTask
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -297,6 +316,13 @@ func (m *ServiceHistoryRecord) CloneVT() *ServiceHistoryRecord {
 		}
 		r.Exits = tmpContainer
 	}
+	if rhs := m.Retained; rhs != nil {
+		tmpContainer := make([]*Revision, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Retained = tmpContainer
+	}
 	if rhs := m.StoppedTaskIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -343,6 +369,12 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.BusyBlocks != that.BusyBlocks {
+		return false
+	}
+	if this.BusyUntilClockMs != that.BusyUntilClockMs {
+		return false
+	}
+	if this.RemovedServiceVersion != that.RemovedServiceVersion {
 		return false
 	}
 	if this.RecoveryStartClockMs != that.RecoveryStartClockMs {
@@ -398,6 +430,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if this.EvictionClockMs != that.EvictionClockMs {
+		return false
+	}
+	if !this.DrainCause.EqualVT(that.DrainCause) {
 		return false
 	}
 	if this.LacksLease != that.LacksLease {
@@ -532,6 +567,9 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	if !this.Restart.EqualVT(that.Restart) {
 		return false
 	}
+	if this.Revision != that.Revision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -562,6 +600,18 @@ func (this *RestartRecord) EqualVT(that *RestartRecord) bool {
 	}
 	if this.ExitRollout != that.ExitRollout {
 		return false
+	}
+	if this.Failed != that.Failed {
+		return false
+	}
+	if len(this.FailedWorkers) != len(that.FailedWorkers) {
+		return false
+	}
+	for i, vx := range this.FailedWorkers {
+		vy := that.FailedWorkers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -630,6 +680,18 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 		return false
 	}
 	if this.LastFailure != that.LastFailure {
+		return false
+	}
+	if this.Proven != that.Proven {
+		return false
+	}
+	if p, q := this.FallbackReplicas, that.FallbackReplicas; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.FailureEventSeverity != that.FailureEventSeverity {
+		return false
+	}
+	if this.FailureEventExpiryClockMs != that.FailureEventExpiryClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -701,6 +763,12 @@ func (this *RolloutRecord) EqualVT(that *RolloutRecord) bool {
 		return false
 	}
 	if this.PlacementChanged != that.PlacementChanged {
+		return false
+	}
+	if this.Replicas != that.Replicas {
+		return false
+	}
+	if this.HasReadyTask != that.HasReadyTask {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -781,6 +849,23 @@ func (this *ServiceHistoryRecord) EqualVT(that *ServiceHistoryRecord) bool {
 			}
 			if q == nil {
 				q = &TaskInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Retained) != len(that.Retained) {
+		return false
+	}
+	for i, vx := range this.Retained {
+		vy := that.Retained[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Revision{}
+			}
+			if q == nil {
+				q = &Revision{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -873,6 +958,16 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.RemovedServiceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedServiceVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.BusyUntilClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUntilClockMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.BusyBlocks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyBlocks))
 		i--
@@ -964,6 +1059,16 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.DrainCause != nil {
+		size, err := m.DrainCause.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.EvictionClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictionClockMs))
@@ -1255,6 +1360,11 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Restart != nil {
 		size, err := m.Restart.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1348,6 +1458,36 @@ func (m *RestartRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailedWorkers) > 0 {
+		var pksize2 int
+		for _, num := range m.FailedWorkers {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.FailedWorkers {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.Failed {
+		i--
+		if m.Failed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ExitRollout != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExitRollout))
 		i--
@@ -1405,6 +1545,35 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailureEventExpiryClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureEventExpiryClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.FailureEventSeverity != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureEventSeverity))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.FallbackReplicas != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FallbackReplicas))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.Proven {
+		i--
+		if m.Proven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.LastFailure) > 0 {
 		i -= len(m.LastFailure)
@@ -1580,6 +1749,21 @@ func (m *RolloutRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasReadyTask {
+		i--
+		if m.HasReadyTask {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Replicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.PlacementChanged {
 		i--
@@ -1798,6 +1982,18 @@ func (m *ServiceHistoryRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.Retained) > 0 {
+		for iNdEx := len(m.Retained) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Retained[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.Exits) > 0 {
 		for iNdEx := len(m.Exits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Exits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1862,6 +2058,12 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.BusyBlocks != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyBlocks))
 	}
+	if m.BusyUntilClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUntilClockMs))
+	}
+	if m.RemovedServiceVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedServiceVersion))
+	}
 	if m.RecoveryStartClockMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryStartClockMs))
 	}
@@ -1912,6 +2114,10 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	}
 	if m.EvictionClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvictionClockMs))
+	}
+	if m.DrainCause != nil {
+		l = m.DrainCause.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LacksLease {
 		n += 3
@@ -2034,6 +2240,9 @@ func (m *SlotRecord) SizeVT() (n int) {
 		l = m.Restart.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Revision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2058,6 +2267,16 @@ func (m *RestartRecord) SizeVT() (n int) {
 	}
 	if m.ExitRollout != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExitRollout))
+	}
+	if m.Failed {
+		n += 2
+	}
+	if len(m.FailedWorkers) > 0 {
+		l = 0
+		for _, e := range m.FailedWorkers {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2113,6 +2332,18 @@ func (m *ServiceRecord) SizeVT() (n int) {
 	l = len(m.LastFailure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Proven {
+		n += 2
+	}
+	if m.FallbackReplicas != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FallbackReplicas))
+	}
+	if m.FailureEventSeverity != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureEventSeverity))
+	}
+	if m.FailureEventExpiryClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureEventExpiryClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2176,6 +2407,12 @@ func (m *RolloutRecord) SizeVT() (n int) {
 	if m.PlacementChanged {
 		n += 2
 	}
+	if m.Replicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
+	}
+	if m.HasReadyTask {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2224,6 +2461,12 @@ func (m *ServiceHistoryRecord) SizeVT() (n int) {
 	}
 	if len(m.Exits) > 0 {
 		for _, e := range m.Exits {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Retained) > 0 {
+		for _, e := range m.Retained {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2404,6 +2647,44 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BusyBlocks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyUntilClockMs", wireType)
+			}
+			m.BusyUntilClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyUntilClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedServiceVersion", wireType)
+			}
+			m.RemovedServiceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedServiceVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2743,6 +3024,42 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainCause", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DrainCause == nil {
+				m.DrainCause = &Cause{}
+			}
+			if err := m.DrainCause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksLease", wireType)
@@ -3546,6 +3863,25 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3691,6 +4027,102 @@ func (m *RestartRecord) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Failed = bool(v != 0)
+		case 7:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FailedWorkers = append(m.FailedWorkers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FailedWorkers) == 0 {
+					m.FailedWorkers = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FailedWorkers = append(m.FailedWorkers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedWorkers", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4054,6 +4486,84 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Proven = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackReplicas", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FallbackReplicas = &v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureEventSeverity", wireType)
+			}
+			m.FailureEventSeverity = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureEventSeverity |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureEventExpiryClockMs", wireType)
+			}
+			m.FailureEventExpiryClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureEventExpiryClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4452,6 +4962,45 @@ func (m *RolloutRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlacementChanged = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+			m.Replicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReadyTask", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReadyTask = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4768,6 +5317,40 @@ func (m *ServiceHistoryRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Exits = append(m.Exits, &TaskInfo{})
 			if err := m.Exits[len(m.Exits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retained", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Retained = append(m.Retained, &Revision{})
+			if err := m.Retained[len(m.Retained)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -173,6 +173,56 @@ func (RolloutState) EnumDescriptor() ([]byte, []int) {
 	return file_query_proto_rawDescGZIP(), []int{1}
 }
 
+// RevisionOutcome says whether the tasks of a revision worked.
+type RevisionOutcome int32
+
+const (
+	RevisionOutcome_REVISION_OUTCOME_UNPROVEN  RevisionOutcome = 0
+	RevisionOutcome_REVISION_OUTCOME_SUCCEEDED RevisionOutcome = 1
+	RevisionOutcome_REVISION_OUTCOME_FAILED    RevisionOutcome = 2
+)
+
+// Enum value maps for RevisionOutcome.
+var (
+	RevisionOutcome_name = map[int32]string{
+		0: "REVISION_OUTCOME_UNPROVEN",
+		1: "REVISION_OUTCOME_SUCCEEDED",
+		2: "REVISION_OUTCOME_FAILED",
+	}
+	RevisionOutcome_value = map[string]int32{
+		"REVISION_OUTCOME_UNPROVEN":  0,
+		"REVISION_OUTCOME_SUCCEEDED": 1,
+		"REVISION_OUTCOME_FAILED":    2,
+	}
+)
+
+func (x RevisionOutcome) Enum() *RevisionOutcome {
+	p := new(RevisionOutcome)
+	*p = x
+	return p
+}
+
+func (x RevisionOutcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RevisionOutcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_query_proto_enumTypes[2].Descriptor()
+}
+
+func (RevisionOutcome) Type() protoreflect.EnumType {
+	return &file_query_proto_enumTypes[2]
+}
+
+func (x RevisionOutcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RevisionOutcome.Descriptor instead.
+func (RevisionOutcome) EnumDescriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{2}
+}
+
 // TaskState is the observed stage of a task.
 type TaskState int32
 
@@ -230,11 +280,11 @@ func (x TaskState) String() string {
 }
 
 func (TaskState) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[2].Descriptor()
+	return file_query_proto_enumTypes[3].Descriptor()
 }
 
 func (TaskState) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[2]
+	return &file_query_proto_enumTypes[3]
 }
 
 func (x TaskState) Number() protoreflect.EnumNumber {
@@ -243,7 +293,7 @@ func (x TaskState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TaskState.Descriptor instead.
 func (TaskState) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_query_proto_rawDescGZIP(), []int{3}
 }
 
 // CauseKind classifies why a task was started or stopped.
@@ -291,11 +341,11 @@ func (x CauseKind) String() string {
 }
 
 func (CauseKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[3].Descriptor()
+	return file_query_proto_enumTypes[4].Descriptor()
 }
 
 func (CauseKind) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[3]
+	return &file_query_proto_enumTypes[4]
 }
 
 func (x CauseKind) Number() protoreflect.EnumNumber {
@@ -304,7 +354,7 @@ func (x CauseKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CauseKind.Descriptor instead.
 func (CauseKind) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
 // Query is a read of the committed state.
@@ -326,6 +376,8 @@ type Query struct {
 	ServicePrefix string `protobuf:"bytes,11,opt,name=service_prefix,json=servicePrefix,proto3" json:"service_prefix,omitempty"`
 	// Also list the newest tasks of each service that exited after they were told to stop.
 	IncludeStoppedTasks bool `protobuf:"varint,20,opt,name=include_stopped_tasks,json=includeStoppedTasks,proto3" json:"include_stopped_tasks,omitempty"`
+	// With secret: selects the services whose default rollback target uses the secret, instead of their current spec.
+	MatchRollbackTarget bool `protobuf:"varint,12,opt,name=match_rollback_target,json=matchRollbackTarget,proto3" json:"match_rollback_target,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -440,6 +492,13 @@ func (x *Query) GetServicePrefix() string {
 func (x *Query) GetIncludeStoppedTasks() bool {
 	if x != nil {
 		return x.IncludeStoppedTasks
+	}
+	return false
+}
+
+func (x *Query) GetMatchRollbackTarget() bool {
+	if x != nil {
+		return x.MatchRollbackTarget
 	}
 	return false
 }
@@ -771,7 +830,15 @@ type FleetSummary struct {
 	// Replicas that fit on no worker.
 	PendingTasks uint64 `protobuf:"varint,7,opt,name=pending_tasks,json=pendingTasks,proto3" json:"pending_tasks,omitempty"`
 	// Queued reconciliation items, rollouts, drains and restarts that can still progress. 0 when the fleet has settled.
-	UnfinishedWork uint64 `protobuf:"varint,8,opt,name=unfinished_work,json=unfinishedWork,proto3" json:"unfinished_work,omitempty"`
+	UnfinishedWork  uint64 `protobuf:"varint,8,opt,name=unfinished_work,json=unfinishedWork,proto3" json:"unfinished_work,omitempty"`
+	DesiredTasks    uint64 `protobuf:"varint,9,opt,name=desired_tasks,json=desiredTasks,proto3" json:"desired_tasks,omitempty"`
+	RestartingTasks uint64 `protobuf:"varint,10,opt,name=restarting_tasks,json=restartingTasks,proto3" json:"restarting_tasks,omitempty"`
+	FailedTasks     uint64 `protobuf:"varint,11,opt,name=failed_tasks,json=failedTasks,proto3" json:"failed_tasks,omitempty"`
+	LostTasks       uint64 `protobuf:"varint,12,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
+	// Services with fewer running and completed tasks than desired ones.
+	DegradedServices uint64 `protobuf:"varint,13,opt,name=degraded_services,json=degradedServices,proto3" json:"degraded_services,omitempty"`
+	// Services whose update or rollback is paused.
+	PausedRollouts uint64 `protobuf:"varint,14,opt,name=paused_rollouts,json=pausedRollouts,proto3" json:"paused_rollouts,omitempty"`
 	// The workers with RUNTIME_CONTAINER.
 	ContainerWorkers uint64 `protobuf:"varint,15,opt,name=container_workers,json=containerWorkers,proto3" json:"container_workers,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -864,6 +931,48 @@ func (x *FleetSummary) GetUnfinishedWork() uint64 {
 	return 0
 }
 
+func (x *FleetSummary) GetDesiredTasks() uint64 {
+	if x != nil {
+		return x.DesiredTasks
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetRestartingTasks() uint64 {
+	if x != nil {
+		return x.RestartingTasks
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetFailedTasks() uint64 {
+	if x != nil {
+		return x.FailedTasks
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetLostTasks() uint64 {
+	if x != nil {
+		return x.LostTasks
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetDegradedServices() uint64 {
+	if x != nil {
+		return x.DegradedServices
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetPausedRollouts() uint64 {
+	if x != nil {
+		return x.PausedRollouts
+	}
+	return 0
+}
+
 func (x *FleetSummary) GetContainerWorkers() uint64 {
 	if x != nil {
 		return x.ContainerWorkers
@@ -938,7 +1047,7 @@ type ServiceInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With the current replica count.
 	Spec *ServiceSpec `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	// Rises with every command that changes the spec, and never with rollout progress.
+	// Rises with every change of the spec or the replica count. No two services of one name ever share a version.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Rises with every change of the spec other than the replica count.
 	Revision     uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -954,11 +1063,22 @@ type ServiceInfo struct {
 	RolloutState   RolloutState `protobuf:"varint,11,opt,name=rollout_state,json=rolloutState,proto3,enum=quorate.v1.RolloutState" json:"rollout_state,omitempty"`
 	RolloutMessage string       `protobuf:"bytes,12,opt,name=rollout_message,json=rolloutMessage,proto3" json:"rollout_message,omitempty"`
 	Revisions      []*Revision  `protobuf:"bytes,13,rep,name=revisions,proto3" json:"revisions,omitempty"`
-	StoppingTasks  uint32       `protobuf:"varint,14,opt,name=stopping_tasks,json=stoppingTasks,proto3" json:"stopping_tasks,omitempty"`
+	// Told to stop, on a worker that is up.
+	StoppingTasks uint32 `protobuf:"varint,14,opt,name=stopping_tasks,json=stoppingTasks,proto3" json:"stopping_tasks,omitempty"`
 	// The cause of the newest task failure of this revision.
 	LastFailure string `protobuf:"bytes,15,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	// A rebalance has not ended, or a task is being moved.
-	Rebalancing   bool `protobuf:"varint,16,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	Rebalancing bool `protobuf:"varint,16,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	// Replicas whose task exited with code 0, and is not restarted.
+	CompletedTasks uint32 `protobuf:"varint,30,opt,name=completed_tasks,json=completedTasks,proto3" json:"completed_tasks,omitempty"`
+	// Replicas whose task failed, and is not restarted.
+	FailedTasks uint32 `protobuf:"varint,31,opt,name=failed_tasks,json=failedTasks,proto3" json:"failed_tasks,omitempty"`
+	// Replicas whose task exited, and that wait for the restart delay.
+	RestartingTasks uint32 `protobuf:"varint,32,opt,name=restarting_tasks,json=restartingTasks,proto3" json:"restarting_tasks,omitempty"`
+	// Assigned to a worker that is up, and not running yet.
+	StartingTasks uint32 `protobuf:"varint,33,opt,name=starting_tasks,json=startingTasks,proto3" json:"starting_tasks,omitempty"`
+	// Assigned or stopping, on a worker that is down.
+	LostTasks     uint32 `protobuf:"varint,34,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,12 +1225,49 @@ func (x *ServiceInfo) GetRebalancing() bool {
 	return false
 }
 
+func (x *ServiceInfo) GetCompletedTasks() uint32 {
+	if x != nil {
+		return x.CompletedTasks
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetFailedTasks() uint32 {
+	if x != nil {
+		return x.FailedTasks
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetRestartingTasks() uint32 {
+	if x != nil {
+		return x.RestartingTasks
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetStartingTasks() uint32 {
+	if x != nil {
+		return x.StartingTasks
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetLostTasks() uint32 {
+	if x != nil {
+		return x.LostTasks
+	}
+	return 0
+}
+
 // Revision is an earlier spec of a service.
 type Revision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Spec          *ServiceSpec           `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	CreatedAtMs   int64                  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Revision    uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Spec        *ServiceSpec           `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	CreatedAtMs int64                  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	// Set when a later revision replaces this one. From feature level 2.
+	Outcome       RevisionOutcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=quorate.v1.RevisionOutcome" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1321,13 @@ func (x *Revision) GetCreatedAtMs() int64 {
 		return x.CreatedAtMs
 	}
 	return 0
+}
+
+func (x *Revision) GetOutcome() RevisionOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return RevisionOutcome_REVISION_OUTCOME_UNPROVEN
 }
 
 // Cause is the command or event behind a task change.
@@ -1867,7 +2031,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\x81\x03\n" +
+	"spec.proto\"\xb5\x03\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -1885,7 +2049,8 @@ const file_query_proto_rawDesc = "" +
 	"page_token\x18\n" +
 	" \x01(\fR\tpageToken\x12%\n" +
 	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\x122\n" +
-	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\"\xa4\x05\n" +
+	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\x122\n" +
+	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\"\xa4\x05\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -1915,7 +2080,7 @@ const file_query_proto_rawDesc = "" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xd5\x02\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xbd\x04\n" +
 	"\fFleetSummary\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\x04R\bservices\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\x04R\aworkers\x12!\n" +
@@ -1924,12 +2089,20 @@ const file_query_proto_rawDesc = "" +
 	"\x0estarting_tasks\x18\x05 \x01(\x04R\rstartingTasks\x12%\n" +
 	"\x0estopping_tasks\x18\x06 \x01(\x04R\rstoppingTasks\x12#\n" +
 	"\rpending_tasks\x18\a \x01(\x04R\fpendingTasks\x12'\n" +
-	"\x0funfinished_work\x18\b \x01(\x04R\x0eunfinishedWork\x12+\n" +
+	"\x0funfinished_work\x18\b \x01(\x04R\x0eunfinishedWork\x12#\n" +
+	"\rdesired_tasks\x18\t \x01(\x04R\fdesiredTasks\x12)\n" +
+	"\x10restarting_tasks\x18\n" +
+	" \x01(\x04R\x0frestartingTasks\x12!\n" +
+	"\ffailed_tasks\x18\v \x01(\x04R\vfailedTasks\x12\x1d\n" +
+	"\n" +
+	"lost_tasks\x18\f \x01(\x04R\tlostTasks\x12+\n" +
+	"\x11degraded_services\x18\r \x01(\x04R\x10degradedServices\x12'\n" +
+	"\x0fpaused_rollouts\x18\x0e \x01(\x04R\x0epausedRollouts\x12+\n" +
 	"\x11container_workers\x18\x0f \x01(\x04R\x10containerWorkers\"\x95\x01\n" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xfb\x04\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xb8\x06\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1947,11 +2120,18 @@ const file_query_proto_rawDesc = "" +
 	"\trevisions\x18\r \x03(\v2\x14.quorate.v1.RevisionR\trevisions\x12%\n" +
 	"\x0estopping_tasks\x18\x0e \x01(\rR\rstoppingTasks\x12!\n" +
 	"\flast_failure\x18\x0f \x01(\tR\vlastFailure\x12 \n" +
-	"\vrebalancing\x18\x10 \x01(\bR\vrebalancing\"w\n" +
+	"\vrebalancing\x18\x10 \x01(\bR\vrebalancing\x12'\n" +
+	"\x0fcompleted_tasks\x18\x1e \x01(\rR\x0ecompletedTasks\x12!\n" +
+	"\ffailed_tasks\x18\x1f \x01(\rR\vfailedTasks\x12)\n" +
+	"\x10restarting_tasks\x18  \x01(\rR\x0frestartingTasks\x12%\n" +
+	"\x0estarting_tasks\x18! \x01(\rR\rstartingTasks\x12\x1d\n" +
+	"\n" +
+	"lost_tasks\x18\" \x01(\rR\tlostTasks\"\xae\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
-	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\"i\n" +
+	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x125\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\"i\n" +
 	"\x05Cause\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -2041,7 +2221,11 @@ const file_query_proto_rawDesc = "" +
 	"\x17ROLLOUT_STATE_COMPLETED\x10\x03\x12\x1e\n" +
 	"\x1aROLLOUT_STATE_ROLLING_BACK\x10\x04\x12!\n" +
 	"\x1dROLLOUT_STATE_ROLLBACK_PAUSED\x10\x05\x12\x1d\n" +
-	"\x19ROLLOUT_STATE_ROLLED_BACK\x10\x06*\x80\x02\n" +
+	"\x19ROLLOUT_STATE_ROLLED_BACK\x10\x06*m\n" +
+	"\x0fRevisionOutcome\x12\x1d\n" +
+	"\x19REVISION_OUTCOME_UNPROVEN\x10\x00\x12\x1e\n" +
+	"\x1aREVISION_OUTCOME_SUCCEEDED\x10\x01\x12\x1b\n" +
+	"\x17REVISION_OUTCOME_FAILED\x10\x02*\x80\x02\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_STATE_PENDING\x10\x01\x12\x17\n" +
@@ -2073,81 +2257,83 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_query_proto_goTypes = []any{
 	(QueryKind)(0),            // 0: quorate.v1.QueryKind
 	(RolloutState)(0),         // 1: quorate.v1.RolloutState
-	(TaskState)(0),            // 2: quorate.v1.TaskState
-	(CauseKind)(0),            // 3: quorate.v1.CauseKind
-	(*Query)(nil),             // 4: quorate.v1.Query
-	(*QueryResult)(nil),       // 5: quorate.v1.QueryResult
-	(*ClusterInfo)(nil),       // 6: quorate.v1.ClusterInfo
-	(*ReporterInfo)(nil),      // 7: quorate.v1.ReporterInfo
-	(*FleetSummary)(nil),      // 8: quorate.v1.FleetSummary
-	(*Replacement)(nil),       // 9: quorate.v1.Replacement
-	(*ServiceInfo)(nil),       // 10: quorate.v1.ServiceInfo
-	(*Revision)(nil),          // 11: quorate.v1.Revision
-	(*Cause)(nil),             // 12: quorate.v1.Cause
-	(*TaskInfo)(nil),          // 13: quorate.v1.TaskInfo
-	(*WorkerInfo)(nil),        // 14: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),        // 15: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil), // 16: quorate.v1.SecretVersionInfo
-	(*Event)(nil),             // 17: quorate.v1.Event
-	(*Endpoint)(nil),          // 18: quorate.v1.Endpoint
-	(ResultCode)(0),           // 19: quorate.v1.ResultCode
-	(*Operator)(nil),          // 20: quorate.v1.Operator
-	(*JoinToken)(nil),         // 21: quorate.v1.JoinToken
-	(*Result)(nil),            // 22: quorate.v1.Result
-	(*Grant)(nil),             // 23: quorate.v1.Grant
-	(*ManagerSet)(nil),        // 24: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 25: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 26: quorate.v1.ServiceSpec
-	(Runtime)(0),              // 27: quorate.v1.Runtime
-	(*WorkerSpec)(nil),        // 28: quorate.v1.WorkerSpec
-	(Availability)(0),         // 29: quorate.v1.Availability
-	(*Label)(nil),             // 30: quorate.v1.Label
-	(*Port)(nil),              // 31: quorate.v1.Port
+	(RevisionOutcome)(0),      // 2: quorate.v1.RevisionOutcome
+	(TaskState)(0),            // 3: quorate.v1.TaskState
+	(CauseKind)(0),            // 4: quorate.v1.CauseKind
+	(*Query)(nil),             // 5: quorate.v1.Query
+	(*QueryResult)(nil),       // 6: quorate.v1.QueryResult
+	(*ClusterInfo)(nil),       // 7: quorate.v1.ClusterInfo
+	(*ReporterInfo)(nil),      // 8: quorate.v1.ReporterInfo
+	(*FleetSummary)(nil),      // 9: quorate.v1.FleetSummary
+	(*Replacement)(nil),       // 10: quorate.v1.Replacement
+	(*ServiceInfo)(nil),       // 11: quorate.v1.ServiceInfo
+	(*Revision)(nil),          // 12: quorate.v1.Revision
+	(*Cause)(nil),             // 13: quorate.v1.Cause
+	(*TaskInfo)(nil),          // 14: quorate.v1.TaskInfo
+	(*WorkerInfo)(nil),        // 15: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),        // 16: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil), // 17: quorate.v1.SecretVersionInfo
+	(*Event)(nil),             // 18: quorate.v1.Event
+	(*Endpoint)(nil),          // 19: quorate.v1.Endpoint
+	(ResultCode)(0),           // 20: quorate.v1.ResultCode
+	(*Operator)(nil),          // 21: quorate.v1.Operator
+	(*JoinToken)(nil),         // 22: quorate.v1.JoinToken
+	(*Result)(nil),            // 23: quorate.v1.Result
+	(*Grant)(nil),             // 24: quorate.v1.Grant
+	(*ManagerSet)(nil),        // 25: quorate.v1.ManagerSet
+	(*Manager)(nil),           // 26: quorate.v1.Manager
+	(*ServiceSpec)(nil),       // 27: quorate.v1.ServiceSpec
+	(Runtime)(0),              // 28: quorate.v1.Runtime
+	(*WorkerSpec)(nil),        // 29: quorate.v1.WorkerSpec
+	(Availability)(0),         // 30: quorate.v1.Availability
+	(*Label)(nil),             // 31: quorate.v1.Label
+	(*Port)(nil),              // 32: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
-	19, // 1: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
-	6,  // 2: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
-	10, // 3: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
-	13, // 4: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	14, // 5: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	20, // 6: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	21, // 7: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	15, // 8: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	17, // 9: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	22, // 10: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	18, // 11: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	23, // 12: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	24, // 13: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	9,  // 14: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	7,  // 15: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	8,  // 16: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	25, // 17: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	24, // 18: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	26, // 19: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	20, // 1: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	7,  // 2: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
+	11, // 3: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
+	14, // 4: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
+	15, // 5: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	21, // 6: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	22, // 7: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	16, // 8: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	18, // 9: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	23, // 10: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	19, // 11: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	24, // 12: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	25, // 13: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	10, // 14: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	8,  // 15: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	9,  // 16: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	26, // 17: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	25, // 18: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	27, // 19: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
 	1,  // 20: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	11, // 21: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	26, // 22: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	3,  // 23: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	2,  // 24: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	12, // 25: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	27, // 26: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	28, // 27: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	29, // 28: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	30, // 29: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	16, // 30: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	19, // 31: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	31, // 32: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 21: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	27, // 22: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 23: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 24: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 25: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	13, // 26: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	28, // 27: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	29, // 28: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	30, // 29: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	31, // 30: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	17, // 31: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	20, // 32: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	32, // 33: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2163,7 +2349,7 @@ func file_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -34,6 +34,7 @@ func (m *Query) CloneVT() *Query {
 	r.OmitTasks = m.OmitTasks
 	r.ServicePrefix = m.ServicePrefix
 	r.IncludeStoppedTasks = m.IncludeStoppedTasks
+	r.MatchRollbackTarget = m.MatchRollbackTarget
 	if rhs := m.CommandId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -209,6 +210,12 @@ func (m *FleetSummary) CloneVT() *FleetSummary {
 	r.StoppingTasks = m.StoppingTasks
 	r.PendingTasks = m.PendingTasks
 	r.UnfinishedWork = m.UnfinishedWork
+	r.DesiredTasks = m.DesiredTasks
+	r.RestartingTasks = m.RestartingTasks
+	r.FailedTasks = m.FailedTasks
+	r.LostTasks = m.LostTasks
+	r.DegradedServices = m.DegradedServices
+	r.PausedRollouts = m.PausedRollouts
 	r.ContainerWorkers = m.ContainerWorkers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -260,6 +267,11 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.StoppingTasks = m.StoppingTasks
 	r.LastFailure = m.LastFailure
 	r.Rebalancing = m.Rebalancing
+	r.CompletedTasks = m.CompletedTasks
+	r.FailedTasks = m.FailedTasks
+	r.RestartingTasks = m.RestartingTasks
+	r.StartingTasks = m.StartingTasks
+	r.LostTasks = m.LostTasks
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -286,6 +298,7 @@ func (m *Revision) CloneVT() *Revision {
 	r.Revision = m.Revision
 	r.Spec = m.Spec.CloneVT()
 	r.CreatedAtMs = m.CreatedAtMs
+	r.Outcome = m.Outcome
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -545,6 +558,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		return false
 	}
 	if this.ServicePrefix != that.ServicePrefix {
+		return false
+	}
+	if this.MatchRollbackTarget != that.MatchRollbackTarget {
 		return false
 	}
 	if this.IncludeStoppedTasks != that.IncludeStoppedTasks {
@@ -853,6 +869,24 @@ func (this *FleetSummary) EqualVT(that *FleetSummary) bool {
 	if this.UnfinishedWork != that.UnfinishedWork {
 		return false
 	}
+	if this.DesiredTasks != that.DesiredTasks {
+		return false
+	}
+	if this.RestartingTasks != that.RestartingTasks {
+		return false
+	}
+	if this.FailedTasks != that.FailedTasks {
+		return false
+	}
+	if this.LostTasks != that.LostTasks {
+		return false
+	}
+	if this.DegradedServices != that.DegradedServices {
+		return false
+	}
+	if this.PausedRollouts != that.PausedRollouts {
+		return false
+	}
 	if this.ContainerWorkers != that.ContainerWorkers {
 		return false
 	}
@@ -959,6 +993,21 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 	if this.Rebalancing != that.Rebalancing {
 		return false
 	}
+	if this.CompletedTasks != that.CompletedTasks {
+		return false
+	}
+	if this.FailedTasks != that.FailedTasks {
+		return false
+	}
+	if this.RestartingTasks != that.RestartingTasks {
+		return false
+	}
+	if this.StartingTasks != that.StartingTasks {
+		return false
+	}
+	if this.LostTasks != that.LostTasks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -982,6 +1031,9 @@ func (this *Revision) EqualVT(that *Revision) bool {
 		return false
 	}
 	if this.CreatedAtMs != that.CreatedAtMs {
+		return false
+	}
+	if this.Outcome != that.Outcome {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1354,6 +1406,16 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.MatchRollbackTarget {
+		i--
+		if m.MatchRollbackTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.ServicePrefix) > 0 {
 		i -= len(m.ServicePrefix)
@@ -1794,6 +1856,36 @@ func (m *FleetSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.PausedRollouts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedRollouts))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.DegradedServices != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradedServices))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LostTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostTasks))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.FailedTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedTasks))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RestartingTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartingTasks))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.DesiredTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DesiredTasks))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.UnfinishedWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfinishedWork))
 		i--
@@ -1924,6 +2016,41 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostTasks))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.StartingTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartingTasks))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.RestartingTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartingTasks))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.FailedTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedTasks))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.CompletedTasks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedTasks))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Rebalancing {
 		i--
@@ -2062,6 +2189,11 @@ func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outcome != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outcome))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.CreatedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedAtMs))
@@ -2729,6 +2861,9 @@ func (m *Query) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MatchRollbackTarget {
+		n += 2
+	}
 	if m.IncludeStoppedTasks {
 		n += 3
 	}
@@ -2909,6 +3044,24 @@ func (m *FleetSummary) SizeVT() (n int) {
 	if m.UnfinishedWork != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnfinishedWork))
 	}
+	if m.DesiredTasks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DesiredTasks))
+	}
+	if m.RestartingTasks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartingTasks))
+	}
+	if m.FailedTasks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedTasks))
+	}
+	if m.LostTasks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostTasks))
+	}
+	if m.DegradedServices != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DegradedServices))
+	}
+	if m.PausedRollouts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PausedRollouts))
+	}
 	if m.ContainerWorkers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContainerWorkers))
 	}
@@ -2998,6 +3151,21 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	if m.Rebalancing {
 		n += 3
 	}
+	if m.CompletedTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompletedTasks))
+	}
+	if m.FailedTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedTasks))
+	}
+	if m.RestartingTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartingTasks))
+	}
+	if m.StartingTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartingTasks))
+	}
+	if m.LostTasks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostTasks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3017,6 +3185,9 @@ func (m *Revision) SizeVT() (n int) {
 	}
 	if m.CreatedAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedAtMs))
+	}
+	if m.Outcome != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outcome))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3619,6 +3790,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ServicePrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MatchRollbackTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MatchRollbackTarget = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IncludeStoppedTasks", wireType)
@@ -4748,6 +4939,120 @@ func (m *FleetSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DesiredTasks", wireType)
+			}
+			m.DesiredTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DesiredTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartingTasks", wireType)
+			}
+			m.RestartingTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartingTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedTasks", wireType)
+			}
+			m.FailedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTasks", wireType)
+			}
+			m.LostTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostTasks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedServices", wireType)
+			}
+			m.DegradedServices = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedServices |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedRollouts", wireType)
+			}
+			m.PausedRollouts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedRollouts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ContainerWorkers", wireType)
@@ -5336,6 +5641,101 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rebalancing = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletedTasks", wireType)
+			}
+			m.CompletedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompletedTasks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedTasks", wireType)
+			}
+			m.FailedTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedTasks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartingTasks", wireType)
+			}
+			m.RestartingTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartingTasks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartingTasks", wireType)
+			}
+			m.StartingTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartingTasks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTasks", wireType)
+			}
+			m.LostTasks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostTasks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5457,6 +5857,25 @@ func (m *Revision) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreatedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outcome", wireType)
+			}
+			m.Outcome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outcome |= RevisionOutcome(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
