@@ -30,26 +30,12 @@ func DecodeBounded(encoded []byte, message GeneratedMessage) error {
 	return message.UnmarshalVT(encoded)
 }
 
-// FieldSummary describes the fields of an encoding, nested ones included.
-type FieldSummary struct {
-	Count int
-	// UnknownFieldError names the first field that the schema does not define. It is nil if there is none.
-	UnknownFieldError error
-}
-
-// DecodeSummarized is UnmarshalVT for an encoding of at most limit fields, and returns their summary.
-func DecodeSummarized(encoded []byte, message GeneratedMessage, limit int) (FieldSummary, error) {
-	summary, err := summarizeFields(encoded, message, limit)
-	if err != nil {
-		return FieldSummary{}, err
-	}
-	return summary, message.UnmarshalVT(encoded)
-}
-
 // DecodeCounted is DecodeBounded that also returns the number of fields, for a message that stays in memory.
 func DecodeCounted(encoded []byte, message GeneratedMessage) (fieldCount int, err error) {
-	summary, err := DecodeSummarized(encoded, message, MaxMessageFields)
-	return summary.Count, err
+	if err := countFields(&fieldCount, encoded, message.ProtoReflect().Descriptor(), MaxMessageFields); err != nil {
+		return 0, err
+	}
+	return fieldCount, message.UnmarshalVT(encoded)
 }
 
 // EstimateMemory returns the bytes to charge for a decoded message whose encoding has size bytes and fieldCount fields.
@@ -61,33 +47,24 @@ func CheckFieldCount(encoded []byte, message GeneratedMessage, limit int) error 
 	if len(encoded) <= 2*limit {
 		return nil
 	}
-	_, err := summarizeFields(encoded, message, limit)
-	return err
+	return countFields(new(int), encoded, message.ProtoReflect().Descriptor(), limit)
 }
 
-func summarizeFields(encoded []byte, message GeneratedMessage, limit int) (summary FieldSummary, err error) {
-	err = summary.addFields(encoded, message.ProtoReflect().Descriptor(), limit)
-	return summary, err
-}
-
-// addFields adds the fields of encoded and its nested messages. The schema is not recursive, which bounds the depth.
-func (s *FieldSummary) addFields(encoded []byte, descriptor protoreflect.MessageDescriptor, limit int) error {
+// countFields adds the fields of encoded and its nested messages to count. The schema is not recursive, which bounds
+// the depth.
+func countFields(count *int, encoded []byte, descriptor protoreflect.MessageDescriptor, limit int) error {
 	for len(encoded) > 0 {
-		if s.Count++; s.Count > limit {
+		if *count++; *count > limit {
 			return fmt.Errorf("message has more than %d fields", limit)
 		}
 		number, wireType, length := protowire.ConsumeField(encoded)
 		if length < 0 {
 			return protowire.ParseError(length)
 		}
-		switch field := descriptor.Fields().ByNumber(number); {
-		case field == nil && s.UnknownFieldError == nil:
-			// The text is part of a command's hashed result.
-			s.UnknownFieldError = fmt.Errorf("field %d of %s is unknown", number, descriptor.Name())
-		case field != nil && field.Message() != nil && wireType == protowire.BytesType:
+		if field := descriptor.Fields().ByNumber(number); field != nil && field.Message() != nil && wireType == protowire.BytesType {
 			_, _, tagLength := protowire.ConsumeTag(encoded)
 			nested, _ := protowire.ConsumeBytes(encoded[tagLength:])
-			if err := s.addFields(nested, field.Message(), limit); err != nil {
+			if err := countFields(count, nested, field.Message(), limit); err != nil {
 				return err
 			}
 		}

@@ -78,6 +78,9 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		if err != nil {
 			return state.Block{}, nil, err
 		}
+		if parent.IsLevel1() && state.GetReportLevel(signed.Report) > 1 {
+			return state.Block{}, nil, fmt.Errorf("report of manager %d has a field that is unknown at feature level 1", signed.Signer)
+		}
 		if applied := parent.GetReportSequence(int(signed.Signer)); body.Sequence <= applied {
 			return state.Block{}, nil, fmt.Errorf("report of manager %d has sequence %d, expected more than %d", signed.Signer, body.Sequence, applied)
 		}
@@ -95,7 +98,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 			}
 			block.Commands[index], unverified = command, append(unverified, command)
 		}
-		if fieldCount += block.Commands[index].FieldCount; fieldCount > api.MaxPayloadFields {
+		if fieldCount += parent.CountFields(block.Commands[index]); fieldCount > api.MaxPayloadFields {
 			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", api.MaxPayloadFields)
 		}
 	}

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -16,6 +15,8 @@ type verifiedReport struct {
 	signed  *api.SignedReport
 	body    *api.Report
 	arrival time.Time
+	// featureLevel is state.GetReportLevel of the report.
+	featureLevel uint32
 }
 
 // reportInbox holds the newest verified reports of each manager of one epoch. A report supersedes its signer's
@@ -44,10 +45,8 @@ func (r *reportInbox) verify(managers *certificate.Managers, signed *api.SignedR
 	if !managers.VerifySignature(signed.Signer, certificate.DomainReport, signed.Report, signed.Signature) {
 		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())
 	}
-	body := &api.Report{}
-	fields, err := api.DecodeSummarized(signed.Report, body, maxReportFields)
-	// An unknown field must stay out of the log, where a later release that defines it would act on it in a replay.
-	if err := cmp.Or(err, fields.UnknownFieldError); err != nil {
+	body, err := state.DecodeReport(signed.Report, maxReportFields)
+	if err != nil {
 		return nil, fmt.Errorf("report of manager %d: %w", signed.Signer, err)
 	}
 	if len(body.Facts) > witness.MaxReportFacts || max(len(body.SilentWorkers), len(body.HeardWorkers)) > witness.MaxReportWorkers {
@@ -86,6 +85,7 @@ func (r *reportInbox) addFromPeer(managers *certificate.Managers, signed *api.Si
 }
 
 func (r *reportInbox) add(epoch uint64, signed *api.SignedReport, body *api.Report, isOwn bool) {
+	featureLevel := state.GetReportLevel(signed.Report)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if epoch < r.epoch {
@@ -103,7 +103,7 @@ func (r *reportInbox) add(epoch uint64, signed *api.SignedReport, body *api.Repo
 	for len(recent) > 0 && recent[len(recent)-1].body.Sequence >= body.Sequence {
 		recent = recent[:len(recent)-1]
 	}
-	r.recent[signed.Signer] = append(recent[max(0, len(recent)+1-recentReportCount):], verifiedReport{signed, body, time.Now()})
+	r.recent[signed.Signer] = append(recent[max(0, len(recent)+1-recentReportCount):], verifiedReport{signed, body, time.Now(), featureLevel})
 }
 
 // recordProposal notes the reports of a valid block of epoch, and reports whether this manager's is among them.
@@ -139,6 +139,9 @@ func (r *reportInbox) listPending(parent *state.State, keepsOversized func(arriv
 			continue
 		}
 		newest := recent[len(recent)-1]
+		if newest.featureLevel > parent.ActiveFeatureLevel() {
+			continue
+		}
 		if newest.body.Sequence > parent.GetReportSequence(signer) && (keepsOversized(newest.arrival) || !r.isOversized(parent, newest.signed)) {
 			pending = append(pending, newest.signed)
 		}

@@ -2,10 +2,12 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/schema"
 )
 
 // SessionIDSize is the size of api.Command.SessionId.
@@ -28,8 +30,45 @@ type Command struct {
 	Body    *api.Command
 	// FieldCount is the number of fields in Body, nested ones included.
 	FieldCount int
-	// unknownFieldError is set if Body has a field that the schema does not define. Execution rejects such a command.
-	unknownFieldError error
+	// fieldError is set if a field is unknown or malformed at FeatureLevel. Execution rejects such a command.
+	fieldError   error
+	level1Fields schema.Summary
+}
+
+var (
+	commandType = schema.LoadMessage(FeatureLevel, "Command")
+	reportType  = schema.LoadMessage(FeatureLevel, "Report")
+
+	errMalformedField = fmt.Errorf("the command has a malformed field or more than %d fields", api.MaxMessageFields)
+)
+
+// decodeBody sets Body and the summaries of its fields. Whether it fails depends only on the fields of level 1, so
+// a command that a manager holds stays decodable when the level rises.
+func (c *Command) decodeBody(encoded []byte) (err error) {
+	if c.level1Fields, err = level1Command.Summarize(encoded, api.MaxMessageFields); err != nil {
+		return err
+	}
+	c.Body, c.FieldCount = &api.Command{}, c.level1Fields.FieldCount
+	if c.level1Fields.UnknownFieldError == nil {
+		return c.Body.UnmarshalVT(encoded)
+	}
+	if fields, err := commandType.Summarize(encoded, api.MaxMessageFields); err == nil && c.Body.UnmarshalVT(encoded) == nil {
+		c.FieldCount, c.fieldError = fields.FieldCount, fields.UnknownFieldError
+		return nil
+	}
+	c.Body, c.fieldError = &api.Command{}, errMalformedField
+	return c.Body.UnmarshalVT(level1Command.RemoveUnknownFields(encoded))
+}
+
+// DecodeReport decodes a report of at most maxFields fields. It refuses an unknown field, on which a later release
+// would act when it replays the log. See also GetReportLevel.
+func DecodeReport(encoded []byte, maxFields int) (*api.Report, error) {
+	fields, err := reportType.Summarize(encoded, maxFields)
+	if err := cmp.Or(err, fields.UnknownFieldError); err != nil {
+		return nil, err
+	}
+	report := &api.Report{}
+	return report, report.UnmarshalVT(encoded)
 }
 
 // DecodeCommand checks the shape of signed. The caller must verify the signature before it passes the command
@@ -39,11 +78,12 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 	if len(encoded) > api.MaxCommandBytes {
 		return nil, fmt.Errorf("command has %d bytes, limit %d", len(encoded), api.MaxCommandBytes)
 	}
-	body := &api.Command{}
-	fields, err := api.DecodeSummarized(encoded, body, api.MaxMessageFields)
-	if err != nil {
+	// The copy drops unknown fields, with which a relay could make an honest leader's payload exceed its limits.
+	command := &Command{Signed: &api.SignedCommand{Command: encoded, Signature: signed.GetSignature()}}
+	if err := command.decodeBody(encoded); err != nil {
 		return nil, fmt.Errorf("command: %w", err)
 	}
+	body := command.Body
 	switch {
 	case !bytes.Equal(body.ClusterId, clusterID[:]):
 		return nil, fmt.Errorf("command is for cluster %.32x, expected %s", body.ClusterId, clusterID)
@@ -57,15 +97,7 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 		return nil, fmt.Errorf("command has sequence %d and acknowledged_sequence %d, limit %d apart",
 			body.Sequence, body.AcknowledgedSequence, api.MaxUnacknowledgedCommands)
 	}
-	signer := certificate.PublicKey(body.SignerKey)
-	return &Command{
-		ID:      certificate.HashCommand(encoded),
-		Session: SessionKey{Signer: signer, ID: [SessionIDSize]byte(body.SessionId), ExpiresAtMs: body.SessionExpiresAtMs},
-		Signer:  signer,
-		// The copy drops unknown fields, with which a relay could make an honest leader's payload exceed its limits.
-		Signed:            &api.SignedCommand{Command: encoded, Signature: signed.Signature},
-		Body:              body,
-		FieldCount:        fields.Count,
-		unknownFieldError: fields.UnknownFieldError,
-	}, nil
+	command.ID, command.Signer = certificate.HashCommand(encoded), certificate.PublicKey(body.SignerKey)
+	command.Session = SessionKey{Signer: command.Signer, ID: [SessionIDSize]byte(body.SessionId), ExpiresAtMs: body.SessionExpiresAtMs}
+	return command, nil
 }

@@ -99,6 +99,9 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 	if admitted.class != Executable {
 		return
 	}
+	if s.IsLevel1() {
+		command = command.interpretAtLevel1()
+	}
 	// The command stays executable, and goes into a later block.
 	if effects.revisionCost > maxRevisionCost && slices.ContainsFunc(command.Body.Operations, revisesStoredSpecs) {
 		return
@@ -133,9 +136,9 @@ func (s *State) applyCommand(request *request) error {
 		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the open sessions and unacknowledged results of %q exceed the quota of %d MiB per key or %d MiB per cluster: "+
 				"send more commands per session, or wait until sessions expire", request.signer.name, signerQuotaBytes>>20, clusterQuotaBytes>>20)
-	case request.command.unknownFieldError != nil:
+	case request.command.fieldError != nil:
 		// Ignoring the field would drop part of the signer's intent, and storing it would let a later release give it a meaning.
-		return reject(api.ResultCode_RESULT_CODE_INVALID, "%v at feature level %d", request.command.unknownFieldError, s.membership.FeatureLevel)
+		return reject(api.ResultCode_RESULT_CODE_INVALID, "%v at feature level %d", request.command.fieldError, s.membership.FeatureLevel)
 	case count == 0 || count > MaxOperations:
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "command has %d operations, expected 1 to %d", count, MaxOperations)
 	case count == 1:

@@ -12,9 +12,15 @@ import (
 
 // Query answers one page of query for the key reader. The answer depends only on s and the arguments.
 func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.QueryResult {
+	if s.IsLevel1() {
+		query = restrictToLevel1(query, level1Query)
+	}
 	result, err := s.answerQuery(reader, query)
 	if err != nil {
 		return &api.QueryResult{Code: getRejectionCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
+	}
+	if s.IsLevel1() {
+		return restrictToLevel1(result, level1QueryResult)
 	}
 	return result
 }
@@ -31,6 +37,8 @@ func (s *State) answerQuery(reader certificate.PublicKey, query *api.Query) (*ap
 	case (kind == api.QueryKind_QUERY_KIND_OPERATORS || kind == api.QueryKind_QUERY_KIND_JOIN_TOKENS) && !isAdministrator(operator):
 		return nil, reject(denied, "listing operators and join tokens needs the role admin, and operator %q has the role %s",
 			operator.Name, formatRole(operator.Role))
+	case s.IsLevel1() && !level1QueryKind.Defines(int32(kind)):
+		return nil, fmt.Errorf("query kind %d is unknown", kind)
 	}
 	result := &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED}
 	switch kind {

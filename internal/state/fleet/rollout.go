@@ -80,7 +80,7 @@ func (f *Fleet) advanceRollout(s *service) {
 		return
 	}
 	if s.updatingCount > 0 && f.clockMs >= s.getRolloutWakeTime() {
-		deadline := stable.FormatDuration(int64(spec.GetProgressDeadlineMs(s.getRolloutPolicy())))
+		deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.getRolloutPolicy()))
 		f.failRollout(s, fmt.Sprintf("no progress for %s: %s", deadline, f.explainStalledRollout(s)))
 		f.advanceRollout(s)
 		return
