@@ -531,7 +531,9 @@ type SlotRecord struct {
 	Cause         *Cause                 `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
 	Restart       *RestartRecord         `protobuf:"bytes,9,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The revision of the slot's current or next task.
-	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The slot is in a batch, and has lost its task to an eviction.
+	Evicted       bool `protobuf:"varint,11,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *SlotRecord) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *SlotRecord) GetEvicted() bool {
+	if x != nil {
+		return x.Evicted
+	}
+	return false
 }
 
 // RestartRecord is the history of a slot's exits.
@@ -978,9 +987,11 @@ type RolloutRecord struct {
 	// The number of slots up to which new ones get the rollout's revision.
 	Replicas uint32 `protobuf:"varint,12,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// A task of one of the rollout's batches has become ready.
-	HasReadyTask  bool `protobuf:"varint,13,opt,name=has_ready_task,json=hasReadyTask,proto3" json:"has_ready_task,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasReadyTask bool `protobuf:"varint,13,opt,name=has_ready_task,json=hasReadyTask,proto3" json:"has_ready_task,omitempty"`
+	// The rollout follows a failed one, so its second batch waits for the monitor period.
+	MonitorsFirstBatch bool `protobuf:"varint,14,opt,name=monitors_first_batch,json=monitorsFirstBatch,proto3" json:"monitors_first_batch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RolloutRecord) Reset() {
@@ -1100,6 +1111,13 @@ func (x *RolloutRecord) GetReplicas() uint32 {
 func (x *RolloutRecord) GetHasReadyTask() bool {
 	if x != nil {
 		return x.HasReadyTask
+	}
+	return false
+}
+
+func (x *RolloutRecord) GetMonitorsFirstBatch() bool {
+	if x != nil {
+		return x.MonitorsFirstBatch
 	}
 	return false
 }
@@ -1330,7 +1348,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x19removed_at_change_counter\x18\v \x01(\x04R\x16removedAtChangeCounter\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12(\n" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
-	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xc5\x02\n" +
+	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xdf\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1344,7 +1362,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\v2\x11.quorate.v1.CauseR\x05cause\x123\n" +
 	"\arestart\x18\t \x01(\v2\x19.quorate.v1.RestartRecordR\arestart\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\"\x91\x02\n" +
+	" \x01(\x04R\brevision\x12\x18\n" +
+	"\aevicted\x18\v \x01(\bR\aevicted\"\x91\x02\n" +
 	"\rRestartRecord\x12 \n" +
 	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
 	"dueClockMs\x12&\n" +
@@ -1376,7 +1395,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
-	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xcf\x03\n" +
+	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x81\x04\n" +
 	"\rRolloutRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quorate.v1.RolloutStateR\x05state\x12\x14\n" +
@@ -1391,7 +1410,8 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\tR\amessage\x12+\n" +
 	"\x11placement_changed\x18\v \x01(\bR\x10placementChanged\x12\x1a\n" +
 	"\breplicas\x18\f \x01(\rR\breplicas\x12$\n" +
-	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\"\xb6\x01\n" +
+	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\x120\n" +
+	"\x14monitors_first_batch\x18\x0e \x01(\bR\x12monitorsFirstBatch\"\xb6\x01\n" +
 	"\n" +
 	"ScanRecord\x12'\n" +
 	"\x05cause\x18\x01 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x16\n" +

@@ -148,6 +148,7 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Cause = m.Cause.CloneVT()
 	r.Restart = m.Restart.CloneVT()
 	r.Revision = m.Revision
+	r.Evicted = m.Evicted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -264,6 +265,7 @@ func (m *RolloutRecord) CloneVT() *RolloutRecord {
 	r.PlacementChanged = m.PlacementChanged
 	r.Replicas = m.Replicas
 	r.HasReadyTask = m.HasReadyTask
+	r.MonitorsFirstBatch = m.MonitorsFirstBatch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -570,6 +572,9 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	if this.Revision != that.Revision {
 		return false
 	}
+	if this.Evicted != that.Evicted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -769,6 +774,9 @@ func (this *RolloutRecord) EqualVT(that *RolloutRecord) bool {
 		return false
 	}
 	if this.HasReadyTask != that.HasReadyTask {
+		return false
+	}
+	if this.MonitorsFirstBatch != that.MonitorsFirstBatch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1360,6 +1368,16 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Evicted {
+		i--
+		if m.Evicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1749,6 +1767,16 @@ func (m *RolloutRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MonitorsFirstBatch {
+		i--
+		if m.MonitorsFirstBatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HasReadyTask {
 		i--
@@ -2243,6 +2271,9 @@ func (m *SlotRecord) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.Evicted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2411,6 +2442,9 @@ func (m *RolloutRecord) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
 	if m.HasReadyTask {
+		n += 2
+	}
+	if m.MonitorsFirstBatch {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3882,6 +3916,26 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Evicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Evicted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5001,6 +5055,26 @@ func (m *RolloutRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasReadyTask = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MonitorsFirstBatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MonitorsFirstBatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
