@@ -26,3 +26,11 @@ func (s *SecretReference) GetPath() string {
 
 // GetPath returns the path of the file in a container.
 func (c *ConfigFile) GetPath() string { return path.Join("/", cmp.Or(c.GetTarget(), c.GetName())) }
+
+// FormatName returns the name that users know the runtime by.
+func (r Runtime) FormatName() string {
+	if r == Runtime_RUNTIME_CONTAINER {
+		return "container"
+	}
+	return "stand-in"
+}

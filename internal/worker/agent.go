@@ -1,6 +1,6 @@
 // Package worker is the agent that runs a worker's certified assignment.
 //
-// guard.go decides which assignment is authorized, and reconcile.go holds the only calls that start or stop a task.
+// guard.go decides which assignment is authorized, and only reconcile.go and launch.go stop or start a task.
 // The other files move messages: session.go those of one manager, heartbeat.go the lease and reads, status.go task
 // facts, secrets.go secret shares, and logs.go log requests.
 //
@@ -29,7 +29,9 @@ import (
 
 // Config configures an Agent.
 type Config struct {
-	Key *certificate.PrivateKey
+	// Name is the worker's name, which placeholders in a task's spec can refer to.
+	Name string
+	Key  *certificate.PrivateKey
 	// Trust is the pinned chain. A longer chain of the same cluster in DataDirectory takes precedence.
 	Trust *certificate.Trust
 	// DataDirectory holds the trust chain and the mark. It is created if necessary.
@@ -48,7 +50,7 @@ type Config struct {
 // Agent connects one worker to its managers.
 type Agent struct {
 	config Config
-	// background counts the goroutines that reconcile and that write the mark.
+	// background counts the goroutines that reconcile, that prepare or start a task, and that write the mark.
 	background sync.WaitGroup
 
 	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
@@ -72,6 +74,7 @@ type Agent struct {
 	needsReconcile, isReconciling bool
 	// lacksSpec is set while an assigned task waits for its spec.
 	lacksSpec bool
+	launcher  launcher
 	status    statusBatch
 
 	fetches     map[secretKey]*secretFetch
@@ -102,6 +105,7 @@ func New(config Config) (*Agent, error) {
 	}
 	agent := &Agent{config: config, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
 	agent.guard = guard{workerKey: config.Key.Public(), managers: config.Trust.Current()}
+	agent.launcher.traits = config.Driver.GetTraits()
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(newCollector(agent)); err != nil {
 			return nil, fmt.Errorf("register the worker's metrics: %w", err)
@@ -146,6 +150,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.running = false
 	a.heartbeatTimer.Stop()
 	a.cancelMarkWrite()
+	a.cancelLaunches()
 	a.mutex.Unlock()
 	a.background.Wait()
 	a.mutex.Lock()

@@ -245,10 +245,24 @@ type recordingDriver struct {
 	// beforeStart, if set, may block a start. With ignoresStop, a task runs until ExitTask.
 	beforeStart func(taskID uint64)
 	ignoresStop bool
+	// traits and prepare, if set, replace those of the memory driver.
+	traits  *driver.Traits
+	prepare func(ctx context.Context, taskID uint64) error
 
 	mutex   sync.Mutex
 	starts  []uint64
 	secrets map[uint64][]string
+}
+
+func (d *recordingDriver) GetTraits() driver.Traits {
+	if d.traits != nil {
+		return *d.traits
+	}
+	return d.Driver.GetTraits()
+}
+
+func (d *recordingDriver) Prepare(ctx context.Context, task driver.Task) error {
+	return d.prepare(ctx, task.ID)
 }
 
 func (d *recordingDriver) Start(task driver.Task) driver.Status {

@@ -2,7 +2,7 @@ package worker
 
 import (
 	"cmp"
-	"fmt"
+	"context"
 	"slices"
 	"time"
 
@@ -11,11 +11,35 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
+// launchPhase is how far a task has come on its way through the driver's Prepare and Start.
+type launchPhase uint8
+
+const (
+	// phaseLaunched is final: Start has returned, the task has failed before it, or the task was adopted.
+	phaseLaunched launchPhase = iota
+	phasePreparing
+	phasePrepared
+	phaseStarting
+)
+
 // task is a task that has been given to the driver, or has failed before that.
 type task struct {
 	driver.Record
-	isStopping bool
+	phase launchPhase
+	// request and cancelPrepare are set until phaseLaunched. The task owns the secret values in request.
+	request       *driver.Task
+	cancelPrepare context.CancelFunc
+	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
+	isOmitted, isStopping bool
 }
+
+// slotKey identifies one replica of a service.
+type slotKey struct {
+	service string
+	slot    uint32
+}
+
+func (t *task) getSlot() slotKey { return slotKey{t.Service, t.Slot} }
 
 func getIdentity(assigned *api.AssignedTask) driver.Identity {
 	return driver.Identity{
@@ -56,13 +80,8 @@ func (a *Agent) reconcile() {
 	for a.needsReconcile {
 		a.needsReconcile = false
 		assignment, err := a.guard.authorizeAction(time.Now())
-		height, hasActed := a.guard.mark.height, false
-		if err == nil && a.stopOmittedTasks(assignment) {
-			// No start is in progress here, and every later one is checked against this assignment or a newer one.
-			a.status.changeCounter, a.status.hasStartedAll = assignment.ChangeCounter, false
-			hasActed = a.startAssignedTasks(assignment)
-			a.recordStarts(assignment)
-		}
+		height := a.guard.mark.height
+		hasActed := err == nil && a.applyAssignment(assignment)
 		a.sendStatus()
 		if hasActed && a.config.OnOrder != nil {
 			a.mutex.Unlock()
@@ -74,8 +93,25 @@ func (a *Agent) reconcile() {
 	a.discardPushedShares()
 }
 
-// callDriver is the only path to a call that starts, stops or removes a task. It runs call, without the mutex, only
-// if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new pass.
+// applyAssignment runs one pass, and reports whether the agent has acted on assignment: it stayed authorized, and no
+// task that it omits can start any more. Every later start is checked against this assignment or a newer one.
+func (a *Agent) applyAssignment(assignment *api.Assignment) bool {
+	if !a.stopOmittedTasks(assignment) {
+		return false
+	}
+	occupiedSlots, isStartingOmittedTask := a.getOccupiedSlots()
+	if isStartingOmittedTask {
+		// The managers would take the new change counter as proof that this task has no process.
+		a.startAssignedTasks(assignment, occupiedSlots)
+		return false
+	}
+	a.status.changeCounter, a.status.hasStartedAll = assignment.ChangeCounter, false
+	defer a.recordStarts(assignment)
+	return a.startAssignedTasks(assignment, occupiedSlots)
+}
+
+// callDriver is the only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
+// only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new pass.
 func (a *Agent) callDriver(assignment *api.Assignment, call func(driver.Driver)) bool {
 	now := time.Now()
 	if authorized, err := a.guard.authorizeAction(now); err != nil || authorized != assignment || !a.running {
@@ -91,9 +127,17 @@ func (a *Agent) callDriver(assignment *api.Assignment, call func(driver.Driver))
 // stopOmittedTasks reports whether assignment stayed authorized. Only the reconciling goroutine adds or deletes
 // entries of a.tasks once the agent runs, so the iteration may release the mutex.
 func (a *Agent) stopOmittedTasks(assignment *api.Assignment) bool {
+	unpreparedSlots := a.getUnpreparedSlots(assignment)
 	for id, known := range a.tasks {
 		hasID, hasIdentity := isAssigned(assignment, known.Identity)
-		if !hasIdentity && !known.Status.Exited && !known.isStopping {
+		if hasIdentity && !known.isOmitted {
+			continue
+		}
+		known.isOmitted = true
+		if known.phase == phasePreparing {
+			known.cancelPrepare()
+		}
+		if known.phase == phaseLaunched && !known.Status.Exited && !known.isStopping && !unpreparedSlots[known.getSlot()] {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Stop(id) }) {
 				return false
 			}
@@ -101,73 +145,42 @@ func (a *Agent) stopOmittedTasks(assignment *api.Assignment) bool {
 			a.counters.stops++
 		}
 		// An exited task keeps its record while its ID is assigned, so that it never runs again.
-		if !hasID && known.Status.Exited {
+		if known.phase == phasePrepared || known.phase == phaseLaunched && known.Status.Exited && !hasID {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Remove(id) }) {
 				return false
 			}
+			known.releaseRequest()
 			delete(a.tasks, id)
 		}
 	}
 	return true
 }
 
-// slotKey identifies one replica of a service.
-type slotKey struct {
-	service string
-	slot    uint32
-}
-
-// getStoppingSlots returns the slots that have a task that was told to stop and has not exited.
-func (a *Agent) getStoppingSlots() map[slotKey]bool {
+// getUnpreparedSlots returns the slots whose assigned container is not ready to start. Its predecessor keeps running
+// meanwhile, so that the pull of an image is no part of a stop-first update's downtime.
+func (a *Agent) getUnpreparedSlots(assignment *api.Assignment) map[slotKey]bool {
+	if a.launcher.traits.Runtime != api.Runtime_RUNTIME_CONTAINER {
+		return nil
+	}
 	slots := map[slotKey]bool{}
-	for _, known := range a.tasks {
-		if known.isStopping && !known.Status.Exited {
-			slots[slotKey{known.Service, known.Slot}] = true
+	for _, assigned := range assignment.Tasks {
+		if known := a.tasks[assigned.Id]; known == nil || known.phase == phasePreparing {
+			slots[slotKey{assigned.Service, assigned.Slot}] = true
 		}
 	}
 	return slots
 }
 
-// startAssignedTasks starts each new task whose spec and secrets have arrived, and skips the others. It also skips
-// a task whose predecessor in the slot is still stopping, so that a stop-first update needs only one order.
-// It reports whether assignment stayed authorized.
-func (a *Agent) startAssignedTasks(assignment *api.Assignment) bool {
-	a.lacksSpec = false
-	usedFetches, stoppingSlots := map[*secretFetch]bool{}, a.getStoppingSlots()
-	for _, assigned := range assignment.Tasks {
-		if _, found := a.tasks[assigned.Id]; found {
-			continue
-		}
-		request := driver.Task{Identity: getIdentity(assigned), Spec: &api.TaskSpec{}}
-		encodedSpec, found := a.findSpec(request.SpecHash)
-		if !found {
-			a.lacksSpec = true
-			continue
-		}
-		var fetches []*secretFetch
-		err := request.Spec.UnmarshalVT(encodedSpec)
-		if err == nil {
-			fetches = a.fetchSecrets(request.Spec.Secrets)
-			request.Secrets, err = listSecretValues(fetches)
-		}
-		if err == nil && (len(request.Secrets) < len(fetches) || stoppingSlots[slotKey{request.Service, request.Slot}]) {
-			for _, fetch := range fetches {
-				usedFetches[fetch] = true
+// getOccupiedSlots returns the slots in which an omitted task runs or is being started, and whether there is one of the latter.
+func (a *Agent) getOccupiedSlots() (slots map[slotKey]bool, isStartingOmittedTask bool) {
+	for _, known := range a.tasks {
+		if known.isOmitted && (known.phase == phaseStarting || known.phase == phaseLaunched && !known.Status.Exited) {
+			if slots == nil {
+				slots = map[slotKey]bool{}
 			}
-			continue
+			slots[known.getSlot()] = true
+			isStartingOmittedTask = isStartingOmittedTask || known.phase == phaseStarting
 		}
-		// The entry exists before the start, because the driver may report an exit before Start returns.
-		a.tasks[request.ID] = &task{Record: driver.Record{Identity: request.Identity, Status: driver.Status{TaskID: request.ID}}}
-		var status driver.Status
-		if err != nil {
-			status = driver.NewFailedStatus(request.ID, fmt.Errorf("cannot start: %w", err))
-		} else if !a.callDriver(assignment, func(d driver.Driver) { status = d.Start(request) }) {
-			delete(a.tasks, request.ID)
-			return false
-		}
-		a.counters.starts++
-		a.recordStatus(status)
 	}
-	a.discardFetches(usedFetches)
-	return true
+	return slots, isStartingOmittedTask
 }

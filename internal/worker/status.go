@@ -31,7 +31,7 @@ func (b *statusBatch) createStatus(facts []*api.TaskFact) *api.WorkerStatus {
 func (a *Agent) recordStarts(assignment *api.Assignment) {
 	var lastTaskID uint64
 	for _, assigned := range assignment.Tasks {
-		if a.tasks[assigned.Id] == nil {
+		if known := a.tasks[assigned.Id]; known == nil || known.phase != phaseLaunched {
 			return
 		}
 		lastTaskID = assigned.Id

@@ -2,27 +2,44 @@
 package driver
 
 import (
+	"context"
+	"time"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
 // Driver runs the tasks of one worker. Tasks outlive the agent: a later agent attaches and adopts them.
-// An agent makes one call at a time, except for ReadLog, which may overlap any call.
+// Calls for different tasks may overlap, and so may ReadLog with any call. Only Attach, Prepare, Start and ReadLog may
+// block, and none of them may make a call for another task wait.
 type Driver interface {
+	// GetTraits returns the same value at every call.
+	GetTraits() Traits
 	// Attach returns every task that has been started and not removed. Until Detach, the driver then calls
 	// report, from any goroutine, when a task becomes healthy or exits. report does not block or call the driver.
 	Attach(report func(Status)) ([]Record, error)
 	// Detach stops the reports. Tasks keep running.
 	Detach()
-	// Start returns when task runs or has failed to start. It never runs an ID that has not been removed again.
+	// Prepare does the slow work that precedes a start, such as pulling an image, and runs none of the task's code. It
+	// returns soon after ctx ends. A failed call leaves nothing behind, and the next Attach discards a successful one.
+	Prepare(ctx context.Context, task Task) error
+	// Start returns when the prepared task runs or has failed to start. It never runs an ID twice, unless Remove came between.
 	Start(task Task) Status
 	// Stop sends the task's stop signal, and kills the task after its grace period. It does not wait for the exit.
 	Stop(taskID uint64)
-	// Remove discards the record of a task that has exited.
+	// Remove discards a task that has exited, or that was prepared and not started.
 	Remove(taskID uint64)
 	// ReadLog returns at most maxBytes of the output of a task of service, and their offset in that output.
 	// It starts at offset or at the oldest byte that is retained. A negative offset counts from the end.
 	ReadLog(service string, taskID uint64, offset int64, maxBytes int) (data []byte, dataOffset int64, err error)
+}
+
+// Traits describes a driver.
+type Traits struct {
+	// Runtime is what the driver's tasks are. The agent fails every task of another runtime.
+	Runtime api.Runtime
+	// IsImmediate is set if Start never blocks and needs no Prepare. The agent then calls it without a goroutine.
+	IsImmediate bool
 }
 
 // Identity is a task's entry in an assignment.
@@ -38,7 +55,7 @@ type Task struct {
 	Identity
 	// Spec is shared between tasks and must not be modified.
 	Spec *api.TaskSpec
-	// Secrets holds the value of each of Spec.Secrets. The caller erases the values when Start returns.
+	// Secrets holds the value of each of Spec.Secrets. The driver must not retain the values, which the caller erases.
 	Secrets [][]byte
 }
 
@@ -46,6 +63,8 @@ type Task struct {
 type Record struct {
 	Identity
 	Status Status
+	// StopDelay is GetStopDelay of the task's spec. It may be 0 for a task that has exited.
+	StopDelay time.Duration
 }
 
 // ExitCodeUnknown is the exit code of a task that failed without an exit status of its own.

@@ -2,6 +2,7 @@
 package memory
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -35,6 +36,12 @@ func (d *Driver) Detach() {
 	d.report = nil
 }
 
+// GetTraits implements driver.Driver.
+func (d *Driver) GetTraits() driver.Traits { return driver.Traits{IsImmediate: true} }
+
+// Prepare implements driver.Driver. A record needs no preparation.
+func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
+
 // Start implements driver.Driver.
 func (d *Driver) Start(task driver.Task) driver.Status {
 	d.mutex.Lock()
@@ -42,6 +49,7 @@ func (d *Driver) Start(task driver.Task) driver.Status {
 	record, found := d.records[task.ID]
 	if !found {
 		record = driver.Record{Identity: task.Identity, Status: driver.Status{TaskID: task.ID, Started: true, Healthy: true}}
+		record.StopDelay = driver.GetStopDelay(task.Spec)
 		d.records[task.ID] = record
 	}
 	return record.Status

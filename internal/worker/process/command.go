@@ -70,11 +70,7 @@ func (d *Driver) createEnvironment(t *task, token string) []string {
 			return strings.HasPrefix(variable, secretsVariable+"=")
 		})
 	}
-	environment = setVariables(environment,
-		tokenVariable+"="+token,
-		"QUORATE_SERVICE="+t.Service,
-		"QUORATE_TASK_ID="+strconv.FormatUint(t.ID, 10),
-		"QUORATE_TASK_SLOT="+strconv.FormatUint(uint64(t.Slot), 10))
+	environment = setVariables(environment, append(t.getRecord().ListVariables(), tokenVariable+"="+token)...)
 	if t.SecretsPath != "" {
 		environment = setVariables(environment, secretsVariable+"="+t.SecretsPath)
 	}

@@ -3,17 +3,8 @@ package process
 import "time"
 
 const (
-	defaultStopGracePeriod = 10 * time.Second
 	// killTimeout bounds the wait for tasks that StopAll has sent SIGKILL.
 	killTimeout = 5 * time.Second
-
-	// The defaults of a health check are Docker's.
-	defaultProbeInterval = 30 * time.Second
-	defaultProbeTimeout  = 30 * time.Second
-	defaultProbeRetries  = 3
-	// Until a task is healthy, extra probes run at an interval that doubles between these two. Their failures do not count.
-	minStartupProbeInterval = 50 * time.Millisecond
-	maxStartupProbeInterval = time.Second
 
 	// maxLogBytes is how much of a task's newest output is retained.
 	maxLogBytes = 8 << 20

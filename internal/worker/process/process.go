@@ -134,7 +134,9 @@ func (d *Driver) Attach(report func(driver.Status)) ([]driver.Record, error) {
 	d.report = report
 	var records []driver.Record
 	for _, t := range d.tasks {
-		records = append(records, t.getRecord())
+		record := t.getRecord()
+		record.StopDelay = driver.GetStopDelay(t.spec)
+		records = append(records, record)
 	}
 	return records, nil
 }
@@ -147,6 +149,12 @@ func (d *Driver) Detach() {
 	defer d.mutex.Unlock()
 	d.report = nil
 }
+
+// GetTraits implements driver.Driver.
+func (d *Driver) GetTraits() driver.Traits { return driver.Traits{} }
+
+// Prepare implements driver.Driver. A process needs no preparation.
+func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
 
 // Start implements driver.Driver. The task's entry is durable before its process exists, so no crash makes it run twice.
 func (d *Driver) Start(request driver.Task) driver.Status {
@@ -184,7 +192,8 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 // superviseTask marks t as started, and starts its health check and the trimming of its log.
 func (d *Driver) superviseTask(t *task) {
 	// A sleeping process is not the program that the health check was written for.
-	isProbed := t.RunsCommand && d.config.AllowCommands && t.spec.HealthCheck != nil
+	check := t.spec.HealthCheck
+	isProbed := t.RunsCommand && d.config.AllowCommands && check != nil && !check.Disabled && !check.ImageCommand
 	t.Started, t.Healthy = true, t.Healthy || !isProbed
 	if !t.RunsCommand {
 		return
@@ -229,10 +238,7 @@ func (d *Driver) stopTask(t *task, failure string) {
 	}
 	// startProcess has validated the signal.
 	stopSignal, _ := parseStopSignal(t.spec.StopSignal)
-	gracePeriod := defaultStopGracePeriod
-	if t.spec.StopGracePeriodMs != nil {
-		gracePeriod = time.Duration(*t.spec.StopGracePeriodMs) * time.Millisecond
-	}
+	gracePeriod := driver.GetStopGracePeriod(t.spec)
 	process := t.process
 	process.signal(stopSignal)
 	t.failure, t.killTimer = failure, time.AfterFunc(gracePeriod, func() { process.signal(syscall.SIGKILL) })

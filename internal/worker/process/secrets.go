@@ -6,9 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // writeSecrets creates the directory path, with one file for each of references. It refuses any file system that
@@ -20,18 +19,16 @@ func writeSecrets(path string, references []*api.SecretReference, values [][]byt
 	if len(references) == 0 {
 		return nil
 	}
-	parent := filepath.Dir(path)
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(parent, &fileSystem); err != nil {
-		return fmt.Errorf("secrets directory %q: %w", parent, err)
-	}
-	if kind := uint32(fileSystem.Type); kind != unix.TMPFS_MAGIC && kind != unix.RAMFS_MAGIC {
-		return fmt.Errorf("secrets directory %q is not on tmpfs or ramfs", parent)
+	if err := driver.CheckSecretsDirectory(filepath.Dir(path)); err != nil {
+		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil {
 		return err
 	}
 	for index, reference := range references {
+		if reference.RegistryCredentials {
+			continue
+		}
 		name := cmp.Or(reference.Target, reference.Name)
 		if !filepath.IsLocal(name) || filepath.Base(name) != name {
 			return fmt.Errorf("secret target %q is not a file name", name)

@@ -1,0 +1,17 @@
+package driver
+
+import "time"
+
+const (
+	defaultStopGracePeriod = 10 * time.Second
+	// defaultStopDelay lets clients that refresh their endpoints every second move away from a task before its stop signal.
+	defaultStopDelay = 2 * time.Second
+
+	// The defaults of a health check are Docker's.
+	defaultProbeInterval = 30 * time.Second
+	defaultProbeTimeout  = 30 * time.Second
+	defaultProbeRetries  = 3
+	// Until a task is healthy, extra probes run at an interval that doubles between these two. Their failures do not count.
+	minStartupProbeInterval = 50 * time.Millisecond
+	maxStartupProbeInterval = time.Second
+)

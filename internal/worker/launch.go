@@ -1,0 +1,191 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/taskspec"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// maxConcurrentStarts bounds the calls of Start in progress. Further tasks wait in the agent, and not in a queue of the
+// driver, so that each start follows its check of the certificate at once.
+const maxConcurrentStarts = 16
+
+// launcher is the agent's state for the tasks on their way through the driver's Prepare and Start.
+type launcher struct {
+	traits driver.Traits
+	// startingCount is the number of tasks in phaseStarting.
+	startingCount int
+}
+
+// startAssignedTasks prepares each new task whose spec and secrets have arrived, and starts each prepared task. A task
+// whose predecessor occupies its slot waits for that one's exit, so that a stop-first update needs only one order.
+// It reports whether assignment stayed authorized.
+func (a *Agent) startAssignedTasks(assignment *api.Assignment, occupiedSlots map[slotKey]bool) bool {
+	a.lacksSpec = false
+	usedFetches := map[*secretFetch]bool{}
+	for _, assigned := range assignment.Tasks {
+		known, isAuthorized := a.tasks[assigned.Id], true
+		if known == nil {
+			isAuthorized = a.admitTask(assignment, getIdentity(assigned), occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
+		} else if known.phase == phasePrepared && !occupiedSlots[known.getSlot()] && !known.isOmitted {
+			isAuthorized = a.startTask(assignment, known)
+		}
+		if !isAuthorized {
+			return false
+		}
+	}
+	a.discardFetches(usedFetches)
+	return true
+}
+
+// admitTask gives a new task to the driver or, if it has to wait, adds its secrets to usedFetches. It reports whether
+// assignment stayed authorized.
+func (a *Agent) admitTask(assignment *api.Assignment, identity driver.Identity, isSlotOccupied bool, usedFetches map[*secretFetch]bool) bool {
+	encodedSpec, found := a.findSpec(identity.SpecHash)
+	if !found {
+		a.lacksSpec = true
+		return true
+	}
+	request, err := a.createRequest(identity, encodedSpec)
+	var fetches []*secretFetch
+	if err == nil {
+		fetches = a.fetchSecrets(request.Spec.Secrets)
+		request.Secrets, err = listSecretValues(fetches)
+	}
+	isImmediate := a.launcher.traits.IsImmediate
+	if err == nil && (len(request.Secrets) < len(fetches) || isImmediate && isSlotOccupied) {
+		for _, fetch := range fetches {
+			usedFetches[fetch] = true
+		}
+		return true
+	}
+	// The entry exists before the start, because the driver may report an exit before Start returns.
+	admitted := &task{Record: driver.Record{
+		Identity: identity, Status: driver.Status{TaskID: identity.ID}, StopDelay: driver.GetStopDelay(request.Spec),
+	}}
+	a.tasks[identity.ID] = admitted
+	isAuthorized := true
+	switch {
+	case err != nil:
+		a.failLaunch(admitted, err)
+	case isImmediate:
+		var status driver.Status
+		if isAuthorized = a.callDriver(assignment, func(d driver.Driver) { status = d.Start(request) }); isAuthorized {
+			a.finishLaunch(admitted, status)
+		}
+	default:
+		isAuthorized = a.prepareTask(assignment, admitted, request)
+	}
+	if !isAuthorized {
+		admitted.releaseRequest()
+		delete(a.tasks, identity.ID)
+	}
+	return isAuthorized
+}
+
+// createRequest returns the task without its secrets, or why this worker must not run it.
+func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (driver.Task, error) {
+	request := driver.Task{Identity: identity, Spec: &api.TaskSpec{}}
+	if err := request.Spec.UnmarshalVT(encodedSpec); err != nil {
+		return request, err
+	}
+	if actual, expected := a.launcher.traits.Runtime, request.Spec.GetRuntime(); actual != expected {
+		return request, fmt.Errorf("the task is a %s, and this worker's driver runs %ss", expected.FormatName(), actual.FormatName())
+	}
+	if request.Spec.IsContainer() {
+		// A field of a later release may restrict the container.
+		if summary, _ := api.DecodeSummarized(encodedSpec, &api.TaskSpec{}, api.MaxMessageFields); summary.UnknownFieldError != nil {
+			return request, fmt.Errorf("upgrade this worker: %w", summary.UnknownFieldError)
+		}
+	}
+	request.Spec = taskspec.ExpandPlaceholders(request.Spec, taskspec.Identity{
+		Service: identity.Service, Worker: a.config.Name, TaskID: identity.ID, Slot: identity.Slot,
+	})
+	return request, nil
+}
+
+// prepareTask runs Prepare in the background, and reports whether assignment stayed authorized.
+func (a *Agent) prepareTask(assignment *api.Assignment, t *task, request driver.Task) bool {
+	for index, value := range request.Secrets {
+		request.Secrets[index] = bytes.Clone(value)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.phase, t.request, t.cancelPrepare = phasePreparing, &request, cancel
+	return a.callDriver(assignment, func(d driver.Driver) {
+		a.background.Go(func() {
+			err := d.Prepare(ctx, request)
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			// A cancelled task has not failed. It is omitted or the agent has stopped, so it is never started either.
+			if t.phase = phasePrepared; ctx.Err() != nil {
+				t.releaseRequest()
+			} else if err != nil {
+				a.failLaunch(t, err)
+			}
+			a.requestReconcile()
+		})
+	})
+}
+
+// startTask runs Start in the background, unless too many are in progress. It reports whether assignment stayed authorized.
+func (a *Agent) startTask(assignment *api.Assignment, t *task) bool {
+	if a.launcher.startingCount == maxConcurrentStarts {
+		return true
+	}
+	t.phase = phaseStarting
+	a.launcher.startingCount++
+	isAuthorized := a.callDriver(assignment, func(d driver.Driver) {
+		a.background.Go(func() {
+			status := d.Start(*t.request)
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.launcher.startingCount--
+			a.finishLaunch(t, status)
+			a.requestReconcile()
+		})
+	})
+	if !isAuthorized {
+		t.phase = phasePrepared
+		a.launcher.startingCount--
+	}
+	return isAuthorized
+}
+
+func (a *Agent) failLaunch(t *task, cause error) {
+	a.finishLaunch(t, driver.NewFailedStatus(t.ID, fmt.Errorf("cannot start: %w", cause)))
+}
+
+func (a *Agent) finishLaunch(t *task, status driver.Status) {
+	t.releaseRequest()
+	t.phase = phaseLaunched
+	a.counters.starts++
+	a.recordStatus(status)
+}
+
+// releaseRequest erases the task's secret values. No call of the driver for it may be in progress.
+func (t *task) releaseRequest() {
+	if t.request == nil {
+		return
+	}
+	for _, value := range t.request.Secrets {
+		clear(value)
+	}
+	t.cancelPrepare()
+	t.request, t.cancelPrepare = nil, nil
+}
+
+// cancelLaunches abandons the tasks that have not reached Start. It is called when the agent stops.
+func (a *Agent) cancelLaunches() {
+	for _, known := range a.tasks {
+		switch known.phase {
+		case phasePreparing:
+			known.cancelPrepare()
+		case phasePrepared:
+			known.releaseRequest()
+		}
+	}
+}

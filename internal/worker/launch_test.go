@@ -1,0 +1,185 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+var containerSpec = api.Encode(&api.TaskSpec{Image: "nginx", Runtime: api.Runtime_RUNTIME_CONTAINER.Enum()})
+
+// pullingDriver is a driver of containers whose Prepare blocks until finishPull.
+type pullingDriver struct {
+	*recordingDriver
+	// results maps a task ID to the channel of its pull's result.
+	results sync.Map
+}
+
+func (c *fakeCluster) startPullingAgent() *pullingDriver {
+	pulling := &pullingDriver{recordingDriver: c.driver}
+	c.driver.traits = &driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER}
+	c.driver.prepare = func(ctx context.Context, taskID uint64) error {
+		select {
+		case err := <-pulling.getResultChannel(taskID):
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	c.startAgent()
+	return pulling
+}
+
+func (d *pullingDriver) getResultChannel(taskID uint64) chan error {
+	channel, _ := d.results.LoadOrStore(taskID, make(chan error))
+	return channel.(chan error)
+}
+
+// finishPull reports whether the task was being prepared.
+func (d *pullingDriver) finishPull(taskID uint64, result error) bool {
+	defer advanceClock(0)
+	select {
+	case d.getResultChannel(taskID) <- result:
+		return true
+	default:
+		return false
+	}
+}
+
+// commitContainers assigns each task to the slot of its last digit.
+func (c *fakeCluster) commitContainers(taskIDs ...uint64) {
+	var tasks []testTask
+	for _, id := range taskIDs {
+		tasks = append(tasks, testTask{id: id, slot: uint32(id % 10), spec: containerSpec})
+	}
+	c.commitTasks(tasks, 0, 1, 2, 3)
+}
+
+func TestSlowPullOrStartDelaysNoOtherTask(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		release := make(chan struct{})
+		c.driver.beforeStart = func(taskID uint64) {
+			if taskID == 2 {
+				<-release
+			}
+		}
+		pulling := c.startPullingAgent()
+		c.commitContainers(1, 2, 3, 4)
+		for _, taskID := range []uint64{2, 3, 4} {
+			pulling.finishPull(taskID, nil)
+		}
+		c.expectRunning(3, 4)
+		c.commitContainers(1, 2, 4)
+		c.expectRunning(4)
+		close(release)
+		pulling.finishPull(1, nil)
+		c.expectRunning(1, 2, 4)
+	})
+}
+
+func TestOmissionCancelsPull(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		pulling := c.startPullingAgent()
+		c.commitContainers(1)
+		c.commitContainers()
+		if pulling.finishPull(1, nil) || c.getFact(0, 1) != nil || len(c.agent.tasks) != 0 {
+			t.Errorf("the omitted task has the fact %v, or is still being prepared", c.getFact(0, 1))
+		}
+		c.expectStarts()
+	})
+}
+
+func TestCertificateIsCheckedAgainAfterPull(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		pulling := c.startPullingAgent()
+		c.commitContainers(1, 2)
+		c.setReachable(false, 0, 1, 2, 3)
+		c.commitContainers(2)
+		advanceClock(api.LeaseDuration)
+		if !pulling.finishPull(1, nil) || !pulling.finishPull(2, nil) {
+			t.Error("the loss of the lease cancelled a pull")
+		}
+		c.expectStarts()
+		c.setReachable(true, 0, 1, 2, 3)
+		advanceClock(2 * api.LeaseDuration)
+		c.expectStarts(2)
+	})
+}
+
+func TestUpdatePullsBeforeItStopsTheOldTask(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.driver.beforeStart = func(taskID uint64) {
+			if running := c.driver.ListRunning(); len(running) > 0 {
+				t.Errorf("task %d starts while %v run in its slot", taskID, running)
+			}
+		}
+		pulling := c.startPullingAgent()
+		c.commitContainers(1)
+		pulling.finishPull(1, nil)
+		c.commitContainers(11)
+		advanceClock(10 * api.LeaseDuration)
+		c.expectRunning(1)
+		pulling.finishPull(11, nil)
+		c.expectRunning(11)
+
+		// A removal does not wait for the pull.
+		c.commitContainers(21)
+		c.commitContainers()
+		c.expectRunning()
+	})
+}
+
+func TestChangeCounterWaitsForBackgroundStartOfOmittedTask(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		release := make(chan struct{})
+		c.driver.beforeStart = func(uint64) { <-release }
+		pulling := c.startPullingAgent()
+		c.commitContainers(1)
+		pulling.finishPull(1, nil)
+		c.commitContainers()
+		hasFinalCounter := func(request *api.WorkerRequest) bool { return request.GetStatus().GetChangeCounter() == c.height }
+		if slices.ContainsFunc(c.listRequests(0), hasFinalCounter) {
+			t.Error("the status claims an assignment that omits a start in progress")
+		}
+		close(release)
+		advanceClock(0)
+		c.expectRunning()
+		if fact := c.getFact(0, 1); !fact.GetStarted() || !fact.GetExited() || !slices.ContainsFunc(c.listRequests(0), hasFinalCounter) {
+			t.Errorf("the fact is %v, expected a start, an exit and the final change counter", fact)
+		}
+	})
+}
+
+func TestTaskThatCannotBePreparedFailsWithTheCause(t *testing.T) {
+	laterSpec := protowire.AppendVarint(protowire.AppendTag(slices.Clone(containerSpec), 999, protowire.VarintType), 1)
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		pulling := c.startPullingAgent()
+		c.commitTasks([]testTask{{1, 1, containerSpec}, {2, 2, testSpec}, {3, 3, laterSpec}}, 0, 1, 2, 3)
+		pulling.finishPull(1, errors.New("manifest unknown"))
+		for taskID, expected := range map[uint64]string{1: "manifest unknown", 2: "the task is a stand-in", 3: "field 999 of TaskSpec"} {
+			if fact := c.getFact(0, taskID); fact.GetExitCode() == 0 || !strings.Contains(fact.GetMessage(), expected) {
+				t.Errorf("task %d has the fact %v, expected a failure with %q", taskID, fact, expected)
+			}
+		}
+		c.expectStarts()
+	})
+}
+
+func TestStandInDriverRefusesContainer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startAgent()
+		c.commitContainers(1)
+		c.expectStarts()
+		if fact := c.getFact(0, 1); !strings.Contains(fact.GetMessage(), "this worker's driver runs stand-ins") {
+			t.Errorf("the fact is %v, expected a refusal", fact)
+		}
+	})
+}
