@@ -538,8 +538,6 @@ type TaskSpec struct {
 	// The number of leading words of command that replace the image's entrypoint; 0 clears the entrypoint. If absent, all
 	// of command are arguments of the image's entrypoint.
 	EntrypointLength *uint32 `protobuf:"varint,15,opt,name=entrypoint_length,json=entrypointLength,proto3,oneof" json:"entrypoint_length,omitempty"`
-	// Makes the worker expand placeholders such as {{.Task.Slot}} in env, hostname and the sources of volume mounts.
-	ExpandTemplates bool `protobuf:"varint,16,opt,name=expand_templates,json=expandTemplates,proto3" json:"expand_templates,omitempty"`
 	// Stand-ins ignore it.
 	Container *ContainerSpec       `protobuf:"bytes,17,opt,name=container,proto3" json:"container,omitempty"`
 	Networks  []*NetworkAttachment `protobuf:"bytes,18,rep,name=networks,proto3" json:"networks,omitempty"`
@@ -682,13 +680,6 @@ func (x *TaskSpec) GetEntrypointLength() uint32 {
 		return *x.EntrypointLength
 	}
 	return 0
-}
-
-func (x *TaskSpec) GetExpandTemplates() bool {
-	if x != nil {
-		return x.ExpandTemplates
-	}
-	return false
 }
 
 func (x *TaskSpec) GetContainer() *ContainerSpec {
@@ -2339,7 +2330,7 @@ const file_spec_proto_rawDesc = "" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x19.quorate.v1.RestartPolicyR\arestart\x12'\n" +
 	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptionsB\v\n" +
-	"\t_replicas\"\xf2\x06\n" +
+	"\t_replicas\"\xc7\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x10\n" +
@@ -2359,8 +2350,7 @@ const file_spec_proto_rawDesc = "" +
 	"\fforce_update\x18\f \x01(\x04R\vforceUpdate\x122\n" +
 	"\aruntime\x18\r \x01(\x0e2\x13.quorate.v1.RuntimeH\x01R\aruntime\x88\x01\x01\x12)\n" +
 	"\x10unresolved_image\x18\x0e \x01(\bR\x0funresolvedImage\x120\n" +
-	"\x11entrypoint_length\x18\x0f \x01(\rH\x02R\x10entrypointLength\x88\x01\x01\x12)\n" +
-	"\x10expand_templates\x18\x10 \x01(\bR\x0fexpandTemplates\x127\n" +
+	"\x11entrypoint_length\x18\x0f \x01(\rH\x02R\x10entrypointLength\x88\x01\x01\x127\n" +
 	"\tcontainer\x18\x11 \x01(\v2\x19.quorate.v1.ContainerSpecR\tcontainer\x129\n" +
 	"\bnetworks\x18\x12 \x03(\v2\x1d.quorate.v1.NetworkAttachmentR\bnetworks\x12'\n" +
 	"\rstop_delay_ms\x18\x13 \x01(\rH\x03R\vstopDelayMs\x88\x01\x01B\x17\n" +

@@ -86,7 +86,6 @@ func (m *TaskSpec) CloneVT() *TaskSpec {
 	r.MemoryMib = m.MemoryMib
 	r.ForceUpdate = m.ForceUpdate
 	r.UnresolvedImage = m.UnresolvedImage
-	r.ExpandTemplates = m.ExpandTemplates
 	r.Container = m.Container.CloneVT()
 	if rhs := m.Command; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -856,9 +855,6 @@ func (this *TaskSpec) EqualVT(that *TaskSpec) bool {
 		return false
 	}
 	if p, q := this.EntrypointLength, that.EntrypointLength; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	if this.ExpandTemplates != that.ExpandTemplates {
 		return false
 	}
 	if !this.Container.EqualVT(that.Container) {
@@ -1939,18 +1935,6 @@ func (m *TaskSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x8a
-	}
-	if m.ExpandTemplates {
-		i--
-		if m.ExpandTemplates {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.EntrypointLength != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EntrypointLength))
@@ -3623,9 +3607,6 @@ func (m *TaskSpec) SizeVT() (n int) {
 	if m.EntrypointLength != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EntrypointLength))
 	}
-	if m.ExpandTemplates {
-		n += 3
-	}
 	if m.Container != nil {
 		l = m.Container.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5186,26 +5167,6 @@ func (m *TaskSpec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EntrypointLength = &v
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpandTemplates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExpandTemplates = bool(v != 0)
 		case 17:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Container", wireType)

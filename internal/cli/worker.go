@@ -94,7 +94,7 @@ func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) 
 	}
 	logger := d.logger.With("worker", identity.Name)
 	agent, err := worker.New(worker.Config{
-		Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
+		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
 		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry,
 	})
 	if err != nil {

@@ -78,6 +78,7 @@ func (w *Worker) Start() {
 	identity, err := worker.LoadIdentity(w.DataDirectory)
 	require.NoError(c.t, err)
 	w.Agent, err = worker.New(worker.Config{
+		Name:          identity.Name,
 		Key:           identity.Key,
 		Trust:         identity.Trust,
 		DataDirectory: w.DataDirectory,

@@ -42,7 +42,7 @@ func checkFiles(task *api.TaskSpec) error {
 				checkLine("config target", config.GetTarget(), maxPathLength), checkFileAccess(config.GetUid(), config.GetGid(), config.GetMode()))
 		}),
 		checkEach("mounts", task.GetContainer().GetMounts(), func(mount *api.Mount) error {
-			if err := checkMount(mount, task.GetExpandTemplates()); err != nil {
+			if err := checkMount(mount); err != nil {
 				return fmt.Errorf("mount at %s: %w", Quote(mount.GetTarget()), err)
 			}
 			return claimPath("mount target", mount.GetTarget())
@@ -68,9 +68,9 @@ func checkFileAccess(uid, gid, mode uint32) error {
 	return nil
 }
 
-func checkMount(mount *api.Mount, expandsTemplates bool) error {
+func checkMount(mount *api.Mount) error {
 	source := mount.GetSource()
-	isTemplate := expandsTemplates && strings.Contains(source, "{{")
+	isTemplate := strings.Contains(source, "{{")
 	if isTemplate && (mount.GetType() != api.MountType_MOUNT_TYPE_VOLUME || mount.GetExternal()) {
 		return errors.New("a source that needs a grant cannot contain a placeholder")
 	}
