@@ -3,7 +3,10 @@ package worker
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/taskspec"
@@ -98,8 +101,9 @@ func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (dri
 	}
 	if request.Spec.IsContainer() {
 		// A field of a later release may restrict the container.
-		if summary, _ := api.DecodeSummarized(encodedSpec, &api.TaskSpec{}, api.MaxMessageFields); summary.UnknownFieldError != nil {
-			return request, fmt.Errorf("upgrade this worker: %w", summary.UnknownFieldError)
+		known := &api.TaskSpec{}
+		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encodedSpec, known); err != nil || !known.EqualVT(request.Spec) {
+			return request, errors.New("the spec has a field of a later release; upgrade this worker")
 		}
 	}
 	request.Spec = taskspec.ExpandPlaceholders(request.Spec, taskspec.Identity{

@@ -164,7 +164,7 @@ func TestTaskThatCannotBePreparedFailsWithTheCause(t *testing.T) {
 		pulling := c.startPullingAgent()
 		c.commitTasks([]testTask{{1, 1, containerSpec}, {2, 2, testSpec}, {3, 3, laterSpec}}, 0, 1, 2, 3)
 		pulling.finishPull(1, errors.New("manifest unknown"))
-		for taskID, expected := range map[uint64]string{1: "manifest unknown", 2: "the task is a stand-in", 3: "field 999 of TaskSpec"} {
+		for taskID, expected := range map[uint64]string{1: "manifest unknown", 2: "the task is a stand-in", 3: "a field of a later release"} {
 			if fact := c.getFact(0, taskID); fact.GetExitCode() == 0 || !strings.Contains(fact.GetMessage(), expected) {
 				t.Errorf("task %d has the fact %v, expected a failure with %q", taskID, fact, expected)
 			}
