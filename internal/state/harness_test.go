@@ -96,13 +96,17 @@ func newUntimedCluster(t testing.TB) *cluster {
 	return newUntimedClusterAtLevel(t, FeatureLevel)
 }
 
-func newUntimedClusterAtLevel(t testing.TB, level uint32) *cluster {
-	t.Helper()
+func buildGenesisAtLevel(level uint32) *api.Genesis {
 	genesis := buildGenesis("m", "root")
 	if genesis.FeatureLevel = level; level == 1 {
 		genesis.FeatureLevel = 0 // As the first release encodes it.
 	}
-	state, err := New(buildTrust(t, genesis))
+	return genesis
+}
+
+func newUntimedClusterAtLevel(t testing.TB, level uint32) *cluster {
+	t.Helper()
+	state, err := New(buildTrust(t, buildGenesisAtLevel(level)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"bytes"
+	"encoding/gob"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/release"
+	"github.com/quorate/quorate/internal/require"
+)
+
+const replayPackage = "./testdata/replay"
+
+var (
+	historyCount   = flag.Uint64("histories", 12, "number of generated histories in each comparison of two builds")
+	otherToolchain = flag.String("toolchain", "", "GOTOOLCHAIN of a further build to compare, such as go1.27.3")
+)
+
+func runReplay(t *testing.T, executablePath string, steps []replayStep) []string {
+	t.Helper()
+	var input, stderr bytes.Buffer
+	require.NoError(t, gob.NewEncoder(&input).Encode(steps))
+	command := exec.Command(executablePath)
+	command.Stdin, command.Stderr = &input, &stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", executablePath, err, &stderr)
+	}
+	return strings.Split(string(output), "\n")
+}
+
+// formatReplayLine decodes the message in a line of the output of replayPackage.
+func formatReplayLine(line string) string {
+	if columns := strings.Fields(line); len(columns) == 3 {
+		message := map[string]api.Message{"Result": &api.Result{}, "QueryResult": &api.QueryResult{}}[columns[1]]
+		if message != nil && message.UnmarshalVT(require.Value(hex.DecodeString(columns[2]))) == nil {
+			return fmt.Sprintf("%s %s %.4000s", columns[0], columns[1], message)
+		}
+	}
+	return line
+}
+
+// compareBuilds requires the same output of two builds of replayPackage, and the generator's last state hash in it.
+// The builds reload snapshots, and the generator does not.
+func compareBuilds(t *testing.T, actualPath, expectedPath string, firstLevel, lastLevel uint32, seedCount uint64) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprintf("levels=%d-%d,seed=%d", firstLevel, lastLevel, seed), func(t *testing.T) {
+			t.Parallel()
+			steps, last := generateReplaySteps(t, seed, firstLevel, lastLevel)
+			expectEqual(t, "last feature level", last.ActiveFeatureLevel(), lastLevel)
+			actual, expected := runReplay(t, actualPath, steps), runReplay(t, expectedPath, steps)
+			hasLastHash := false
+			for index := range min(len(actual), len(expected)) {
+				if actual[index] != expected[index] {
+					t.Fatalf("the first difference (height, label, value) is\n%s\nexpected\n%s", formatReplayLine(actual[index]), formatReplayLine(expected[index]))
+				}
+				hasLastHash = hasLastHash || strings.HasSuffix(actual[index], last.Hash().String())
+			}
+			if !hasLastHash {
+				t.Fatal("the state hash differs after a snapshot was reloaded")
+			}
+		})
+	}
+}
+
+func TestLevel1MatchesThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	sourceDirectory := release.ExtractSource(t)
+	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, replayPackage), os.DirFS(replayPackage)))
+	compareBuilds(t, release.BuildProgram(t, ".", replayPackage), release.BuildProgram(t, sourceDirectory, replayPackage), 1, 1, *historyCount)
+}
+
+func TestOtherBuildsComputeTheSameHashes(t *testing.T) {
+	t.Parallel()
+	var settings []string
+	if runtime.GOOS == "linux" && runtime.GOARCH == "amd64" {
+		settings = append(settings, "GOARCH=386")
+	}
+	if *otherToolchain != "" {
+		settings = append(settings, "GOTOOLCHAIN="+*otherToolchain)
+	}
+	expectedPath := release.BuildProgram(t, ".", replayPackage)
+	for _, setting := range settings {
+		t.Run(setting, func(t *testing.T) {
+			actualPath := release.BuildProgram(t, ".", replayPackage, setting)
+			if err := exec.Command(actualPath).Run(); errors.Is(err, syscall.ENOEXEC) {
+				t.Skipf("the kernel does not run this build: %v", err)
+			}
+			compareBuilds(t, actualPath, expectedPath, 1, FeatureLevel, *historyCount*2/3)
+			compareBuilds(t, actualPath, expectedPath, FeatureLevel, FeatureLevel, *historyCount/3)
+		})
+	}
+}
