@@ -325,6 +325,7 @@ type Operation struct {
 	//	*Operation_CancelReplacement
 	//	*Operation_GrantLogAccess
 	//	*Operation_SetFeatureLevel
+	//	*Operation_UpdateGrant
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -565,6 +566,15 @@ func (x *Operation) GetSetFeatureLevel() *SetFeatureLevel {
 	return nil
 }
 
+func (x *Operation) GetUpdateGrant() *UpdateGrant {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_UpdateGrant); ok {
+			return x.UpdateGrant
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -657,6 +667,10 @@ type Operation_SetFeatureLevel struct {
 	SetFeatureLevel *SetFeatureLevel `protobuf:"bytes,22,opt,name=set_feature_level,json=setFeatureLevel,proto3,oneof"`
 }
 
+type Operation_UpdateGrant struct {
+	UpdateGrant *UpdateGrant `protobuf:"bytes,30,opt,name=update_grant,json=updateGrant,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -700,6 +714,8 @@ func (*Operation_CancelReplacement) isOperation_Kind() {}
 func (*Operation_GrantLogAccess) isOperation_Kind() {}
 
 func (*Operation_SetFeatureLevel) isOperation_Kind() {}
+
+func (*Operation_UpdateGrant) isOperation_Kind() {}
 
 // DeployService creates a service or replaces its spec.
 type DeployService struct {
@@ -1735,6 +1751,67 @@ func (x *SetFeatureLevel) GetLevel() uint32 {
 	return 0
 }
 
+// UpdateGrant changes the Grant of a service, which need not exist. A permission that the service uses cannot be removed.
+type UpdateGrant struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Service           string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	AddPermissions    []string               `protobuf:"bytes,2,rep,name=add_permissions,json=addPermissions,proto3" json:"add_permissions,omitempty"`
+	RemovePermissions []string               `protobuf:"bytes,3,rep,name=remove_permissions,json=removePermissions,proto3" json:"remove_permissions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UpdateGrant) Reset() {
+	*x = UpdateGrant{}
+	mi := &file_command_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateGrant) ProtoMessage() {}
+
+func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
+func (*UpdateGrant) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UpdateGrant) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *UpdateGrant) GetAddPermissions() []string {
+	if x != nil {
+		return x.AddPermissions
+	}
+	return nil
+}
+
+func (x *UpdateGrant) GetRemovePermissions() []string {
+	if x != nil {
+		return x.RemovePermissions
+	}
+	return nil
+}
+
 // LogGrant authorizes workers to send a service's logs to reader_key.
 type LogGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1747,7 +1824,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1836,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1849,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogGrant) GetService() string {
@@ -1815,7 +1892,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1904,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1917,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -1903,7 +1980,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1992,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2005,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Payload) GetReports() []*SignedReport {
@@ -1958,7 +2035,7 @@ type SignedReport struct {
 
 func (x *SignedReport) Reset() {
 	*x = SignedReport{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2047,7 @@ func (x *SignedReport) String() string {
 func (*SignedReport) ProtoMessage() {}
 
 func (x *SignedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2060,7 @@ func (x *SignedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReport.ProtoReflect.Descriptor instead.
 func (*SignedReport) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignedReport) GetSigner() uint32 {
@@ -2029,7 +2106,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2118,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2131,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -2131,7 +2208,7 @@ type WorkerCondition struct {
 
 func (x *WorkerCondition) Reset() {
 	*x = WorkerCondition{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2220,7 @@ func (x *WorkerCondition) String() string {
 func (*WorkerCondition) ProtoMessage() {}
 
 func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2233,7 @@ func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerCondition.ProtoReflect.Descriptor instead.
 func (*WorkerCondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WorkerCondition) GetWorkerKey() []byte {
@@ -2225,7 +2302,7 @@ type TaskFact struct {
 
 func (x *TaskFact) Reset() {
 	*x = TaskFact{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2314,7 @@ func (x *TaskFact) String() string {
 func (*TaskFact) ProtoMessage() {}
 
 func (x *TaskFact) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2327,7 @@ func (x *TaskFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFact.ProtoReflect.Descriptor instead.
 func (*TaskFact) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TaskFact) GetTaskId() uint64 {
@@ -2311,7 +2388,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2400,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2413,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Gossip) GetReport() *SignedReport {
@@ -2390,7 +2467,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\x88\f\n" +
+	"operations\"\xc6\f\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2417,7 +2494,8 @@ const file_command_proto_rawDesc = "" +
 	"\x14complete_replacement\x18\x13 \x01(\v2\x1f.quorate.v1.CompleteReplacementH\x00R\x13completeReplacement\x12N\n" +
 	"\x12cancel_replacement\x18\x14 \x01(\v2\x1d.quorate.v1.CancelReplacementH\x00R\x11cancelReplacement\x12F\n" +
 	"\x10grant_log_access\x18\x15 \x01(\v2\x1a.quorate.v1.GrantLogAccessH\x00R\x0egrantLogAccess\x12I\n" +
-	"\x11set_feature_level\x18\x16 \x01(\v2\x1b.quorate.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevelB\x06\n" +
+	"\x11set_feature_level\x18\x16 \x01(\v2\x1b.quorate.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevel\x12<\n" +
+	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrantB\x06\n" +
 	"\x04kind\"\x92\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -2478,7 +2556,11 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\"'\n" +
 	"\x0fSetFeatureLevel\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"g\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\x7f\n" +
+	"\vUpdateGrant\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12'\n" +
+	"\x0fadd_permissions\x18\x02 \x03(\tR\x0eaddPermissions\x12-\n" +
+	"\x12remove_permissions\x18\x03 \x03(\tR\x11removePermissions\"g\n" +
 	"\bLogGrant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -2564,7 +2646,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_command_proto_goTypes = []any{
 	(WriteMode)(0),              // 0: quorate.v1.WriteMode
 	(ResultCode)(0),             // 1: quorate.v1.ResultCode
@@ -2591,25 +2673,26 @@ var file_command_proto_goTypes = []any{
 	(*CancelReplacement)(nil),   // 22: quorate.v1.CancelReplacement
 	(*GrantLogAccess)(nil),      // 23: quorate.v1.GrantLogAccess
 	(*SetFeatureLevel)(nil),     // 24: quorate.v1.SetFeatureLevel
-	(*LogGrant)(nil),            // 25: quorate.v1.LogGrant
-	(*Result)(nil),              // 26: quorate.v1.Result
-	(*Payload)(nil),             // 27: quorate.v1.Payload
-	(*SignedReport)(nil),        // 28: quorate.v1.SignedReport
-	(*Report)(nil),              // 29: quorate.v1.Report
-	(*WorkerCondition)(nil),     // 30: quorate.v1.WorkerCondition
-	(*TaskFact)(nil),            // 31: quorate.v1.TaskFact
-	(*Gossip)(nil),              // 32: quorate.v1.Gossip
-	(*Operator)(nil),            // 33: quorate.v1.Operator
-	(*JoinToken)(nil),           // 34: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),         // 35: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),          // 36: quorate.v1.WorkerSpec
-	(Availability)(0),           // 37: quorate.v1.Availability
-	(*Label)(nil),               // 38: quorate.v1.Label
-	(*SecretPayload)(nil),       // 39: quorate.v1.SecretPayload
-	(*SecretShares)(nil),        // 40: quorate.v1.SecretShares
-	(*Manager)(nil),             // 41: quorate.v1.Manager
-	(*KeyOffer)(nil),            // 42: quorate.v1.KeyOffer
-	(Runtime)(0),                // 43: quorate.v1.Runtime
+	(*UpdateGrant)(nil),         // 25: quorate.v1.UpdateGrant
+	(*LogGrant)(nil),            // 26: quorate.v1.LogGrant
+	(*Result)(nil),              // 27: quorate.v1.Result
+	(*Payload)(nil),             // 28: quorate.v1.Payload
+	(*SignedReport)(nil),        // 29: quorate.v1.SignedReport
+	(*Report)(nil),              // 30: quorate.v1.Report
+	(*WorkerCondition)(nil),     // 31: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),            // 32: quorate.v1.TaskFact
+	(*Gossip)(nil),              // 33: quorate.v1.Gossip
+	(*Operator)(nil),            // 34: quorate.v1.Operator
+	(*JoinToken)(nil),           // 35: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),         // 36: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),          // 37: quorate.v1.WorkerSpec
+	(Availability)(0),           // 38: quorate.v1.Availability
+	(*Label)(nil),               // 39: quorate.v1.Label
+	(*SecretPayload)(nil),       // 40: quorate.v1.SecretPayload
+	(*SecretShares)(nil),        // 41: quorate.v1.SecretShares
+	(*Manager)(nil),             // 42: quorate.v1.Manager
+	(*KeyOffer)(nil),            // 43: quorate.v1.KeyOffer
+	(Runtime)(0),                // 44: quorate.v1.Runtime
 }
 var file_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -2622,9 +2705,9 @@ var file_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	33, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	34, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	34, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	35, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	15, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	16, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	17, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -2635,33 +2718,34 @@ var file_command_proto_depIdxs = []int32{
 	22, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
 	23, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
 	24, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	35, // 23: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 24: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	36, // 25: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	36, // 26: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	37, // 27: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	38, // 28: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	0,  // 29: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	39, // 30: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	40, // 31: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	38, // 32: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	40, // 33: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	41, // 34: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	42, // 35: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 36: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	25, // 37: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	28, // 38: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	2,  // 39: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	31, // 40: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
-	30, // 41: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	43, // 42: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	28, // 43: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	2,  // 44: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	25, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	36, // 24: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 25: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	37, // 26: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	37, // 27: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	38, // 28: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	39, // 29: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	0,  // 30: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	40, // 31: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	41, // 32: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	39, // 33: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	41, // 34: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	42, // 35: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	43, // 36: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 37: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	26, // 38: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	29, // 39: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
+	2,  // 40: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
+	32, // 41: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
+	31, // 42: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	44, // 43: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
+	29, // 44: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	2,  // 45: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2694,16 +2778,17 @@ func file_command_proto_init() {
 		(*Operation_CancelReplacement)(nil),
 		(*Operation_GrantLogAccess)(nil),
 		(*Operation_SetFeatureLevel)(nil),
+		(*Operation_UpdateGrant)(nil),
 	}
 	file_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_command_proto_msgTypes[28].OneofWrappers = []any{}
+	file_command_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -163,13 +163,18 @@ type hashedTable interface {
 }
 
 // listTables returns the tables outside the fleet in the order of the state hash and of snapshots.
-func (s *State) listTables() [14]hashedTable {
-	return [...]hashedTable{
+func (s *State) listTables() []hashedTable {
+	tables := []hashedTable{
 		&s.retiredKeys, &s.operators.byName, &s.joinTokens.byName, &s.sessions.sessions, &s.sessions.results,
 		&s.secrets, &s.payloads,
 		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
+		&s.grants,
 	}
+	if s.IsLevel1() {
+		return tables[:level1TableCount]
+	}
+	return tables
 }
 
 // hashBuffers batch the many small writes of a block for SHA-256.
@@ -185,7 +190,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 	_, _ = buffered.Write(append(append(buffered.AvailableBuffer(), "quorate/state/v1\x00"...), parentHash[:]...))
 	// The fleet adds only workload events, so the tables before theirs are finished while it reconciles.
 	tables := s.listTables()
-	earlyCount := slices.Index(tables[:], hashedTable(&s.events[eventClassWorkload]))
+	earlyCount := slices.Index(tables, hashedTable(&s.events[eventClassWorkload]))
 	var earlyWrites bytes.Buffer
 	finishEarlyTables := parallel.Start(len(s.sessions.indexWrites) >= minParallelCommands, func() {
 		s.sessions.applyIndexWrites()

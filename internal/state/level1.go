@@ -9,6 +9,9 @@ import (
 // must equal that of the first release.
 func (s *State) IsLevel1() bool { return s.membership.FeatureLevel <= 1 }
 
+// level1TableCount is the number of leading tables of listTables that level 1 hashes and stores.
+const level1TableCount = 14
+
 var (
 	level1Command     = schema.LoadMessage(1, "Command")
 	level1Report      = schema.LoadMessage(1, "Report")

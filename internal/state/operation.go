@@ -79,6 +79,8 @@ func describeOperation(operation *api.Operation) description {
 		return description{"replacement.cancel", "", admin, eventClassAccess}
 	case *api.Operation_SetFeatureLevel:
 		return description{"cluster.feature-level", strconv.FormatUint(uint64(kind.SetFeatureLevel.GetLevel()), 10), admin, eventClassAccess}
+	case *api.Operation_UpdateGrant:
+		return description{"grant.update", kind.UpdateGrant.GetService(), admin, eventClassAccess}
 	default:
 		return description{"unknown", "", admin, eventClassRoutine}
 	}
@@ -112,7 +114,7 @@ func authorizeOperation(signer signer, operation *api.Operation) error {
 			return err
 		}
 	}
-	return nil
+	return checkSharedNames(operator, operation.GetDeployService().GetSpec().GetTask())
 }
 
 func checkPrefix(operator *api.Operator, name string) error {
@@ -139,6 +141,9 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
 	}
 	commandID := request.command.ID
+	if err := s.checkGrant(commandID, operation); err != nil {
+		return err
+	}
 	switch kind := operation.GetKind().(type) {
 	case *api.Operation_ScaleService:
 		return request.recordVersion(s.fleet.ScaleService(commandID, kind.ScaleService))
@@ -189,6 +194,8 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 		return s.cancelReplacement()
 	case *api.Operation_SetFeatureLevel:
 		return s.setFeatureLevel(kind.SetFeatureLevel.GetLevel())
+	case *api.Operation_UpdateGrant:
+		return s.updateGrant(kind.UpdateGrant)
 	default:
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
 	}

@@ -53,6 +53,8 @@ func (s *State) answerQuery(reader certificate.PublicKey, query *api.Query) (*ap
 		result.JoinTokens, result.NextPageToken = fillPage(s.joinTokens.byName.Ascend(string(query.PageToken)), query.Limit)
 	case api.QueryKind_QUERY_KIND_SECRETS:
 		return result, s.querySecrets(operator, query, result)
+	case api.QueryKind_QUERY_KIND_GRANTS:
+		s.queryGrants(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
 		result.Events, result.NextPageToken = fillPage(s.listEventsFrom(operator, query), 0)
 	case api.QueryKind_QUERY_KIND_COMMAND:

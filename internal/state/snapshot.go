@@ -68,6 +68,9 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	for class := range s.events {
 		table.ReadSnapshot(reader, &s.events[class])
 	}
+	if !s.IsLevel1() {
+		table.ReadSnapshot(reader, &s.grants)
+	}
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}

@@ -33,6 +33,7 @@ type State struct {
 
 	operators  keyring[*api.Operator]
 	joinTokens keyring[*api.JoinToken]
+	grants     table.Table[string, *api.Grant]
 	sessions   sessionStore
 	secrets    table.Table[string, *api.Secret]
 	// payloads is keyed by encodePayloadKey.
@@ -104,6 +105,7 @@ func (s *State) fork() *State {
 		retiredKeys: s.retiredKeys.Fork(),
 		operators:   s.operators.fork(),
 		joinTokens:  s.joinTokens.fork(),
+		grants:      s.grants.Fork(),
 		sessions:    s.sessions.fork(),
 		secrets:     s.secrets.Fork(),
 		payloads:    s.payloads.Fork(),

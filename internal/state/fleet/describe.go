@@ -30,6 +30,7 @@ func (f *Fleet) describeTask(t *task) *api.TaskInfo {
 	info := &api.TaskInfo{
 		Id: t.id, Service: t.template.serviceName, Slot: t.getPublicSlot(), Worker: w.spec.GetName(),
 		Image: t.template.spec.GetImage(), Revision: t.revision, Assigned: !t.isStopping(), Cause: t.cause, UpdatedAtMs: t.updatedAtMs,
+		Runtime: t.template.spec.GetRuntime(),
 	}
 	switch {
 	case w.down:
@@ -54,6 +55,7 @@ func describePendingTask(s *service, slotNumber uint32, cause *api.Cause, reason
 	return &api.TaskInfo{
 		Service: s.getName(), Slot: slotNumber, Image: s.config.template.spec.GetImage(), Revision: s.config.revision,
 		State: api.TaskState_TASK_STATE_PENDING, Message: reason, Cause: cause, UpdatedAtMs: s.updatedAtMs,
+		Runtime: s.config.template.spec.GetRuntime(),
 	}
 }
 

@@ -27,6 +27,9 @@ func (a *wordArena) subtract(x, y bitmap.Set) bitmap.Set {
 // filterByTerm returns the workers that have term or, if negated, that lack it.
 func (f *Fleet) filterByTerm(arena *wordArena, workers bitmap.Set, term string, negated bool) bitmap.Set {
 	members, _ := f.workersByTerm.Get(term)
+	if negated && len(members) == 0 {
+		return workers
+	}
 	if negated {
 		return arena.subtract(workers, members)
 	}

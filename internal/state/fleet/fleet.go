@@ -225,6 +225,8 @@ func (f *Fleet) Summarize() *api.FleetSummary {
 		StoppingTasks:  uint64(f.totals.stoppingTasks),
 		PendingTasks:   uint64(f.totals.pendingTasks),
 		UnfinishedWork: uint64(unfinished),
+
+		ContainerWorkers: uint64(f.countContainerWorkers()),
 	}
 }
 

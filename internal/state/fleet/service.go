@@ -83,6 +83,7 @@ func newConfig(serviceID uint64, revisions []*api.Revision, fallback *api.Revisi
 	c := &config{revisions: revisions, fallback: fallback, spec: current.GetSpec(), revision: current.GetRevision()}
 	c.template = newTemplate(serviceID, c.spec.GetName(), c.spec.GetGlobal(), c.spec.GetTask())
 	c.placement, _ = spec.ParsePlacement(c.spec.GetPlacement())
+	c.placement.Constraints = append(c.placement.Constraints, spec.GetRuntimeConstraint(c.spec.GetTask()))
 	for _, revision := range revisions {
 		c.size += revision.GetSpec().SizeVT()
 	}

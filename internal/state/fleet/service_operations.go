@@ -23,7 +23,11 @@ func NormalizeLabels(labels []*api.Label) ([]*api.Label, error) {
 
 // DeployService creates a service or replaces its spec, and returns its spec version.
 func (f *Fleet) DeployService(commandID certificate.Hash, operation *api.DeployService, secrets SecretResolver) (version uint64, err error) {
-	next, err := spec.NormalizeService(operation.GetSpec())
+	normalize := spec.NormalizeService
+	if f.isLevel1() {
+		normalize = spec.NormalizeServiceAtLevel1
+	}
+	next, err := normalize(operation.GetSpec())
 	if err != nil {
 		return 0, rejectInvalid(err)
 	}
@@ -35,7 +39,7 @@ func (f *Fleet) DeployService(commandID certificate.Hash, operation *api.DeployS
 		}
 	}
 	next.Replicas = nil
-	if err := cmp.Or(checkWriteMode(operation, existing), resolveSecrets(next, secrets),
+	if err := cmp.Or(checkWriteMode(operation, existing), f.selectRuntime(existing, next), resolveSecrets(next, secrets),
 		f.checkReplicaQuota(next.GetName(), existing, replicas), f.checkSpecQuota(existing, next)); err != nil {
 		return 0, err
 	}
@@ -244,7 +248,7 @@ func (f *Fleet) RollbackService(commandID certificate.Hash, operation *api.Rollb
 			s.getName(), number, oldest, s.config.revision-1)
 	}
 	next := s.config.revisions[number-oldest].GetSpec().CloneVT()
-	if err := cmp.Or(resolveSecrets(next, secrets), f.checkSpecQuota(s, next)); err != nil {
+	if err := cmp.Or(f.selectRuntime(s, next), resolveSecrets(next, secrets), f.checkSpecQuota(s, next)); err != nil {
 		return 0, err
 	}
 	s = f.editService(s.getIndex())

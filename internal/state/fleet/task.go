@@ -30,9 +30,10 @@ func getWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
 
 func (t *task) isStopping() bool { return t.removedAt != 0 }
 
-// isReady reports whether the task has started and, if it has a health check, passed it.
+// isReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows whether
+// a container's image has one.
 func (t *task) isReady() bool {
-	return t.healthy || t.started && t.template.spec.GetHealthCheck() == nil
+	return t.healthy || t.started && t.template.spec.GetHealthCheck() == nil && !t.template.spec.IsContainer()
 }
 
 // getPublicSlot returns the slot number that workers and operators see.

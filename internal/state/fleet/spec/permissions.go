@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -75,7 +76,7 @@ func normalizePermission(permission string) (string, error) {
 	case permissionCapability:
 		return kind + normalizeCapability(argument), checkCapability(argument)
 	case permissionBind, permissionBindReadOnly:
-		return kind + path.Clean(argument), checkAbsolutePath("host path", argument)
+		return kind + path.Clean(argument), cmp.Or(checkAbsolutePath("host path", argument), checkText("host path", argument, maxImageLength))
 	case permissionExternalVolume:
 		return permission, ValidateName("volume", argument)
 	case permissionVolumeDriver:
@@ -85,15 +86,10 @@ func normalizePermission(permission string) (string, error) {
 		"bind:PATH, bind-read-only:PATH, external-volume:NAME or volume-driver:NAME", Quote(permission))
 }
 
-// ListMissingPermissions returns the sorted permissions that task needs and that the normalized granted does not cover.
-// A stand-in needs none.
+// ListMissingPermissions returns the sorted permissions that container needs and that the normalized granted does not cover.
 //
 // A host path covers no path below it: a container that can write there could replace that path with a symbolic link.
-func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []string) {
-	container := task.GetContainer()
-	if container == nil || !task.IsContainer() {
-		return nil
-	}
+func ListMissingPermissions(container *api.ContainerSpec, granted []string) (missing []string) {
 	// requireAny records the first of alternatives, unless one of them is granted.
 	requireAny := func(isNeeded bool, alternatives ...string) {
 		if isNeeded && !slices.ContainsFunc(alternatives, func(permission string) bool { return slices.Contains(granted, permission) }) {

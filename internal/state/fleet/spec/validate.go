@@ -10,10 +10,23 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/taskspec"
 )
 
 // NormalizeService validates service and returns a deep copy with sorted labels.
 func NormalizeService(service *api.ServiceSpec) (*api.ServiceSpec, error) {
+	return normalizeService(service, checkStopSignal(service.GetTask().GetStopSignal()))
+}
+
+func checkStopSignal(name string) error {
+	if _, err := taskspec.ParseSignal(name); err != nil {
+		return fmt.Errorf("stop signal %s is unknown: expected a name such as SIGTERM or SIGRTMIN+3, or a number", Quote(name))
+	}
+	return nil
+}
+
+// normalizeService takes the outcome of the stop signal's check, which depends on the feature level.
+func normalizeService(service *api.ServiceSpec, stopSignalErr error) (*api.ServiceSpec, error) {
 	if err := ValidateName("service", service.GetName()); err != nil {
 		return nil, err
 	}
@@ -25,7 +38,7 @@ func NormalizeService(service *api.ServiceSpec) (*api.ServiceSpec, error) {
 	service.Labels = labels
 	_, placementErr := ParsePlacement(service.GetPlacement())
 	if err := cmp.Or(
-		validateOptionalName("stack", service.GetStack()), labelsErr, checkMode(service), checkTask(service.GetTask()),
+		validateOptionalName("stack", service.GetStack()), labelsErr, checkMode(service), checkTask(service.GetTask(), stopSignalErr),
 		placementErr, checkUpdatePolicy("update", service.GetUpdate()), checkUpdatePolicy("rollback", service.GetRollback()),
 		checkEnum("restart condition", service.GetRestart().GetCondition(), api.RestartCondition_name),
 	); err != nil {
@@ -89,7 +102,7 @@ func checkUpdatePolicy(subject string, policy *api.UpdatePolicy) error {
 	return checkEnum(subject+" failure action", policy.GetFailureAction(), api.FailureAction_name)
 }
 
-func checkTask(task *api.TaskSpec) error {
+func checkTask(task *api.TaskSpec, stopSignalErr error) error {
 	return cmp.Or(
 		checkWord("image", task.GetImage(), maxImageLength),
 		checkCommand("command", task.GetCommand()),
@@ -97,7 +110,7 @@ func checkTask(task *api.TaskSpec) error {
 		checkLine("working directory", task.GetWorkingDirectory(), maxPathLength),
 		checkSecrets(task.GetSecrets()),
 		checkHealthCheck(task.GetHealthCheck()),
-		validateOptionalName("stop signal", task.GetStopSignal()),
+		stopSignalErr,
 		checkPorts(task),
 		checkContainerFields(task),
 	)

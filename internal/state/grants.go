@@ -1,0 +1,120 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
+)
+
+// MaxGrants is the most services that can have a grant.
+const MaxGrants = 1024
+
+// The invariant of this file: a service's grant covers every container spec that the service runs or may start.
+
+func (s *State) updateGrant(operation *api.UpdateGrant) error {
+	name := operation.GetService()
+	if err := fleet.ValidateName("service", name); err != nil {
+		return err
+	}
+	grant, exists := s.grants.Get(name)
+	permissions, addErr := spec.NormalizePermissions(slices.Concat(grant.GetPermissions(), operation.AddPermissions))
+	removed, removeErr := spec.NormalizePermissions(operation.RemovePermissions)
+	if err := cmp.Or(addErr, removeErr); err != nil {
+		return err
+	}
+	permissions = slices.DeleteFunc(permissions, func(permission string) bool { return slices.Contains(removed, permission) })
+	for _, permission := range removed {
+		if !slices.Contains(grant.GetPermissions(), permission) {
+			return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no permission %q", name, permission)
+		}
+	}
+	if missing := listMissingPermissions(s.fleet, name, permissions); len(missing) > 0 {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT,
+			"service %q still uses %s; update or remove the service first", name, strings.Join(missing, " "))
+	}
+	switch {
+	case len(permissions) == 0:
+		s.grants.Delete(name)
+	case !exists && s.grants.Len() >= MaxGrants:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d grants, which is the limit", MaxGrants)
+	default:
+		s.grants.Set(name, &api.Grant{Service: name, Permissions: permissions})
+	}
+	return nil
+}
+
+func listMissingPermissions(services *fleet.Fleet, name string, granted []string) (missing []string) {
+	for _, task := range services.ListActiveTaskSpecs(name) {
+		if task.IsContainer() {
+			missing = append(missing, spec.ListMissingPermissions(task.GetContainer(), granted)...)
+		}
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
+}
+
+// checkGrant rejects a deploy or rollback after which a service would exceed its grant. The fleet chooses the runtime and
+// the revision, so an operation that involves any setting beyond the grant is tried on a copy.
+func (s *State) checkGrant(commandID certificate.Hash, operation *api.Operation) error {
+	deploy, rollback := operation.GetDeployService(), operation.GetRollbackService()
+	if rollback == nil && deploy.GetSpec().GetTask().GetContainer() == nil {
+		return nil
+	}
+	name := describeOperation(operation).target
+	grant, _ := s.grants.Get(name)
+	exceedsGrant := func(candidate *api.Revision) bool {
+		return len(spec.ListMissingPermissions(candidate.GetSpec().GetTask().GetContainer(), grant.GetPermissions())) > 0
+	}
+	candidates := []*api.Revision{{Spec: deploy.GetSpec()}}
+	if rollback != nil {
+		candidates = s.fleet.ListRevisions(name)
+	}
+	if !slices.ContainsFunc(candidates, exceedsGrant) {
+		return nil
+	}
+	var err error
+	trial := s.fleet.Fork()
+	if rollback != nil {
+		_, err = trial.RollbackService(commandID, rollback, s.resolveSecret)
+	} else {
+		_, err = trial.DeployService(commandID, deploy, s.resolveSecret)
+	}
+	if missing := listMissingPermissions(trial, name, grant.GetPermissions()); err == nil && len(missing) > 0 {
+		return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
+			"service %q needs an administrator's grant: quorate grant add %s %s", name, name, strings.Join(missing, " "))
+	}
+	return err
+}
+
+// checkSharedNames applies the operator's prefix to the volumes and networks of task, which it shares with every service
+// that names them.
+func checkSharedNames(operator *api.Operator, task *api.TaskSpec) error {
+	for _, mount := range task.GetContainer().GetMounts() {
+		if mount.GetType() == api.MountType_MOUNT_TYPE_VOLUME && mount.GetSource() != "" && !mount.GetExternal() {
+			if err := checkPrefix(operator, mount.GetSource()); err != nil {
+				return err
+			}
+		}
+	}
+	for _, network := range task.GetNetworks() {
+		if err := checkPrefix(operator, network.GetName()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) queryGrants(reader *api.Operator, query *api.Query, result *api.QueryResult) {
+	result.Grants, result.NextPageToken = fillPage(func(yield func(string, *api.Grant) bool) {
+		for name, grant := range s.grants.Ascend(max(string(query.PageToken), reader.ServicePrefix, query.Service)) {
+			if !strings.HasPrefix(name, reader.ServicePrefix) || query.Service != "" && name != query.Service || !yield(name, grant) {
+				return
+			}
+		}
+	}, query.Limit)
+}

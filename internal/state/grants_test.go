@@ -1,0 +1,127 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+var pinnedImage = "registry.test/web@sha256:" + strings.Repeat("a", 64)
+
+func buildContainerDeploy(name string, replicas uint32, container *api.ContainerSpec) *api.Operation {
+	operation := buildDeploy(name, replicas)
+	operation.GetDeployService().Spec.Task = &api.TaskSpec{Image: pinnedImage, Container: container}
+	return operation
+}
+
+func buildAddContainerWorker(name string) *api.Operation {
+	operation := buildAddWorker(name)
+	operation.GetAddWorker().Spec.Runtime = api.Runtime_RUNTIME_CONTAINER
+	return operation
+}
+
+func buildUpdateGrant(service, added, removed string) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_UpdateGrant{UpdateGrant: &api.UpdateGrant{
+		Service: service, AddPermissions: strings.Fields(added), RemovePermissions: strings.Fields(removed),
+	}}}
+}
+
+func TestEveryWayOutOfAContainerNeedsAGrant(t *testing.T) {
+	const bind = api.MountType_MOUNT_TYPE_BIND
+	withMount := func(mount *api.Mount) *api.ContainerSpec {
+		mount.Target = "/mnt"
+		return &api.ContainerSpec{Mounts: []*api.Mount{mount}}
+	}
+	for permission, container := range map[string]*api.ContainerSpec{
+		"privileged":            {Privileged: true},
+		"host-network":          {HostNetwork: true},
+		"host-pid":              {HostPid: true},
+		"host-ipc":              {HostIpc: true},
+		"capability:SYS_ADMIN":  {CapAdd: []string{"cap_sys_admin"}},
+		"capability:ALL":        {CapAdd: []string{"all"}},
+		"bind:/etc":             withMount(&api.Mount{Type: bind, Source: "/srv/../etc/"}),
+		"bind:/srv/link":        withMount(&api.Mount{Type: bind, Source: "/srv/link"}),
+		"bind:/proc":            withMount(&api.Mount{Type: bind, Source: "/proc", ReadOnly: true, Propagation: "rshared"}),
+		"bind-read-only:/sys":   withMount(&api.Mount{Type: bind, Source: "/sys", ReadOnly: true}),
+		"external-volume:old":   withMount(&api.Mount{Source: "old", External: true}),
+		"volume-driver:local":   withMount(&api.Mount{Source: "root", VolumeOptions: []*api.Label{{Key: "device", Value: "/"}}}),
+		"volume-driver:storage": withMount(&api.Mount{VolumeDriver: "storage"}),
+	} {
+		c := newCluster(t)
+		c.applyOperations(buildAddContainerWorker("engine"), buildAddOperator("alice", api.Role_ROLE_DEPLOYER, ""),
+			buildUpdateGrant("web", "bind:/srv bind-read-only:/etc bind-read-only:/proc capability:NET_RAW", ""), buildUpdateGrant("other", permission, ""))
+		for _, signer := range []string{"alice", "root"} {
+			c.expectResult(signer, codeDenied, "quorate grant add web "+permission, buildContainerDeploy("web", 1, container))
+		}
+		expectEqual(t, "tasks before the grant", len(c.listTaskIDs(0)), 0)
+		c.expectResult("alice", codeDenied, "role admin", buildUpdateGrant("web", permission, ""))
+		c.applyOperations(buildUpdateGrant("web", permission, ""))
+		c.state = reloadState(t, c.state)
+		c.expectResult("alice", codeApplied, "", buildContainerDeploy("web", 1, container))
+		c.expectResult("root", codeConflict, "still uses "+permission, buildUpdateGrant("web", "", permission))
+	}
+}
+
+func TestRollbackCannotRestoreARevokedPermission(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddContainerWorker("engine"), buildUpdateGrant("web", "privileged", ""))
+	c.applyOperations(buildContainerDeploy("web", 0, &api.ContainerSpec{Privileged: true}))
+	c.applyOperations(buildContainerDeploy("web", 0, nil))
+	c.advanceTime(10_000)
+	c.applyOperations(buildUpdateGrant("web", "", "privileged"))
+	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "web", Revision: 1}}}
+	c.expectResult("root", codeDenied, "grant add web privileged", rollback)
+	expectEqual(t, "revision", c.getService("web").Revision, 2)
+}
+
+func TestGrantsAreValidatedAndListed(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("team", api.Role_ROLE_VIEWER, "team-"), buildUpdateGrant("bank", "host-pid", ""),
+		buildUpdateGrant("team-web", "capability:cap_bpf bind:/srv/ capability:BPF", ""))
+	for _, permission := range []string{"root", "bind", "bind:srv", "capability:FLY", "privileged:yes"} {
+		c.expectResult("root", codeInvalid, "", buildUpdateGrant("web", permission, ""))
+	}
+	c.expectResult("root", api.ResultCode_RESULT_CODE_NOT_FOUND, "has no permission", buildUpdateGrant("bank", "", "host-ipc"))
+	grants := c.queryAs("team", &api.Query{Kind: api.QueryKind_QUERY_KIND_GRANTS}).Grants
+	expectEqual(t, "grants", fmt.Sprint(len(grants), grants[0].Permissions), "1 [bind:/srv capability:BPF]")
+	c.applyOperations(buildUpdateGrant("bank", "", "host-pid"))
+	expectEqual(t, "grants of bank", len(c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_GRANTS, Service: "bank"}).Grants), 0)
+}
+
+func TestPrefixLimitsVolumesAndNetworks(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("team", api.Role_ROLE_DEPLOYER, "team-"))
+	deploy := buildContainerDeploy("team-web", 1, &api.ContainerSpec{Mounts: []*api.Mount{{Source: "bank_data", Target: "/data"}}})
+	c.expectResult("team", codeDenied, `"bank_data" does not`, deploy)
+	task := deploy.GetDeployService().Spec.Task
+	task.Container.Mounts[0].Source, task.Networks = "team-data", []*api.NetworkAttachment{{Name: "bank_default"}}
+	c.expectResult("team", codeDenied, `"bank_default" does not`, deploy)
+	task.Networks[0].Name = "team-default"
+	c.expectResult("team", codeApplied, "", deploy)
+}
+
+func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("plain"), buildDeploy("early", 1))
+	c.applyOperations(buildAddContainerWorker("engine"))
+	c.expectResult("root", codeInvalid, "has no digest", buildDeploy("web", 3))
+	c.applyOperations(buildContainerDeploy("web", 3, nil), buildScale("early", 4))
+	expectEqual(t, "tasks by worker", fmt.Sprint(len(c.listTaskIDs(0)), len(c.listTaskIDs(1))), "4 3")
+	for _, task := range c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS}).Tasks {
+		expectEqual(t, "whether a task of "+task.Service+" is a container", task.Runtime == api.Runtime_RUNTIME_CONTAINER, task.Service == "web")
+	}
+
+	// The image may have a health check, so a container's start does not make it ready.
+	c.executeReports(&api.Report{Facts: []*api.TaskFact{{TaskId: c.listTaskIDs(1)[0], Started: true}}}, 0, 1)
+	expectEqual(t, "running containers", c.getService("web").RunningTasks, 0)
+
+	c.applyOperations(buildRemoveWorker("engine"))
+	c.advanceTime(10_000)
+	expectEqual(t, "tasks of the remaining worker", len(c.listTaskIDs(0)), 4)
+	c.expectResult("root", codeInvalid, "has no digest", buildDeploy("web", 3))
+	standIn := buildDeploy("web", 3)
+	standIn.GetDeployService().Spec.Task.Runtime = api.Runtime_RUNTIME_STAND_IN.Enum()
+	c.expectResult("root", codeInvalid, "stand-ins cannot replace", standIn)
+}
