@@ -1,144 +1,170 @@
 package model
 
-// Variant changes one rule of the protocol.
-type Variant string
-
-// The protocol, and the variants that show why each rule exists.
-const (
-	Protocol                Variant = "protocol"
-	CommitWithTwoVotes      Variant = "commit-with-two-votes"
-	SkipWithTwoVotes        Variant = "skip-with-two-votes"
-	LeaderCountsInLock      Variant = "leader-counts-in-lock"
-	LockWithoutSkipVotes    Variant = "lock-without-skip-votes"
-	NoSkipOnThreeBlocks     Variant = "no-skip-on-three-blocks"
-	EnterOnLaterCertificate Variant = "enter-on-later-certificate"
-	EnterOnUnusableLock     Variant = "enter-on-unusable-lock"
-	NoJustificationRelay    Variant = "no-justification-relay"
-	NoVoteOnLeaving         Variant = "no-vote-on-leaving"
-	LeaderSkipsAfterPropose Variant = "leader-skips-after-propose"
-)
-
-// rules evaluates the protocol for one behavior of the Byzantine manager.
-type rules struct {
-	Config
-	// byzantineActive means that the Byzantine manager supplies any signature and any block that it can. Otherwise it
-	// is silent, and only the steps that honest managers are obliged to take are enabled.
-	byzantineActive bool
+// evaluation holds the certificates that can be assembled in one state.
+type evaluation struct {
+	*Config
+	*state
+	// isFaultyActive adds every signature and block that the faulty manager could produce or have kept. Without it, only
+	// what honest managers still hold counts.
+	isFaultyActive bool
+	honest         set
+	// available holds the blocks that can be fetched, and certified those with a commit certificate.
+	available, certified set
+	// bases holds, for each view, the usable parents of a first block.
+	bases [MaxViews + 2]set
+	// highestView is the highest view that a manager can have entered.
+	highestView int
 }
 
-// hasVoted reports whether a vote of manager for expected is available in view.
-func (r rules) hasVoted(s *state, view, manager int, expected vote) bool {
-	if manager == r.Byzantine {
-		return r.byzantineActive
+func (c *Config) evaluateState(s *state, isFaultyActive bool) evaluation {
+	e := evaluation{Config: c, state: s, isFaultyActive: isFaultyActive, honest: (1<<managerCount - 1) &^ newSet(c.Faulty)}
+	for signer := range e.honest.iterateMembers {
+		e.available |= s.managers[signer].stored | s.managers[signer].proposals
 	}
-	return s.views[view].votes[manager] == expected
-}
-
-func (r rules) countVotes(s *state, view int, expected vote) (count int) {
-	for manager := range managerCount {
-		if r.hasVoted(s, view, manager, expected) {
-			count++
+	requiredVotes := 3
+	if isFaultyActive {
+		e.available = s.getAllBlocks()
+		requiredVotes--
+	}
+	if c.Variant == CommitWithTwoVotes {
+		requiredVotes--
+	}
+	for index := range s.getAllBlocks().iterateMembers {
+		if e.countHonestVotes(index) >= requiredVotes || index == int(s.knownCommit) {
+			e.certified |= newSet(index)
 		}
 	}
-	return count
-}
-
-func (r rules) hasCommit(s *state, block blockID) bool {
-	count := r.countVotes(s, block.getView(), block)
-	return count >= 3 || r.Variant == CommitWithTwoVotes && count == 2
-}
-
-// canFormLock reports whether two non-leaders have voted for block or skip. Every commit contains such a pair.
-func (r rules) canFormLock(s *state, block blockID) bool {
-	view, count := block.getView(), 0
-	for manager := range managerCount {
-		if manager == getLeader(view) && r.Variant != LeaderCountsInLock {
-			continue
-		}
-		if r.hasVoted(s, view, manager, block) || r.hasVoted(s, view, manager, skipVote) && r.Variant != LockWithoutSkipVotes {
-			count++
+	e.bases[1], e.highestView = newSet(genesis), 1
+	for view := 2; view <= c.Views+1; view++ {
+		if e.bases[view] = e.findBases(view); e.bases[view] != 0 {
+			e.highestView = view
 		}
 	}
-	return count >= 2
+	return e
 }
 
-func (r rules) canFormSkip(s *state, view int) bool {
-	if count := r.countVotes(s, view, skipVote); count >= 3 || r.Variant == SkipWithTwoVotes && count == 2 {
-		return true
+func (e *evaluation) getSignatures(signer int) signatures {
+	if e.isFaultyActive {
+		return e.managers[signer].sent
 	}
-	// Three different blocks need a Byzantine leader, so that the three non-leaders are the honest managers.
-	for slot := range blocksPerView {
-		if (rules{Config: r.Config}).countVotes(s, view, newBlockID(view, slot)) == 0 {
-			return false
+	return e.managers[signer].journal
+}
+
+func (e *evaluation) countHonestVotes(index int) (voteCount int) {
+	for signer := range e.honest.iterateMembers {
+		if e.getSignatures(signer).votes.contains(index) {
+			voteCount++
 		}
 	}
-	return r.Variant != NoSkipOnThreeBlocks
+	return voteCount
 }
 
-func (r rules) hasLock(s *state, block blockID) bool {
-	return s.views[block.getView()].relayedLocks[block.getSlot()] || r.canFormLock(s, block)
+func (e *evaluation) isAvailable(index int) bool { return e.blocks[index].ancestors&^e.available == 0 }
+
+func (e *evaluation) isInWindow(index int) bool {
+	return e.Window == 0 || e.getHeight(index) <= e.getHeight(int(e.knownCommit))+e.Window
 }
 
-func (r rules) hasSkip(s *state, view int) bool {
-	return s.views[view].relayedSkip || r.canFormSkip(s, view)
-}
-
-// relayJustification records that all honest managers will get the lock of parent and the skip certificates of the
-// views between parent and view.
-func relayJustification(s *state, parent blockID, view int) {
-	if parent != genesis {
-		s.views[parent.getView()].relayedLocks[parent.getSlot()] = true
+func (e *evaluation) findBases(view int) (bases set) {
+	outcomes := e.findOutcomes(view - 1)
+	if outcomes.contains(skip) || e.Variant == NoSkipCertificates {
+		bases = e.bases[view-1]
 	}
-	for between := parent.getView() + 1; between < view; between++ {
-		s.views[between].relayedSkip = true
+	for index := range (outcomes &^ newSet(skip)).iterateMembers {
+		if e.isAvailable(index) && (e.isInWindow(index) || e.isFirst(index) && e.Variant != WindowLimitsAllBases) {
+			bases |= newSet(index)
+		}
 	}
+	// A first block travels and is stored with its justification, which may contain the faulty manager's votes.
+	for index := range e.getViewBlocks(view).iterateMembers {
+		if e.isFirst(index) && e.isAvailable(index) {
+			bases |= newSet(e.getParent(index))
+		}
+	}
+	return bases
 }
 
-// forEachParent visits each block that a valid block of view can extend, and the state in which an honest manager
-// holds that block.
-func (r rules) forEachParent(s state, view int, visit func(s state, parent blockID)) {
-	for parentView := view - 1; parentView > 0; parentView-- {
-		r.forEachBlock(s, parentView, func(s state, block blockID) {
-			if r.hasLock(&s, block) {
-				visit(s, block)
+// findOutcomes returns the result of every certificate that ends view: blocks of that view, or skip.
+func (e *evaluation) findOutcomes(view int) set {
+	blocks := e.getViewBlocks(view)
+	var named [managerCount]set
+	for signer := range e.honest.iterateMembers {
+		signed := e.getSignatures(signer)
+		named[signer] = signed.closingVotes & blocks
+		if signed.skippedViews.contains(view) {
+			named[signer] |= newSet(skip)
+		}
+	}
+	// Attachments are unsigned, so the faulty manager chooses which commit a certificate shows, if any.
+	shownCommits := newSet(skip)
+	if e.isFaultyActive {
+		named[e.Faulty] = blocks | newSet(skip)
+		shownCommits |= e.certified & blocks
+	} else if blocks.contains(int(e.knownCommit)) {
+		shownCommits = newSet(int(e.knownCommit))
+	}
+	outcomes := e.certified&blocks&e.lastBlocks | e.findLocks(view, named)
+	for absent := range managerCount {
+		for first := range named[(absent+1)%managerCount].iterateMembers {
+			for second := range named[(absent+2)%managerCount].iterateMembers {
+				for third := range named[(absent+3)%managerCount].iterateMembers {
+					for commit := range shownCommits.iterateMembers {
+						outcomes |= e.decideOutcome([3]int{first, second, third}, commit, absent != getLeader(view), blocks)
+					}
+				}
 			}
-		})
-		if !r.hasSkip(&s, parentView) {
-			return
 		}
 	}
-	visit(s, genesis)
+	return outcomes
 }
 
-// forEachBlock visits each valid block of view that an honest manager can obtain, and the state in which one holds it.
-// A Byzantine leader's block enters the state only here, when it is first used. A block travels with its justification.
-func (r rules) forEachBlock(s state, view int, visit func(s state, block blockID)) {
-	for slot, parent := range s.views[view].parents {
-		if parent != noBlock {
-			if !s.views[view].withheld[slot] {
-				visit(s, newBlockID(view, slot))
+func (e *evaluation) findLocks(view int, named [managerCount]set) (locks set) {
+	candidates := e.getViewBlocks(view)
+	if e.Variant != LockOnOpenHeader {
+		candidates &= e.lastBlocks
+	}
+	for index := range candidates.iterateMembers {
+		accepted, voteCount := newSet(index)|newSet(skip), 0
+		if e.Variant == ViewChangeCountsInLock {
+			accepted |= ^e.lastBlocks
+		}
+		for signer, blocks := range named {
+			if blocks&accepted != 0 && (signer != getLeader(view) || e.Variant == LeaderCountsInLock) {
+				voteCount++
 			}
-			continue
 		}
-		if r.byzantineActive && getLeader(view) == r.Byzantine {
-			r.forEachParent(s, view, func(s state, parent blockID) {
-				s.views[view].parents[slot] = parent
-				relayJustification(&s, parent, view)
-				visit(s, newBlockID(view, slot))
-			})
+		if voteCount >= 2 {
+			locks |= newSet(index)
 		}
-		return
 	}
+	return locks
 }
 
-// normalizeState merges states that differ only in whether a certificate was relayed that all can form anyway.
-func (r rules) normalizeState(s *state) {
-	r.byzantineActive = false
-	for view := 1; view <= r.Views; view++ {
-		v := &s.views[view]
-		v.relayedSkip = v.relayedSkip && !r.canFormSkip(s, view)
-		for slot, relayed := range v.relayedLocks {
-			v.relayedLocks[slot] = relayed && !r.canFormLock(s, newBlockID(view, slot))
+// decideOutcome applies the decision table to three closing votes. The result is empty if they decide nothing.
+func (e *evaluation) decideOutcome(named [3]int, commit int, includesLeader bool, viewBlocks set) set {
+	var normalized, extendedOnce, extendedTwice set
+	hasUnlinkedVote := false
+	for _, index := range named {
+		needsLinks := e.getHeight(index) > e.getHeight(commit) && e.getParent(index) != commit && !e.isFirst(index)
+		hasUnlinkedVote = hasUnlinkedVote || needsLinks
+		if e.getHeight(index) <= e.getHeight(commit) || !e.extendsBlock(index, commit) || needsLinks && e.Variant == UnlinkedVoteNormalized {
+			index = commit
 		}
+		normalized |= newSet(index)
+		extendedTwice |= extendedOnce & e.blocks[index].ancestors
+		extendedOnce |= e.blocks[index].ancestors
 	}
+	highest, shared := e.getHighestBlock(normalized), e.getHighestBlock(extendedTwice&viewBlocks)
+	isFork := extendedOnce != e.blocks[highest].ancestors || hasUnlinkedVote && e.Variant == UnlinkedVoteIsFork
+	switch {
+	case e.Variant == AlwaysSharedBlock:
+		return newSet(shared)
+	case !isFork || e.Variant == AlwaysHighestBlock:
+		return newSet(highest)
+	case includesLeader && e.Variant != ForkResolvedWithLeader || e.Variant == ForkNeverResolved:
+		return 0
+	case e.Variant == SkipAfterFork:
+		return newSet(skip)
+	}
+	return newSet(shared)
 }

@@ -6,62 +6,113 @@ import (
 	"testing"
 )
 
-var (
-	viewsFlag     = flag.Int("views", 2, "number of views that TestProtocolHasAllProperties explores")
-	lateVotesFlag = flag.Bool("late-votes", true, "permit block votes in past views")
-)
+var deepFlag = flag.Bool("deep", false, "check the larger instance of each scenario")
+
+var scenarios = []struct {
+	name        string
+	quick, deep Config
+}{
+	{"one view", Config{Views: 1, Blocks: 4}, Config{Views: 1, Blocks: 6}},
+	{"two views", Config{Views: 2, Blocks: 3}, Config{Views: 2, Blocks: 4, Lookahead: 1}},
+	{"many views", Config{Views: 3, Blocks: 2}, Config{Views: 3, Blocks: 3, Lookahead: 3}},
+	{"window", Config{Views: 2, Blocks: 3, Window: 1}, Config{Views: 2, Blocks: 4, Window: 2}},
+	{"restarts", Config{Views: 1, Blocks: 3, Failures: 2, DataLoss: true}, Config{Views: 2, Blocks: 3, Failures: 3, DataLoss: true}},
+	{"rejoin", Config{Views: 2, Blocks: 1, Lookahead: 1, Failures: 1, JournalLoss: true}, Config{Views: 2, Blocks: 3, Lookahead: 1, Failures: 1, JournalLoss: true}},
+	{"rejoin in one view", Config{Views: 1, Blocks: 3, Failures: 2, JournalLoss: true}, Config{Views: 1, Blocks: 4, Failures: 2, JournalLoss: true}},
+	{"votes after a rejoin", Config{Views: 2, Blocks: 2, Failures: 1, JournalLoss: true}, Config{Views: 3, Blocks: 2, Lookahead: 1, Failures: 1, JournalLoss: true}},
+	{"handovers", Config{Views: 2, Blocks: 2, Handovers: true}, Config{Views: 2, Blocks: 3, Failures: 1, Handovers: true}},
+}
+
+type checker interface {
+	Check(properties ...Property) (int, *Violation)
+}
+
+func requireNoViolation(t *testing.T, instance checker) {
+	t.Helper()
+	stateCount, violation := instance.Check()
+	t.Logf("%d states", stateCount)
+	if violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+func requireViolation(t *testing.T, instance checker, expected Property) {
+	t.Helper()
+	stateCount, violation := instance.Check(expected)
+	if violation == nil {
+		t.Fatalf("found no violation of %s in %d states", expected, stateCount)
+	}
+	t.Log(violation)
+}
 
 func TestProtocolHasAllProperties(t *testing.T) {
-	if *viewsFlag < 1 || *viewsFlag > MaxViews {
-		t.Fatalf("-views is %d, expected 1 to %d", *viewsFlag, MaxViews)
-	}
-	for byzantine := range managerCount {
-		t.Run(fmt.Sprint("byzantine=", byzantine), func(t *testing.T) {
-			t.Parallel()
-			config := Config{Variant: Protocol, Views: *viewsFlag, Byzantine: byzantine, LateVotes: *lateVotesFlag}
-			stateCount, violation := Check(config, AllProperties...)
-			t.Logf("%d states", stateCount)
-			if violation != nil {
-				t.Error(violation)
-			}
-		})
+	for faulty := range managerCount {
+		for _, scenario := range scenarios {
+			t.Run(fmt.Sprintf("%s/faulty=%d", scenario.name, faulty), func(t *testing.T) {
+				t.Parallel()
+				config := scenario.quick
+				if *deepFlag {
+					config = scenario.deep
+				}
+				config.Faulty = faulty
+				requireNoViolation(t, config)
+			})
+		}
+		t.Run(fmt.Sprint("complaints/faulty=", faulty), func(t *testing.T) { requireNoViolation(t, ComplaintConfig{Faulty: faulty}) })
 	}
 }
 
 func TestEachRuleIsNecessary(t *testing.T) {
-	for _, test := range []struct {
-		config   Config
-		violated Property
-	}{
-		{Config{Variant: CommitWithTwoVotes, Views: 1, Byzantine: 1}, Agreement},
-		{Config{Variant: SkipWithTwoVotes, Views: 2, Byzantine: 0}, Agreement},
-		{Config{Variant: LeaderCountsInLock, Views: 2, Byzantine: 1}, Agreement},
-		{Config{Variant: LockWithoutSkipVotes, Views: 2, Byzantine: 0}, Progress},
-		{Config{Variant: NoSkipOnThreeBlocks, Views: 2, Byzantine: 1}, Progress},
-		{Config{Variant: NoJustificationRelay, Views: 2, Byzantine: 0}, Progress},
-		{Config{Variant: EnterOnLaterCertificate, Views: 2, Byzantine: 0}, Continuation},
-		{Config{Variant: EnterOnUnusableLock, Views: 2, Byzantine: 1}, Continuation},
-		{Config{Variant: NoVoteOnLeaving, Views: 1, Byzantine: 0}, TimelyCommit},
+	faultyLeader, honestLeader := Config{Faulty: 1, Views: 1, Blocks: 3}, Config{Views: 1, Blocks: 3}
+	twoViews, window := Config{Views: 2, Blocks: 3}, Config{Views: 2, Blocks: 2, Window: 1}
+	restart := Config{Views: 1, Blocks: 3, Failures: 1, DataLoss: true}
+	rejoin := Config{Views: 2, Blocks: 2, Lookahead: 1, Failures: 1, JournalLoss: true}
+	handover := Config{Views: 2, Blocks: 2, Handovers: true}
+	type expectations map[Property][]Variant
+	for config, expected := range map[Config]expectations{
+		faultyLeader: {
+			Agreement: {CommitWithTwoVotes, AlwaysHighestBlock, ForkResolvedWithLeader, SkipAfterFork, LeaderCountsInLock, ViewChangeCountsInLock, VoteForSecondFirst},
+			Progress:  {ForkNeverResolved},
+		},
+		honestLeader: {
+			Agreement:    {AlwaysSharedBlock, LockOnOpenHeader, UnlinkedVoteNormalized, UnlinkedVoteIsFork, VoteAfterClosing, VoteForBaseAgain},
+			TimelyCommit: {NoLateVotes},
+			FreshReads:   {CompareViewsOnly},
+		},
+		twoViews: {ReadCompletion: {CompareHeightsOnly}, FreshReads: {BarrierAtLatestVote}},
+		window:   {TimelyCommit: {WindowLimitsAllVotes}, Progress: {WindowLimitsAllBases}},
+		restart:  {Agreement: {ProposeAfterRestart, FirstProposalUnsynced}, Progress: {LostHeaderProvesStale, BlocksInDataDirectory}},
+		rejoin: {
+			Agreement:  {NoRejoin, RejoinWithoutNonce, RejoinWithinView, ShortSkipRange},
+			Progress:   {NoSkipsAboveFloor, RejoinFinishedAtCommit},
+			FreshReads: {NoRejoin, RejoinWithoutNonce},
+		},
+		handover: {Agreement: {RepeatedHeightInView}, LeaseExpiry: {CompareViewsOnly, BarrierAtLatestVote}},
 	} {
-		t.Run(string(test.config.Variant), func(t *testing.T) {
-			_, violation := Check(test.config, test.violated)
-			if violation == nil {
-				t.Fatalf("found no violation of %s", test.violated)
-			}
-			t.Log(violation)
-			test.config.Variant = Protocol
-			if _, violation := Check(test.config, AllProperties...); violation != nil {
-				t.Errorf("the unchanged protocol fails too: %s", violation)
-			}
+		t.Run(fmt.Sprintf("unchanged/%+v", config), func(t *testing.T) {
+			t.Parallel()
+			requireNoViolation(t, config)
 		})
+		for property, variants := range expected {
+			for _, variant := range variants {
+				t.Run(fmt.Sprintf("%s/%s", variant, property), func(t *testing.T) {
+					t.Parallel()
+					weakened := config
+					weakened.Variant = variant
+					requireViolation(t, weakened, property)
+				})
+			}
+		}
 	}
 }
 
-// The implementation treats a proposal and a skip vote by one leader as evidence, but no property depends on that.
-func TestLeaderMaySkipAfterProposing(t *testing.T) {
-	for byzantine := range managerCount {
-		if _, violation := Check(Config{Variant: LeaderSkipsAfterPropose, Views: 2, Byzantine: byzantine}, AllProperties...); violation != nil {
-			t.Error(violation)
-		}
+func TestEachComplaintRuleIsNecessary(t *testing.T) {
+	for variant, property := range map[Variant]Property{
+		CloseOnOwnTimeout:      JointViewChange,
+		CloseOnOneComplaint:    NoForcedViewChange,
+		ComplaintsNotForwarded: JointViewChange,
+		ComplaintsNotJournaled: JointViewChange,
+	} {
+		t.Run(string(variant), func(t *testing.T) { requireViolation(t, ComplaintConfig{Variant: variant}, property) })
 	}
 }

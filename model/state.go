@@ -1,107 +1,134 @@
-// Package model is an exhaustively checked model of Quorate's consensus rules, with one Byzantine manager.
-// It shares no code with the implementation. README.md states its abstractions and bounds.
 package model
 
-import "fmt"
+import (
+	"fmt"
+	"math/bits"
+	"strings"
+)
 
 const (
 	managerCount = 4
-	// MaxViews is the largest Config.Views.
-	MaxViews = 5
-	// blocksPerView lets a Byzantine leader give each honest manager a block of its own.
-	blocksPerView = 3
+	// MaxViews is the limit of Config.Views.
+	MaxViews = 6
+	// MaxBlocks is the limit of Config.Blocks.
+	MaxBlocks = 7
+	// genesis is the index of the first base. In a closing vote or an outcome, the same index means "skip".
+	genesis = 0
+	skip    = 0
 )
 
-// blockID is 1 + view*blocksPerView + slot. The genesis is the only block of view 0.
-type blockID uint8
+// set holds indexes of blocks, views or managers.
+type set uint8
 
-const (
-	noBlock blockID = 0
-	genesis blockID = 1
-)
+func newSet(index int) set            { return 1 << index }
+func (s set) contains(index int) bool { return s&newSet(index) != 0 }
+func (s set) countMembers() int       { return bits.OnesCount8(uint8(s)) }
 
-func newBlockID(view, slot int) blockID { return blockID(1 + view*blocksPerView + slot) }
-
-func (b blockID) getView() int { return int(b-1) / blocksPerView }
-func (b blockID) getSlot() int { return int(b-1) % blocksPerView }
-
-func (b blockID) String() string {
-	if b == genesis {
-		return "genesis"
+func (s set) iterateMembers(yield func(int) bool) {
+	for ; s != 0 && yield(bits.TrailingZeros8(uint8(s))); s &= s - 1 {
+		continue
 	}
-	return fmt.Sprintf("block %d%c", b.getView(), 'a'+b.getSlot())
 }
 
-// vote is noVote, skipVote, or the blockID of a block vote.
-type vote = blockID
-
-const (
-	noVote   vote = noBlock
-	skipVote vote = 0xff
-)
-
-// viewState holds what honest managers have signed or seen for one view.
-type viewState struct {
-	// votes has no entry for the Byzantine manager, which is assumed to have signed every possible vote.
-	votes [managerCount]vote
-	// parents has an entry for each block that an honest manager has seen.
-	parents [blocksPerView]blockID
-	// withheld marks a block of which honest managers have only the header.
-	withheld [blocksPerView]bool
-	// relayedLocks and relayedSkip mark certificates that an honest manager has sent to the others.
-	relayedLocks [blocksPerView]bool
-	relayedSkip  bool
+// block is a leader-signed header with a valid payload and, if it is first in its view, a justification.
+type block struct {
+	view, height, parent uint8
+	// ancestors includes the block itself, and not the genesis.
+	ancestors set
 }
 
+// signatures holds one manager's votes. A vote for a last header is in both votes and closingVotes.
+type signatures struct {
+	votes, closingVotes, skippedViews set
+}
+
+type manager struct {
+	// sent holds every vote that left the process, and journal those that the manager remembers.
+	sent, journal signatures
+	// stored holds the blocks on disk, and proposals the own proposals in memory.
+	stored, proposals set
+	// ledViews holds the views with a synced first proposal, and resignedViews those of them that precede a restart.
+	ledViews, resignedViews set
+	// latestVote is recorded only for BarrierAtLatestVote.
+	latestVote uint8
+}
+
+// state has no channels and no current views: a manager may act on any subset of the signatures that exist.
 type state struct {
-	// views is indexed by view. Index 0 is unused.
-	views        [MaxViews + 1]viewState
-	currentViews [managerCount]uint8
+	blocks     [MaxBlocks + 1]block
+	blockCount uint8
+	// endingBlocks holds the epoch-ending blocks and their descendants, and nonceBlocks those signed after a journal loss.
+	lastBlocks, endingBlocks, nonceBlocks set
+	managers                              [managerCount]manager
+	// knownCommit is the highest block whose commit certificate an honest manager holds.
+	knownCommit uint8
+	// failureCount counts restarts and losses.
+	failureCount uint8
+	// lostJournals and rejoining hold at most one manager. floor is its floor, or 0 until its nonce has committed.
+	lostJournals, rejoining set
+	floor                   uint8
 }
 
 func getLeader(view int) int { return view % managerCount }
 
-func (s *state) getParent(block blockID) blockID {
-	return s.views[block.getView()].parents[block.getSlot()]
+func (s *state) getView(index int) int   { return int(s.blocks[index].view) }
+func (s *state) getHeight(index int) int { return int(s.blocks[index].height) }
+func (s *state) getParent(index int) int { return int(s.blocks[index].parent) }
+func (s *state) isFirst(index int) bool  { return s.getView(s.getParent(index)) < s.getView(index) }
+func (s *state) getAllBlocks() set       { return set(1<<(int(s.blockCount)+1) - 2) }
+
+func (s *state) extendsBlock(index, ancestor int) bool {
+	return ancestor == genesis || s.blocks[index].ancestors.contains(ancestor)
 }
 
-func (s *state) isAncestor(ancestor, block blockID) bool {
-	for block.getView() > ancestor.getView() {
-		block = s.getParent(block)
-	}
-	return block == ancestor
-}
-
-// stateKey is a lossless encoding of a state. Element 0 holds the current views.
-type stateKey [MaxViews + 1]uint32
-
-func (s *state) encodeKey() (key stateKey) {
-	for _, view := range s.currentViews {
-		key[0] = key[0]<<8 | uint32(view)
-	}
-	for view := 1; view <= MaxViews; view++ {
-		v := &s.views[view]
-		packed := encodeBit(v.relayedSkip)
-		for _, vote := range v.votes {
-			code := uint32(0)
-			if vote == skipVote {
-				code = 1
-			} else if vote != noVote {
-				code = 2 + uint32(vote.getSlot())
-			}
-			packed = packed*(2+blocksPerView) + code
+func (s *state) getViewBlocks(view int) (blocks set) {
+	for index := 1; index <= int(s.blockCount); index++ {
+		if s.getView(index) == view {
+			blocks |= newSet(index)
 		}
-		for slot, parent := range v.parents {
-			packed = packed<<7 | uint32(parent)<<2 | encodeBit(v.withheld[slot])<<1 | encodeBit(v.relayedLocks[slot])
-		}
-		key[view] = packed
 	}
-	return key
+	return blocks
 }
 
-func encodeBit(value bool) uint32 {
-	if value {
-		return 1
+// getHighestBlock returns the newest of the highest blocks, or the genesis if blocks is empty.
+func (s *state) getHighestBlock(blocks set) (highest int) {
+	for index := range blocks.iterateMembers {
+		if s.getHeight(index) >= s.getHeight(highest) {
+			highest = index
+		}
 	}
-	return 0
+	return highest
+}
+
+func (s *state) hasClosed(signer, view int) bool {
+	journal := s.managers[signer].journal
+	return journal.skippedViews.contains(view) || journal.closingVotes&s.getViewBlocks(view) != 0
+}
+
+func (s *state) addBlock(view, parent int, isLast, endsEpoch bool) int {
+	s.blockCount++
+	index, height := int(s.blockCount), s.blocks[parent].height
+	if !s.endingBlocks.contains(parent) {
+		height++
+	}
+	s.blocks[index] = block{uint8(view), height, uint8(parent), s.blocks[parent].ancestors | newSet(index)}
+	if isLast {
+		s.lastBlocks |= newSet(index)
+	}
+	if endsEpoch || s.endingBlocks.contains(parent) {
+		s.endingBlocks |= newSet(index)
+	}
+	if s.rejoining != 0 {
+		s.nonceBlocks |= newSet(index)
+	}
+	return index
+}
+
+func (Config) describeState(s state) string {
+	var descriptions []string
+	for index := range s.getAllBlocks().iterateMembers {
+		descriptions = append(descriptions, fmt.Sprintf("block %d: view=%d height=%d parent=%d last=%t epoch-ending=%t", index,
+			s.getView(index), s.getHeight(index), s.getParent(index), s.lastBlocks.contains(index), s.endingBlocks.contains(index)))
+	}
+	return strings.Join(descriptions, "\n\t")
 }

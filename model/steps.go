@@ -1,104 +1,135 @@
 package model
 
-import "fmt"
-
-// step describes a transition of an honest manager.
-type step struct {
-	action        string
-	manager, view int
-	block         blockID
-}
-
-func (s step) String() string {
-	description := fmt.Sprintf("manager %d, view %d: %s", s.manager, s.view, s.action)
-	if s.block != noBlock {
-		description += " " + s.block.String()
+func (c Config) forEachStep(s state, visit func(step, state)) {
+	e := c.evaluateState(&s, true)
+	for view := 1; view <= c.Views; view++ {
+		e.forEachProposal(view, visit)
+		e.forEachVote(view, visit)
+		e.forEachClosingVote(view, visit)
 	}
-	return description
+	e.forEachCommit(visit)
+	for signer := range e.honest.iterateMembers {
+		e.forEachFailure(signer, visit)
+		e.forEachRejoinStep(signer, visit)
+	}
 }
 
-// forEachStep visits every enabled step and its result. No step is timed: a timeout may expire at any moment.
-func (r rules) forEachStep(s state, visit func(step, state)) {
-	for manager := range managerCount {
-		if manager == r.Byzantine {
+func (e *evaluation) findParents(view int) set {
+	leader, blocks := getLeader(view), e.getViewBlocks(view)
+	extensible := blocks &^ e.lastBlocks
+	if e.Variant != RepeatedHeightInView {
+		extensible &^= e.endingBlocks
+	}
+	own := e.managers[leader]
+	switch {
+	case leader == e.Faulty:
+		return e.bases[view] | extensible
+	case e.hasClosed(leader, view) || own.resignedViews.contains(view) || !e.allowsBlocks(leader, view):
+		return 0
+	case own.proposals&blocks == 0:
+		return e.bases[view]
+	}
+	return newSet(e.getHighestBlock(own.proposals&blocks)) & extensible
+}
+
+func (e *evaluation) forEachProposal(view int, visit func(step, state)) {
+	if int(e.blockCount) == e.Blocks {
+		return
+	}
+	leader := getLeader(view)
+	for parent := range e.findParents(view).iterateMembers {
+		for _, kind := range [...]struct{ isLast, endsEpoch bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+			if kind.endsEpoch && !e.Handovers {
+				continue
+			}
+			next := *e.state
+			index := next.addBlock(view, parent, kind.isLast, kind.endsEpoch)
+			if own := &next.managers[leader]; leader != e.Faulty {
+				own.proposals |= newSet(index)
+				if next.isFirst(index) && e.Variant != FirstProposalUnsynced {
+					own.stored |= next.blocks[index].ancestors
+					own.ledViews |= newSet(view)
+				}
+			}
+			visit(step{leader, "proposes block %d", index}, next)
+		}
+	}
+}
+
+func (e *evaluation) allowsVote(signer, index int) bool {
+	view, votes := e.getView(index), e.managers[signer].journal.votes
+	switch {
+	case votes.contains(index) || !e.isAvailable(index) || !e.allowsBlocks(signer, view):
+		return false
+	case e.Variant == VoteForBaseAgain && e.bases[view+1].contains(index):
+		return true
+	case e.hasClosed(signer, view) && e.Variant != VoteAfterClosing:
+		return false
+	case e.Variant == NoLateVotes && !e.isFaultyActive && e.highestView > view:
+		return false
+	}
+	lastVote, parent := e.getHighestBlock(votes&e.getViewBlocks(view)), e.getParent(index)
+	if e.isFirst(index) {
+		return (lastVote == skip || e.Variant == VoteForSecondFirst) && (e.Variant != WindowLimitsAllVotes || e.isInWindow(index))
+	}
+	return e.isInWindow(index) && (parent == lastVote || e.certified.contains(parent) && e.getHeight(lastVote) <= e.getHeight(parent))
+}
+
+func (e *evaluation) forEachVote(view int, visit func(step, state)) {
+	for index := range e.getViewBlocks(view).iterateMembers {
+		for signer := range e.honest.iterateMembers {
+			if !e.allowsVote(signer, index) {
+				continue
+			}
+			next := *e.state
+			own := &next.managers[signer]
+			own.addSignatures(signatures{votes: newSet(index), closingVotes: newSet(index) & e.lastBlocks})
+			own.stored |= e.blocks[index].ancestors
+			if e.Variant == BarrierAtLatestVote {
+				own.latestVote = uint8(index)
+			}
+			visit(step{signer, "votes for block %d", index}, next)
+		}
+	}
+}
+
+// forEachClosingVote lets a manager close view at any moment, which covers every timer and leader policy.
+func (e *evaluation) forEachClosingVote(view int, visit func(step, state)) {
+	if view > e.highestView+e.Lookahead {
+		return
+	}
+	for signer := range e.honest.iterateMembers {
+		if e.hasClosed(signer, view) || !e.allowsClosing(signer, view) {
 			continue
 		}
-		current := int(s.currentViews[manager])
-		for view := current + 1; view <= r.Views+1; view++ {
-			r.enterView(s, manager, view, visit)
-		}
-		if current <= r.Views {
-			r.proposeBlock(s, manager, current, visit)
-			r.voteForBlock(s, manager, current, visit)
-			r.voteToSkip(s, manager, current, visit)
-		}
-		// The remaining steps are permitted but never owed, so progress must not depend on them.
-		if r.byzantineActive && current < r.Views {
-			r.voteToSkip(s, manager, current+1, visit)
-		}
-		for view := 1; r.byzantineActive && r.LateVotes && view < current; view++ {
-			r.voteForBlock(s, manager, view, visit)
+		next := *e.state
+		own := &next.managers[signer]
+		if lastVote := e.getHighestBlock(own.journal.votes & e.getViewBlocks(view)); lastVote != skip {
+			own.addSignatures(signatures{closingVotes: newSet(lastVote)})
+			visit(step{signer, "signs a view-change vote that names block %d", lastVote}, next)
+		} else if !own.ledViews.contains(view) {
+			own.addSignatures(signatures{skippedViews: newSet(view)})
+			visit(step{signer, "signs a skip vote in view %d", view}, next)
 		}
 	}
 }
 
-func (r rules) proposeBlock(s state, manager, view int, visit func(step, state)) {
-	if v := &s.views[view]; manager != getLeader(view) || v.parents[0] != noBlock || v.votes[manager] != noVote {
+// forEachCommit advances the known commit, which only the window and the loss of a data directory depend on.
+func (e *evaluation) forEachCommit(visit func(step, state)) {
+	if e.Window == 0 && !e.DataLoss {
 		return
 	}
-	r.forEachParent(s, view, func(s state, parent blockID) {
-		s.views[view].parents[0] = parent
-		relayJustification(&s, parent, view)
-		visit(step{"proposes a child of", manager, view, parent}, s)
-	})
+	for index := range (e.certified &^ e.blocks[e.knownCommit].ancestors).iterateMembers {
+		next := *e.state
+		next.knownCommit = uint8(index)
+		visit(step{(e.Faulty + 1) % managerCount, "commits block %d", index}, next)
+	}
 }
 
-func (r rules) voteForBlock(s state, manager, view int, visit func(step, state)) {
-	if s.views[view].votes[manager] != noVote {
-		return
-	}
-	r.forEachBlock(s, view, func(s state, block blockID) {
-		s.views[view].votes[manager] = block
-		visit(step{"votes for", manager, view, block}, s)
-	})
-}
-
-// voteToSkip covers a timeout, joining two other skip votes, and an early skip vote for a suspect's view.
-func (r rules) voteToSkip(s state, manager, view int, visit func(step, state)) {
-	hasProposed := manager == getLeader(view) && s.views[view].parents[0] != noBlock
-	if s.views[view].votes[manager] != noVote || hasProposed && r.Variant != LeaderSkipsAfterPropose {
-		return
-	}
-	s.views[view].votes[manager] = skipVote
-	visit(step{"votes to skip", manager, view, noBlock}, s)
-}
-
-func (r rules) enterView(s state, manager, view int, visit func(step, state)) {
-	s.currentViews[manager] = uint8(view)
-	r.forEachParent(s, view, func(s state, parent blockID) {
-		if r.Variant != NoJustificationRelay {
-			relayJustification(&s, parent, view)
-		}
-		vote := &s.views[parent.getView()].votes[manager]
-		if parent != genesis && parent.getView() == view-1 && *vote == noVote && r.Variant != NoVoteOnLeaving {
-			*vote = parent
-			visit(step{"votes for and enters on", manager, view, parent}, s)
-			return
-		}
-		visit(step{"enters on", manager, view, parent}, s)
-	})
-	previous := &s.views[view-1]
-	if r.Variant == EnterOnLaterCertificate && r.hasSkip(&s, view-1) {
-		previous.relayedSkip = true
-		visit(step{"enters on the previous view's skip certificate alone", manager, view, noBlock}, s)
-	}
-	if r.Variant == EnterOnUnusableLock {
-		const slot = blocksPerView - 1
-		block := newBlockID(view-1, slot)
-		canWithhold := r.byzantineActive && getLeader(view-1) == r.Byzantine && previous.parents[slot] == noBlock
-		if (canWithhold || previous.withheld[slot]) && r.hasLock(&s, block) {
-			previous.parents[slot], previous.withheld[slot], previous.relayedLocks[slot] = genesis, true, true
-			visit(step{"enters on the withheld", manager, view, block}, s)
-		}
+func (m *manager) addSignatures(added signatures) {
+	for _, target := range [...]*signatures{&m.sent, &m.journal} {
+		target.votes |= added.votes
+		target.closingVotes |= added.closingVotes
+		target.skippedViews |= added.skippedViews
 	}
 }
