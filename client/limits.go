@@ -30,12 +30,14 @@ const (
 	// maxQueuedCommands is the most commands that wait to be sent.
 	maxQueuedCommands = 1 << 16
 	// maxInFlightBytes is the size of the commands without a result at which no more are sent.
-	maxInFlightBytes = 4 << 20
+	maxInFlightBytes = 8 << 20
 	// maxBatchCommands is the most commands in one message, and the most that are signed before the first is sent.
 	maxBatchCommands = 64
 	// minResendDelay and maxResendDelay bound the time without progress after which commands are sent again.
 	minResendDelay = time.Second
 	maxResendDelay = 4 * time.Second
+	// slowUploadBytesPerSecond extends that time, so that commands are not sent again while they are still in transit.
+	slowUploadBytesPerSecond = 256 << 10
 	// dispatchInterval is the resolution of the timeouts of queued and sent commands. No command waits for it.
 	dispatchInterval = 50 * time.Millisecond
 	// maxConcurrentLookups is the most reads of command results that run at once.

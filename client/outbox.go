@@ -220,10 +220,11 @@ func (c *Client) refuseQueued(count int, cause error) {
 	o.queue = o.queue[count:]
 }
 
-// resendStalled resends the window if its first command has had no result for resendDelay.
+// resendStalled resends the window if its first command has had no result for resendDelay, beyond the time that a slow
+// link takes to upload it.
 func (c *Client) resendStalled(now time.Time) {
 	o := &c.outbox
-	if len(o.window) == 0 || now.Sub(o.progressAt) < o.resendDelay {
+	if len(o.window) == 0 || now.Sub(o.progressAt) < o.resendDelay+time.Duration(o.inFlightBytes)*time.Second/slowUploadBytesPerSecond {
 		return
 	}
 	o.progressAt, o.resendDelay = now, min(2*o.resendDelay, maxResendDelay)

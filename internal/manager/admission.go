@@ -65,7 +65,7 @@ func (m *Manager) verifyCommands(commands []*state.Command) error {
 }
 
 // admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
-// If any is new, it forwards them to each manager whose bit is set in forwardMask. It stops at the first batch that
+// If any is new, it forwards the small ones to each manager whose bit is set in forwardMask. It stops at the first batch that
 // holds an invalid command.
 func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
 	for len(signed) > 0 {
@@ -105,7 +105,7 @@ func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certifi
 		return nil
 	}
 	m.replica.NotifyWork()
-	if forwardMask != 0 {
+	if commands = m.announceLargeCommands(commands); forwardMask != 0 && len(commands) > 0 {
 		gossip := &api.Gossip{}
 		for _, command := range commands {
 			gossip.Commands = append(gossip.Commands, command.Signed)
@@ -154,6 +154,9 @@ func (m *Manager) receiveGossip(from int, encoded []byte) error {
 	}
 	gossip := &api.Gossip{}
 	if err := api.DecodeBounded(encoded, gossip); err != nil {
+		return err
+	}
+	if err := m.receiveAnnouncements(from, gossip); err != nil {
 		return err
 	}
 	limits := &m.peerLimits[from]

@@ -71,6 +71,8 @@ const (
 	lateMajorityDuration = 10 * time.Minute
 	// maxPushedShareBytes bounds the secrets that travel with one order. The worker requests the others.
 	maxPushedShareBytes = 64 << 10
+	// maxUnpacedSecretBytes is the size above which a requested secret waits for the pacer.
+	maxUnpacedSecretBytes = 4 << 10
 	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.
 	maxWorkerRequests = 64
 	// maxWorkerRelays bounds the relayed requests that one worker has not answered.

@@ -80,7 +80,9 @@ type Manager struct {
 	commits        commitQueue
 	changedWorkers workerSet
 	pacer          *pacer.Pacer
-	replyDelays    replyDelayTable
+	// largeSecretSlot admits one large secret at a time to the queue of pacer.
+	largeSecretSlot chan struct{}
+	replyDelays     replyDelayTable
 	// Each signal wakes one of the loops that Run starts.
 	receiptSignal, orderSignal, reportSignal, statusSignal wait.Signal
 }
@@ -118,6 +120,7 @@ func New(config Config) (*Manager, error) {
 		peerLimits:      newGossipLimits(),
 		history:         newHistory(),
 		querySlots:      make(chan struct{}, maxConcurrentQueries),
+		largeSecretSlot: make(chan struct{}, 1),
 		decodeSemaphore: newDecodeSemaphore(),
 		clients:         newClientRegistry(),
 		workers:         newWorkerRegistry(),
@@ -194,6 +197,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
 				m.detectOverload(committed, now)
 				m.witness.ScanWorkers(committed.state, now)
+				m.forwardLargeCommands(now)
 				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
 					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))
 				}

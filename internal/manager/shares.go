@@ -33,7 +33,21 @@ func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream,
 	} else {
 		reply.Payload, reply.Share = opened.Payload, opened.Share
 	}
-	worker.stream.Send(&api.WorkerResponse{Secret: reply})
+	response := &api.WorkerResponse{Secret: reply}
+	if response.SizeVT() <= maxUnpacedSecretBytes || !worker.supportsDeltasAndProbes.Load() {
+		worker.stream.Send(response)
+		return
+	}
+	// Orders wait behind at most one secret. A worker repeats a request that times out here.
+	select {
+	case m.largeSecretSlot <- struct{}{}:
+		m.pacer.Admit(ctx, func() {
+			response.Probe = m.pacer.RecordSend(worker.index, response.SizeVT())
+			worker.stream.Send(response)
+		})
+		<-m.largeSecretSlot
+	case <-ctx.Done():
+	}
 }
 
 // openSharesOfNewTasks returns the shares for the tasks of committed that no order on the stream has carried. In

@@ -59,7 +59,11 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		if err != nil {
 			return err
 		}
-		next := arrival{message, int64(api.EstimateMemory(size, fieldCount)), time.Now()}
+		restoredBytes, err := m.restoreBlock(source.peer, message)
+		if err != nil {
+			return err
+		}
+		next := arrival{message, int64(api.EstimateMemory(size+restoredBytes, fieldCount)), time.Now()}
 		kind := classifyMessage(message)
 		replica.metrics.receivedBytes[kind].Add(float64(size))
 		switch {

@@ -159,6 +159,7 @@ func (m *mesh) sendMessage(peer int, message *api.PeerMessage) {
 	}
 	target.mutex.Unlock()
 	if stream != nil {
+		message = m.shortenBlock(peer, message)
 		m.loop.replica.metrics.sentBytes[classifyMessage(message)].Add(float64(message.SizeVT()))
 		stream.Send(message)
 	}

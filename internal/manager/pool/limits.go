@@ -38,6 +38,22 @@ const (
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 
+	// MinLargeCommandBytes is the size from which a command is announced to the peers, and omitted from blocks in transit.
+	MinLargeCommandBytes = 8 << 10
+	// maxInlineSignerBytes is how much of one signer's large commands a leader proposes without waiting for announcements.
+	maxInlineSignerBytes = 96 << 10
+	// The rest is expected at all managers after the time that it takes at uploadBytesPerSecond, at most maxUploadDelay.
+	uploadBytesPerSecond = 512 << 10
+	maxUploadDelay       = 2 * time.Second
+	// forwardingTimeout is how much longer a leader waits for two announcements. Older releases send none.
+	forwardingTimeout = 2 * time.Second
+	// largeForwardInterval is the time between two copies of a large command for a peer that does not announce it.
+	largeForwardInterval = 10 * time.Second
+	// maxAnnouncements is half of how many command IDs are remembered for each peer.
+	maxAnnouncements = 8192
+	// maxRestoreCount is how many blocks of one peer may omit the same command.
+	maxRestoreCount = 4
+
 	// commandOverheadBytes covers the signature and the framing of a command in a payload.
 	commandOverheadBytes = 80
 )

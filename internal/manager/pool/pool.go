@@ -25,6 +25,8 @@ type entry struct {
 	// isBlocked is set while the command is next in its session and the state does not yet accept it.
 	isBlocked   bool
 	subscribers []Subscriber
+	// large is nil unless IsLarge holds for the command.
+	large *largeCommand
 }
 
 func (e *entry) subscribe(subscriber Subscriber) {
@@ -47,6 +49,7 @@ type backlog struct {
 	sessions     map[state.SessionKey]*session
 	commandCount int
 	byteCount    int
+	largeBytes   int
 }
 
 // Pool is safe for concurrent use.
@@ -62,6 +65,9 @@ type Pool struct {
 	progressAt time.Time
 	// blockInterval is the moving average of the time from progressAt to the next block with a command.
 	blockInterval time.Duration
+
+	largeEntries map[certificate.Hash]*entry
+	announced    [certificate.ManagerCount]announcements
 }
 
 // New returns an empty pool, which drops all commands until the first call of Install.
@@ -70,6 +76,8 @@ func New() *Pool {
 		backlogs: map[certificate.PublicKey]*backlog{},
 		entries:  map[certificate.Hash]*entry{},
 		receipts: map[state.SessionKey]*sessionReceipts{},
+
+		largeEntries: map[certificate.Hash]*entry{},
 	}
 }
 
@@ -163,6 +171,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	signer.commandCount++
 	signer.byteCount += size
 	p.byteCount += size
+	p.markIfLarge(inserted, signer, now)
 	return true
 }
 
@@ -200,6 +209,7 @@ func (p *Pool) remove(command *state.Command, now time.Time) *entry {
 	signer.commandCount--
 	signer.byteCount -= size
 	p.byteCount -= size
+	p.unmarkIfLarge(removed, signer)
 	if len(pending.entries) == 0 {
 		delete(signer.sessions, command.Session)
 	}

@@ -27,7 +27,7 @@ func findHead(parent *state.State, key state.SessionKey, pending *session) *entr
 }
 
 // listRunnable returns up to limit commands of signer that apply in this order on parent, oldest session first.
-func listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
+func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
 	var heads []*entry
 	for key, pending := range signer.sessions {
 		if head := findHead(parent, key, pending); head != nil {
@@ -38,7 +38,7 @@ func listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
 	var runnable []*entry
 	for _, next := range heads {
 		pending := signer.sessions[next.command.Session]
-		for ; next != nil && len(runnable) < limit; next = pending.entries[next.command.Body.Sequence+1] {
+		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
 			runnable = append(runnable, next)
 		}
 	}
@@ -53,7 +53,7 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 	var queues [][]*entry
 	p.mutex.Lock()
 	for _, signer := range p.backlogs {
-		if runnable := listRunnable(parent, signer, MaxSignerCommandsPerBlock); len(runnable) > 0 {
+		if runnable := p.listRunnable(parent, signer, MaxSignerCommandsPerBlock); len(runnable) > 0 {
 			queues = append(queues, runnable)
 		}
 	}
@@ -90,7 +90,7 @@ func (p *Pool) GetOldestArrival(parent *state.State, excluded []certificate.Publ
 			continue
 		}
 		for key, pending := range signer.sessions {
-			if head := findHead(parent, key, pending); head != nil && (!found || head.arrival.Before(oldest)) {
+			if head := findHead(parent, key, pending); head != nil && !p.isHeldBack(head) && (!found || head.arrival.Before(oldest)) {
 				oldest, found = head.arrival, true
 			}
 		}
@@ -99,7 +99,7 @@ func (p *Pool) GetOldestArrival(parent *state.State, excluded []certificate.Publ
 }
 
 // ListStalled returns executable commands of sessions that have made no progress for the forwarding delay, which
-// the other managers may never have received. It returns a session at most once in that time.
+// the other managers may never have received. It returns a session at most once in that time, and no large command.
 func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -115,7 +115,9 @@ func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 				if byteCount >= maxForwardBytes || len(stalled) == api.MaxPayloadCommands {
 					return stalled
 				}
-				pending.forwardedAt = now
+				if pending.forwardedAt = now; next.large != nil {
+					continue
+				}
 				stalled = append(stalled, next.command.Signed)
 				byteCount += len(next.command.Signed.Command) + commandOverheadBytes
 			}

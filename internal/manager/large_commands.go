@@ -1,0 +1,80 @@
+package manager
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/state"
+)
+
+var _ replica.PayloadShortener = application{}
+
+// announceLargeCommands tells the peers which of commands are large, and returns the others.
+func (m *Manager) announceLargeCommands(commands []*state.Command) (small []*state.Command) {
+	var ids [][]byte
+	small = commands[:0]
+	for _, command := range commands {
+		if pool.IsLarge(command.Signed) {
+			ids = append(ids, command.ID[:])
+		} else {
+			small = append(small, command)
+		}
+	}
+	if ids != nil {
+		m.replica.Gossip(api.Encode(&api.Gossip{HeldCommands: ids}))
+	}
+	return small
+}
+
+func (m *Manager) receiveAnnouncements(from int, gossip *api.Gossip) error {
+	if len(gossip.HeldCommands)+len(gossip.MissingCommands) == 0 {
+		return nil
+	}
+	held, heldError := parseCommandIDs(gossip.HeldCommands)
+	missing, missingError := parseCommandIDs(gossip.MissingCommands)
+	if err := errors.Join(heldError, missingError); err != nil {
+		return err
+	}
+	m.pool.RecordAnnouncements(from, held, missing)
+	m.replica.NotifyWork()
+	return nil
+}
+
+func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
+	if len(encoded) > api.MaxPayloadCommands {
+		return nil, fmt.Errorf("gossip has %d command IDs, limit %d", len(encoded), api.MaxPayloadCommands)
+	}
+	ids := make([]certificate.Hash, len(encoded))
+	for index, id := range encoded {
+		if len(id) != len(ids[index]) {
+			return nil, fmt.Errorf("command ID %d has %d bytes, expected %d", index, len(id), len(ids[index]))
+		}
+		ids[index] = certificate.Hash(id)
+	}
+	return ids, nil
+}
+
+func (m *Manager) forwardLargeCommands(now time.Time) {
+	for peer, commands := range m.pool.ListLargeToForward(now) {
+		if len(commands) > 0 && peer != m.replica.GetStatus().Index {
+			m.replica.GossipToPeer(peer, api.Encode(&api.Gossip{Commands: commands}))
+		}
+	}
+}
+
+func (a application) ShortenPayload(peer int, payload []byte) ([]byte, []*api.OmittedCommand) {
+	return a.pool.OmitCommands(peer, payload)
+}
+
+func (a application) RestorePayload(peer int, shortened []byte, omitted []*api.OmittedCommand) ([]byte, error) {
+	payload, missing, err := a.pool.RestoreCommands(peer, shortened, omitted)
+	if missing != nil {
+		a.replica.GossipToPeer(peer, api.Encode(&api.Gossip{MissingCommands: missing}))
+	}
+	return payload, err
+}

@@ -1,0 +1,112 @@
+package pool
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// A block that carried a large command would delay every block behind it by its transfer time. But the client sends
+// the command to all managers anyway. So each manager announces the large commands that it holds, a leader holds one
+// back until its peers have announced it, and the block travels without it.
+
+// largeCommand is the additional state of an entry of at least MinLargeCommandBytes.
+type largeCommand struct {
+	// expectedAt is when the client's upload should have reached every manager.
+	expectedAt time.Time
+	// isHeldBack is set if the signer's backlog is too large to travel in blocks.
+	isHeldBack    bool
+	forwardAt     time.Time
+	restoreCounts [certificate.ManagerCount]int
+}
+
+// announcements holds the last maxAnnouncements to 2*maxAnnouncements command IDs that one peer has announced.
+type announcements struct{ current, previous map[certificate.Hash]bool }
+
+func (a *announcements) contains(id certificate.Hash) bool { return a.current[id] || a.previous[id] }
+
+func (a *announcements) add(id certificate.Hash) {
+	if a.current == nil || len(a.current) >= maxAnnouncements {
+		a.current, a.previous = map[certificate.Hash]bool{}, a.current
+	}
+	a.current[id] = true
+}
+
+// IsLarge reports whether command is announced to the peers, and forwarded only by ListLargeToForward.
+func IsLarge(command *api.SignedCommand) bool { return len(command.Command) >= MinLargeCommandBytes }
+
+// markIfLarge completes an entry that has just joined the backlog of signer.
+func (p *Pool) markIfLarge(inserted *entry, signer *backlog, now time.Time) {
+	if !IsLarge(inserted.command.Signed) {
+		return
+	}
+	signer.largeBytes += len(inserted.command.Signed.Command)
+	excessBytes := max(signer.largeBytes-maxInlineSignerBytes, 0)
+	expectedAt := now.Add(min(time.Duration(excessBytes)*time.Second/uploadBytesPerSecond, maxUploadDelay))
+	inserted.large = &largeCommand{expectedAt: expectedAt, isHeldBack: excessBytes > 0, forwardAt: expectedAt.Add(forwardDelay)}
+	// An honest leader may lack the command, or hold it back, until then.
+	inserted.arrival = expectedAt.Add(maxUploadDelay + 2*forwardingTimeout)
+	p.largeEntries[inserted.command.ID] = inserted
+}
+
+func (p *Pool) unmarkIfLarge(removed *entry, signer *backlog) {
+	if removed.large != nil {
+		signer.largeBytes -= len(removed.command.Signed.Command)
+		delete(p.largeEntries, removed.command.ID)
+	}
+}
+
+// isHeldBack reports whether a leader waits for announcements of pending: for all three until the upload should have
+// ended, then for the two that a commit needs, and after forwardingTimeout for none.
+func (p *Pool) isHeldBack(pending *entry) bool {
+	if pending.large == nil || !pending.large.isHeldBack {
+		return false
+	}
+	holderCount := 1
+	for peer := range p.announced {
+		if p.announced[peer].contains(pending.command.ID) {
+			holderCount++
+		}
+	}
+	overdue := time.Since(pending.large.expectedAt)
+	return overdue < 0 && holderCount < certificate.ManagerCount || overdue < forwardingTimeout && holderCount < certificate.ManagerCount-1
+}
+
+// RecordAnnouncements notes which large commands peer holds, and which it does not hold after all.
+func (p *Pool) RecordAnnouncements(peer int, held, missing []certificate.Hash) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, id := range held {
+		p.announced[peer].add(id)
+	}
+	for _, id := range missing {
+		delete(p.announced[peer].current, id)
+		delete(p.announced[peer].previous, id)
+	}
+}
+
+// ListLargeToForward returns the large commands that peer should have announced by now, and has not. It returns each
+// at most once for each peer in largeForwardInterval.
+func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerCount][]*api.SignedCommand) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	byteCount := 0
+	for id, pending := range p.largeEntries {
+		if byteCount >= maxForwardBytes {
+			break
+		}
+		key := pending.command.Session
+		if now.Before(pending.large.forwardAt) || findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
+			continue
+		}
+		pending.large.forwardAt = now.Add(largeForwardInterval)
+		byteCount += len(pending.command.Signed.Command)
+		for peer := range commands {
+			if !p.announced[peer].contains(id) {
+				commands[peer] = append(commands[peer], pending.command.Signed)
+			}
+		}
+	}
+	return commands
+}

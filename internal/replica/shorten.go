@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/replica/node"
+)
+
+// PayloadShortener is implemented by an Application whose blocks can travel without the commands that a peer holds.
+// Consensus sees only whole payloads.
+type PayloadShortener interface {
+	// ShortenPayload returns what to send to peer in place of payload, which it does not modify.
+	ShortenPayload(peer int, payload []byte) (shortened []byte, omitted []*api.OmittedCommand)
+	// RestorePayload undoes the ShortenPayload of peer. If it lacks a command it returns nil, and makes peer send that
+	// command the next time. An error means that peer is faulty.
+	RestorePayload(peer int, shortened []byte, omitted []*api.OmittedCommand) ([]byte, error)
+}
+
+// shortenBlock returns message, or a copy whose block lacks the commands that peer holds.
+func (m *mesh) shortenBlock(peer int, message *api.PeerMessage) *api.PeerMessage {
+	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
+	if message.Block == nil || !isSupported || peer == node.ObserverSlot {
+		return message
+	}
+	shortened, omitted := shortener.ShortenPayload(peer, message.Block.Payload)
+	if len(omitted) == 0 {
+		return message
+	}
+	message = copyShallow(message)
+	message.Block = copyShallow(message.Block)
+	message.Block.Payload, message.OmittedCommands = shortened, omitted
+	return message
+}
+
+func copyShallow[Message proto.Message](source Message) Message {
+	copied := source.ProtoReflect().New()
+	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.Set(field, value)
+		return true
+	})
+	return copied.Interface().(Message)
+}
+
+// restoreBlock undoes the shortenBlock of peer, and returns by how many bytes message has grown. If a command is
+// missing it removes the block, which consensus then requests like any other that it lacks.
+func (m *mesh) restoreBlock(peer int, message *api.PeerMessage) (addedBytes int, err error) {
+	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
+	if message.Block == nil || len(message.OmittedCommands) == 0 || !isSupported || peer == node.ObserverSlot {
+		return 0, nil
+	}
+	payload, err := shortener.RestorePayload(peer, message.Block.Payload, message.OmittedCommands)
+	if message.OmittedCommands = nil; payload == nil {
+		message.Block = nil
+		return 0, err
+	}
+	addedBytes, message.Block.Payload = len(payload)-len(message.Block.Payload), payload
+	return addedBytes, nil
+}
