@@ -119,7 +119,7 @@ func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
 
 	c.applyOperations(buildRemoveWorker("engine"))
 	c.advanceTime(10_000)
-	expectEqual(t, "tasks of the remaining worker", len(c.listTaskIDs(0)), 4)
+	expectEqual(t, "tasks of the remaining worker", len(c.listTaskIDs(0)), int(c.getService("early").DesiredTasks))
 	c.expectResult("root", codeInvalid, "has no digest", buildDeploy("web", 3))
 	standIn := buildDeploy("web", 3)
 	standIn.GetDeployService().Spec.Task.Runtime = api.Runtime_RUNTIME_STAND_IN.Enum()

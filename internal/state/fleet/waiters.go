@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -28,7 +29,10 @@ func makeWaitKey(c *config) string {
 		return string(binary.BigEndian.AppendUint64(append(key, 0), c.template.serviceID))
 	}
 	for _, constraint := range c.placement.Constraints {
-		key = append(append(key, '\n', byte(countIf(constraint.Negated))), constraint.Term...)
+		// A key without the runtime is a stand-in's, so that the keys sort as they did before there were runtimes.
+		if constraint.Term != spec.ContainerTerm || !constraint.Negated {
+			key = append(append(key, '\n', byte(countIf(constraint.Negated))), constraint.Term...)
+		}
 	}
 	for _, port := range c.template.ports {
 		key = append(append(key, '\n'), port...)
