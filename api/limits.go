@@ -8,6 +8,9 @@ const (
 	MaxCommandBytes = 2 << 20
 	// MaxReportBytes is the largest encoded Report.
 	MaxReportBytes = 512 << 10
+	// MaxReportConditions is the number of worker conditions that count in a Report, and MaxConditionBytes the largest one.
+	MaxReportConditions = 16
+	MaxConditionBytes   = 320
 	// MaxPayloadBytes is the largest encoded Payload.
 	MaxPayloadBytes = 6 << 20
 	// MaxPayloadCommands is the largest number of commands in a Payload.

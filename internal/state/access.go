@@ -68,6 +68,9 @@ func (s *State) describeKeyHolder(key certificate.PublicKey) string {
 	if index, found := s.fleet.FindWorkerByKey(key); found {
 		return stable.Sprintf("worker %q", s.fleet.GetWorkerSpec(index).GetName())
 	}
+	if s.fleet.IsRemovedWorker(key) {
+		return "a worker that has been removed"
+	}
 	if retired, found := s.retiredKeys.Get(string(key[:])); found {
 		return fmt.Sprintf("a manager of epoch %d", retired.Epoch)
 	}

@@ -67,6 +67,7 @@ func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 		reporter := &api.Reporter{
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
 			FeatureLevel: body.FeatureLevel, SilentWorkers: s.sortWorkerList(body.SilentWorkers), HeardWorkers: s.sortWorkerList(body.HeardWorkers),
+			WorkerConditions: copyConditions(body.WorkerConditions),
 		}
 		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
 		accepted, reporters = append(accepted, report), append(reporters, reporter)
@@ -140,6 +141,7 @@ func (s *State) applyLivenessClaims() {
 		reporters[index] = s.witnesses.findRecentReporter(index)
 		silentLists[index], heardLists[index] = reporters[index].GetSilentWorkers(), reporters[index].GetHeardWorkers()
 	}
+	s.applyConditions(reporters)
 	for _, worker := range listClaimedWorkers(heardLists, certificate.Witnesses) {
 		if s.fleet.GetWorkerSpec(worker) != nil && s.fleet.IsWorkerDown(worker) {
 			s.fleet.SetWorkerUp(worker)

@@ -104,8 +104,26 @@ func (e *assignmentEncoder) encode(w *worker) []byte {
 	return e.encoded
 }
 
-// AssignmentsRoot returns the root hash of the assignments tree.
-func (f *Fleet) AssignmentsRoot() certificate.Hash { return f.assignments.getHash() }
+// AssignmentsRoot returns the root hash of the assignments tree, joined with the tree of removed workers if there is any.
+func (f *Fleet) AssignmentsRoot() certificate.Hash {
+	if f.removals.tree == nil {
+		return f.assignments.getHash()
+	}
+	return certificate.HashNode(f.assignments.getHash(), f.removals.tree.hash)
+}
+
+// proveLeaf returns the path from the leaf at index to n, a subtree of height, with capacity for one more sibling.
+func (n *merkleNode) proveLeaf(height int, index uint32) *api.MerkleProof {
+	const hashSize = len(certificate.Hash{})
+	path := &api.MerkleProof{Index: uint64(index), Siblings: make([]byte, height*hashSize, (height+1)*hashSize)}
+	for height--; height >= 0; height-- {
+		side := index >> height & 1
+		sibling := n.getChild(side ^ 1).getHash()
+		copy(path.Siblings[height*hashSize:], sibling[:])
+		n = n.getChild(side)
+	}
+	return path
+}
 
 // GetAssignment returns a worker's assignment, which must not be modified, with its encoding and its path to
 // AssignmentsRoot. All are nil if no worker has index.
@@ -114,13 +132,9 @@ func (f *Fleet) GetAssignment(index uint32) (assignment *api.Assignment, encoded
 	if w == nil {
 		return nil, nil, nil
 	}
-	const hashSize = len(certificate.Hash{})
-	path = &api.MerkleProof{Index: uint64(index), Siblings: make([]byte, workerIndexBits*hashSize)}
-	for node, height := f.assignments, workerIndexBits-1; height >= 0; height-- {
-		side := index >> height & 1
-		sibling := node.getChild(side ^ 1).getHash()
-		copy(path.Siblings[height*hashSize:], sibling[:])
-		node = node.getChild(side)
+	path = f.assignments.proveLeaf(workerIndexBits, index)
+	if f.removals.tree != nil {
+		path.Siblings = append(path.Siblings, f.removals.tree.hash[:]...)
 	}
 	encoder := new(assignmentEncoder)
 	return &encoder.assignment, encoder.encode(w), path

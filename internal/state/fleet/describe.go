@@ -62,7 +62,7 @@ func describePendingTask(s *service, slotNumber uint32, cause *api.Cause, reason
 func (f *Fleet) describeWorker(w *worker, servicePrefix string) *api.WorkerInfo {
 	return &api.WorkerInfo{
 		Spec: w.spec, Index: w.index, Availability: w.availability, Down: w.down,
-		ReservedCpuMillis: w.spec.GetCpuMillis() - w.free.cpuMillis, ReservedMemoryMib: w.spec.GetMemoryMib() - w.free.memoryMiB,
+		ReservedCpuMillis: w.reserved.cpuMillis, ReservedMemoryMib: w.reserved.memoryMiB, LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent,
 		TaskCount: w.assignedCount, Message: f.explainWorker(w, servicePrefix), ChangeCounter: w.changeCounter,
 	}
 }

@@ -113,10 +113,12 @@ func (f *Fleet) explainStalledRollout(s *service) string {
 func (f *Fleet) explainWorker(w *worker, servicePrefix string) string {
 	switch {
 	case w.assignedCount == 0 || w.keepsTasks():
-		return ""
+		return w.explainCondition()
 	case w.awaitsEviction() && f.areEvictionsPaused():
 		return fmt.Sprintf("evictions are paused because %d of %d workers are down; drain the worker to replace its tasks",
 			f.totals.downWorkers, f.workers.Len())
+	case w.awaitsEviction() && f.awaitsRecovery(w):
+		return "waiting for the worker to return from a shared outage; drain it to replace its tasks"
 	case w.awaitsEviction() && f.clockMs < w.evictionClockMs:
 		return fmt.Sprintf("waiting %d s for other failed workers to be detected before the eviction", evictionDelayMs/1000)
 	case w.awaitsEviction():

@@ -15,6 +15,7 @@ func (f *Fleet) ApplyFact(fact *api.TaskFact) {
 	switch {
 	case t == nil:
 	case fact.GetExited() && t.isStopping():
+		f.recordStoppedTask(t)
 		f.forgetTask(t.id)
 	case fact.GetExited():
 		f.applyExit(t, fact)

@@ -148,7 +148,8 @@ func TestEvictionsPauseWhileMostWorkersAreDown(t *testing.T) {
 	s.requireContains(s.getWorker("worker-0").GetMessage(), "evictions are paused because 6 of 8 workers are down")
 
 	s.requireChanges(s.setAvailability("worker-0", drain).TaskChanges, 1, 0, byCommand)
-	s.requireChanges(s.setWorkersDown(false, 1, 2).TaskChanges, 3, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
+	s.requireChanges(s.setWorkersDown(false, 1, 2).TaskChanges, 0, 0, 0)
+	s.requireChanges(s.advanceClock(recoveryGraceMs), 3, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
 }
 
 func TestFlappingWorkersCannotMultiplyTasksDuringARollout(t *testing.T) {

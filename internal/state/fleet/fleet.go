@@ -35,6 +35,8 @@ type Fleet struct {
 	busyBlocks      uint32
 	services        table.Array[service]
 	workers         table.Array[worker]
+	recovery        recovery
+	removals        removals
 
 	// Derived from services.
 	servicesByName  table.Map[string, uint32]
@@ -156,6 +158,7 @@ func (f *Fleet) Fork() *Fleet {
 	fork.workersByName, fork.workersByKey = f.workersByName.Fork(), f.workersByKey.Fork()
 	fork.workersByTerm, fork.workersByCapacity = f.workersByTerm.Fork(), f.workersByCapacity.Fork()
 	fork.removedServices, fork.satisfiable, fork.evictionQueue = f.removedServices.Fork(), f.satisfiable.Fork(), f.evictionQueue.Fork()
+	fork.removals = f.removals.fork()
 	// The lists in fork.block are append-only until EndBlock, so a discarded fork leaves those of f intact.
 	return &fork
 }
@@ -165,8 +168,12 @@ func (f *Fleet) BeginBlock(height uint64, clusterTimeMs int64) {
 	f.block.height, f.block.initialQueueSequence = height, f.queueSequence
 	if clusterTimeMs > f.timeMs {
 		stepMs := min(clusterTimeMs-f.timeMs, maxClockStepMs)
+		hasManagerOutageEnded := clusterTimeMs-f.timeMs >= minManagerOutageMs
 		f.timeMs, f.clockMs = clusterTimeMs, f.clockMs+stepMs
 		f.refillEvictionCredit(stepMs)
+		if hasManagerOutageEnded && f.evictionQueue.Len() > 0 || f.areEvictionsPaused() {
+			f.beginRecovery()
+		}
 	}
 }
 
@@ -232,7 +239,10 @@ func (f *Fleet) Summarize() *api.FleetSummary {
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have
 // used after the backup, and keeps every assignment, so that no task restarts.
-func (f *Fleet) PrepareRestore() { f.taskSequence += restoreSequenceStep }
+func (f *Fleet) PrepareRestore() {
+	f.taskSequence += restoreSequenceStep
+	f.beginRestoreRecovery()
+}
 
 func (f *Fleet) emitEvent(action, target, message string) {
 	f.block.effects.Events = append(f.block.effects.Events, Event{Action: action, Target: target, Message: message})

@@ -58,7 +58,7 @@ func fitsNaively(w *worker, s *service) bool {
 		}
 	}
 	limit := s.config.spec.GetPlacement().GetMaxReplicasPerWorker()
-	return !w.down && w.availability == active && satisfiesConstraints(w.spec, s.config.spec) && len(w.tasks) < MaxWorkerTasks &&
+	return !w.down && !w.lacksLease && w.availability == active && satisfiesConstraints(w.spec, s.config.spec) && len(w.tasks) < MaxWorkerTasks &&
 		cpu <= w.spec.GetCpuMillis() && memory <= w.spec.GetMemoryMib() && (limit == 0 || replicas < limit)
 }
 
@@ -180,7 +180,13 @@ func (s *simulation) checkWorker(parent *Fleet, w *worker, changed bool) {
 		holder := s.fleet.findService(t.template.serviceID).getSlot(t.slot)
 		s.require(holder != nil && (holder.taskID == t.id || holder.predecessorID == t.id), "no slot holds task %d", t.id)
 	}
-	s.require(cpu <= w.spec.GetCpuMillis() && memory <= w.spec.GetMemoryMib(), "%s is overcommitted: %d CPU, %d memory", name, cpu, memory)
+	// A worker's capacity can fall below what its tasks have already reserved.
+	var earlier resources
+	if before := parent.workers.Get(w.index); before != nil {
+		earlier = before.reserved
+	}
+	s.require(cpu <= max(w.spec.GetCpuMillis(), earlier.cpuMillis) && memory <= max(w.spec.GetMemoryMib(), earlier.memoryMiB),
+		"%s is overcommitted: %d CPU, %d memory", name, cpu, memory)
 }
 
 func (s *simulation) checkService(previous, current *service) {

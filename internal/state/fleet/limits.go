@@ -4,6 +4,8 @@ package fleet
 const (
 	// MaxWorkers is the largest number of workers. Every worker index is below it.
 	MaxWorkers = 1 << workerIndexBits
+	// MaxRemovedWorkers is the number of removed workers whose keys stay revoked.
+	MaxRemovedWorkers = 1 << removalIndexBits
 	// MaxServices is the largest number of services, those whose removal is in progress included.
 	MaxServices = 100_000
 	// MaxGlobalServices is the largest number of global services.
@@ -23,6 +25,8 @@ const (
 	maxRevisions = 10
 	// maxExits is the number of exited tasks that a service keeps.
 	maxExits = 10
+	// maxStoppedTasks is the number of stopped tasks whose IDs a service keeps.
+	maxStoppedTasks = 32
 	// maxResizes is the number of unfinished scale commands that a service tells apart.
 	maxResizes = 256
 
@@ -40,6 +44,7 @@ const maxLinearSearchTasks = 32
 // Bit widths of the fields that are packed into IDs and index keys.
 const (
 	workerIndexBits  = 16
+	removalIndexBits = 18
 	serviceIndexBits = 17
 	slotNumberBits   = 20
 	slotOrderBits    = 40
@@ -105,6 +110,12 @@ const (
 	minEvictionRate     = 10
 	// Evictions pause while more than half of the workers, and at least minPauseWorkers, are down.
 	minPauseWorkers = 3
+	// recoveryGraceMs is the heartbeat timeout plus evictionDelayMs: the time that any worker has before its eviction.
+	recoveryGraceMs = 10_000 + evictionDelayMs
+	// restoreGraceMs replaces recoveryGraceMs after a restore from a backup.
+	restoreGraceMs = 300_000
+	// minManagerOutageMs is the smallest jump of cluster time that counts as an outage of the managers.
+	minManagerOutageMs = 5000
 
 	// The delay before a restart doubles with each consecutive exit, from at least minBackoffMs up to maxBackoffMs.
 	minBackoffMs = 100

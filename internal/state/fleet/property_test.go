@@ -75,7 +75,7 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
 	number := rapid.IntRange(0, workerCount).Draw(t, "worker")
 	workerName := fmt.Sprintf("worker-%d", number)
 	switch drawOne(t, "operation", "facts", "deploy", "facts", "deploy", "scale", "availability", "exit", "down", "up", "facts",
-		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret") {
+		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret", "condition") {
 	case "deploy":
 		operation := &api.DeployService{Spec: drawServiceSpec(t, name)}
 		return func(f *Fleet) { _, _ = f.DeployService(id, operation, s.resolveSecret) }
@@ -99,6 +99,10 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
 		return func(f *Fleet) { _, _ = f.AddWorker(id, worker) }
 	case "remove worker":
 		return func(f *Fleet) { _, _ = f.RemoveWorker(id, &api.RemoveWorker{Name: workerName, Force: true}) }
+	case "condition":
+		stated := drawWorkerSpec(t, number)
+		condition := &api.WorkerCondition{WorkerKey: stated.Key, CpuMillis: stated.CpuMillis, LacksLease: rapid.Bool().Draw(t, "lacks lease")}
+		return func(f *Fleet) { f.SetWorkerCondition(condition) }
 	case "down":
 		return func(f *Fleet) { f.SetWorkerDown(uint32(number)) }
 	case "up":
@@ -159,8 +163,9 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := runRandomBlocks(t, rapid.IntRange(1, 8).Draw(t, "worker count"), applyOperations)
 		s.runBlock(func(f *Fleet) {
-			for index := range s.fleet.ListWorkers() {
+			for index, workerSpec := range s.fleet.ListWorkers() {
 				f.SetWorkerUp(index)
+				f.SetWorkerCondition(&api.WorkerCondition{WorkerKey: workerSpec.GetKey()})
 			}
 		})
 		s.runUntilSettled()

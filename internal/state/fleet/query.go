@@ -20,6 +20,7 @@ const (
 	sectionMissing
 	sectionStopping
 	sectionExits
+	sectionStopped
 )
 
 // pagePosition is the first item of a page: a service or worker, and an item within it. A page token encodes it.
@@ -204,6 +205,10 @@ func (p *pageBuilder) addTasks(s *service, start pagePosition) bool {
 		sectionExits: {
 			func(first uint64) (uint64, bool) { return first, first < uint64(len(s.exits)) },
 			func(position uint64) { addItem(p, &p.result.Tasks, s.exits[position]) },
+		},
+		sectionStopped: {
+			func(first uint64) (uint64, bool) { return first, p.hasStoppedTask(s, first) },
+			func(position uint64) { p.addStoppedTask(s, position) },
 		},
 	}
 	for current, items := range sections {

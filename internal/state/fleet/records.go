@@ -8,20 +8,23 @@ import "github.com/quorate/quorate/api"
 func (f *Fleet) makeFleetRecord() *api.FleetRecord {
 	return &api.FleetRecord{
 		TimeMs: f.timeMs, ClockMs: f.clockMs, TaskSequence: f.taskSequence, ServiceSequence: f.serviceSequence,
-		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit, BusyBlocks: f.busyBlocks,
+		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit, BusyBlocks: f.busyBlocks, RemovalCount: f.removals.count,
+		RecoveryStartClockMs: f.recovery.startClockMs, RecoveryEndClockMs: f.recovery.endClockMs, RecoveryGraceMs: f.recovery.graceMs,
 	}
 }
 
 func (f *Fleet) loadFleetRecord(record *api.FleetRecord) {
 	f.timeMs, f.clockMs, f.evictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
 	f.taskSequence, f.serviceSequence, f.queueSequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
-	f.busyBlocks = record.GetBusyBlocks()
+	f.busyBlocks, f.removals.count = record.GetBusyBlocks(), record.GetRemovalCount()
+	f.recovery = recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
 
 func makeWorkerRecord(w *worker) *api.WorkerRecord {
 	return &api.WorkerRecord{
 		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted,
 		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled, EvictionClockMs: w.evictionClockMs,
+		LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent,
 	}
 }
 
@@ -29,6 +32,7 @@ func parseWorkerRecord(record *api.WorkerRecord) workerStatus {
 	return workerStatus{
 		spec: record.GetSpec(), availability: record.GetAvailability(), down: record.GetDown(), evicted: record.GetEvicted(),
 		reviewCause: record.GetReviewCause(), relabeled: record.GetRelabeled(), evictionClockMs: record.GetEvictionClockMs(),
+		lacksLease: record.GetLacksLease(), hasDuplicateAgent: record.GetHasDuplicateAgent(),
 	}
 }
 

@@ -32,12 +32,13 @@ func (f *Fleet) refillEvictionCredit(elapsedMs int64) {
 // managers. Workers that are down and drained do not count.
 func (f *Fleet) areEvictionsPaused() bool {
 	down := f.totals.downWorkers - f.totals.drainedDownWorkers
-	return down >= minPauseWorkers && 2*down > f.workers.Len()-f.totals.drainedDownWorkers
+	total := f.workers.Len() - f.totals.drainedDownWorkers
+	return down >= minPauseWorkers && 2*down > total || down > 1 && down == total && !f.isLevel1()
 }
 
 // findEvictableWorker returns the worker that has been down longest, or nil if none may be evicted now.
 func (f *Fleet) findEvictableWorker() *worker {
-	_, index, found := f.evictionQueue.Min()
+	_, index, found := f.evictionQueue.Seek(uint64(f.getFirstUnaffectedClockMs()) << workerIndexBits)
 	if !found || f.evictionCredit < creditPerEviction || f.areEvictionsPaused() {
 		return nil
 	}

@@ -161,7 +161,7 @@ func (f *Fleet) isOutdated(s *service, id uint64) bool {
 // canReinstate reports whether the predecessor of a slot without a task may become its task again.
 func (f *Fleet) canReinstate(s *service, sl *slot) bool {
 	return sl.taskID == 0 && sl.predecessorID != 0 && sl.phase != phaseAwaitingExit &&
-		f.workers.Get(getWorkerIndex(sl.predecessorID)).keepsTasks() && !f.isOutdated(s, sl.predecessorID)
+		f.mayKeepTasks(f.workers.Get(getWorkerIndex(sl.predecessorID))) && !f.isOutdated(s, sl.predecessorID)
 }
 
 // updateSlot adds a slot to the current batch if it is outdated, or was in the batch of a superseded rollout.

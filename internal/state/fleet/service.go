@@ -32,6 +32,7 @@ type service struct {
 	// wakeClockMs is the time of the next timer, or 0.
 	wakeClockMs int64
 	exits       []*api.TaskInfo
+	stopped     stoppedTasks
 	lastFailure string
 	// slots holds slot number n at index n-1. A global service uses the worker's index.
 	slots table.Array[slot]

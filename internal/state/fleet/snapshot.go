@@ -18,6 +18,7 @@ import (
 //	version, FleetRecord
 //	service count; for each: ServiceRecord, ServiceHistoryRecord, slot count, SlotRecords
 //	worker count; for each: WorkerRecord, task count, TaskRecords
+//	the keys of removed workers, as many as FleetRecord.removal_count implies
 const snapshotVersion = 1
 
 // templateKey identifies a template in a snapshot.
@@ -35,7 +36,8 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 	writer.WriteUint(uint64(f.services.Len()))
 	for _, s := range f.services.Ascend(0) {
 		writer.WriteMessage(records.service.fill(s))
-		writer.WriteMessage(&api.ServiceHistoryRecord{Revisions: s.config.revisions, Fallback: s.config.fallback, Exits: s.exits})
+		writer.WriteMessage(&api.ServiceHistoryRecord{Revisions: s.config.revisions, Fallback: s.config.fallback, Exits: s.exits,
+			StoppedTaskIds: s.stopped.ids, StoppedTaskSlots: s.stopped.slots})
 		writer.WriteUint(uint64(s.slots.Len()))
 		for index, sl := range s.slots.Ascend(0) {
 			fillSlotRecord(&records.slot, 0, index+1, sl)
@@ -57,6 +59,7 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 			writer.WriteMessage(&records.task)
 		}
 	}
+	f.removals.writeSnapshot(writer)
 }
 
 // snapshotLoader rebuilds a fleet, and shares equal templates and causes between its tasks.
@@ -83,6 +86,7 @@ func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
 	for range reader.Records() {
 		reader.Fail(loader.readWorker())
 	}
+	loader.removals.readSnapshot(reader)
 	for _, s := range loader.services.Ascend(0) {
 		if reader.Err() == nil {
 			reader.Fail(loader.checkSlots(s))
@@ -114,7 +118,7 @@ func (l *snapshotLoader) readService() error {
 		}
 	}
 	s := l.insertService(record.GetId())
-	s.exits = history.GetExits()
+	s.exits, s.stopped = history.GetExits(), stoppedTasks{history.GetStoppedTaskIds(), history.GetStoppedTaskSlots()}
 	l.setConfig(s, newConfig(s.id, revisions, history.GetFallback()))
 	l.loadServiceRecord(s, &record)
 	l.templates[templateKey{s.id, string(s.config.template.hash[:])}] = s.config.template

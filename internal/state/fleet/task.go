@@ -90,7 +90,7 @@ func (f *Fleet) writeTask(previous, next *task) {
 	}
 	if added := after.assigned - before.assigned; added != 0 {
 		w.assignedCount += uint32(added)
-		w.free.subtract(subject.template.demand, added)
+		w.reserveResources(subject.template.demand, added)
 		f.publishLoad(w)
 		f.markAssignmentChanged(w)
 	}

@@ -24,9 +24,9 @@ type worker struct {
 	tasks []*task
 
 	// Derived.
-	terms         []spec.Term
-	free          resources
-	assignedCount uint32
+	terms          []spec.Term
+	reserved, free resources
+	assignedCount  uint32
 
 	// changedIn identifies the block that last changed the assignment.
 	changedIn uint64
@@ -44,8 +44,10 @@ type workerStatus struct {
 	evictionClockMs int64
 	// evicted is set once the rate limit has allowed the replacement of a down worker's tasks.
 	evicted bool
-	// relabeled is set if the worker was added, or its labels have changed, since the last review.
+	// relabeled is set if the worker was added, or its spec has changed, since the last review.
 	relabeled bool
+	// These are the flags of the last confirmed api.WorkerCondition.
+	lacksLease, hasDuplicateAgent bool
 }
 
 // loadChunk holds what the scheduler compares, for the workers of one bitmap word. It is derived.
@@ -62,7 +64,7 @@ func (w *workerStatus) isDraining() bool {
 }
 
 func (w *workerStatus) isSchedulable() bool {
-	return w.spec != nil && !w.down && w.availability == api.Availability_AVAILABILITY_ACTIVE
+	return w.spec != nil && !w.down && !w.lacksLease && w.availability == api.Availability_AVAILABILITY_ACTIVE
 }
 
 // keepsTasks reports whether tasks that are on the worker may stay there.

@@ -97,7 +97,7 @@ func (f *Fleet) RemoveWorker(commandID certificate.Hash, operation *api.RemoveWo
 	if err != nil {
 		return 0, err
 	}
-	// A removed worker gets no further orders, so a task that it has not confirmed as stopped would keep running.
+	// A removal stops all tasks at once, whatever their disruption budgets.
 	if !operation.GetForce() && !w.down && len(w.tasks) > 0 {
 		return 0, reject(api.ResultCode_RESULT_CODE_CONFLICT,
 			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.spec.GetName(), len(w.tasks))
@@ -116,6 +116,7 @@ func (f *Fleet) RemoveWorker(commandID certificate.Hash, operation *api.RemoveWo
 		}
 	}
 	f.markAssignmentChanged(w)
+	f.recordRemoval(w)
 	f.setWorkerStatus(w, workerStatus{})
 	return w.index, nil
 }
@@ -143,6 +144,7 @@ func (f *Fleet) SetWorkerUp(index uint32) {
 	if w == nil || !w.down {
 		return
 	}
+	f.recordReturn(w)
 	next := w.workerStatus
 	next.down, next.evicted, next.evictionClockMs = false, false, 0
 	if next.reviewCause == nil {

@@ -1,0 +1,44 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// copyConditions returns the conditions of a report that are within the limits, without unknown fields.
+func copyConditions(conditions []*api.WorkerCondition) (copies []*api.WorkerCondition) {
+	for _, condition := range conditions[:min(len(conditions), api.MaxReportConditions)] {
+		if condition != nil && condition.SizeVT() <= api.MaxConditionBytes {
+			copies = append(copies, &api.WorkerCondition{
+				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
+				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
+			})
+		}
+	}
+	return copies
+}
+
+// applyConditions applies each condition that the recent reports of two managers hold.
+func (s *State) applyConditions(reporters [certificate.ManagerCount]*api.Reporter) {
+	for index, first := range reporters {
+		for _, condition := range first.GetWorkerConditions() {
+			if slices.ContainsFunc(reporters[index+1:], func(second *api.Reporter) bool {
+				return slices.ContainsFunc(second.GetWorkerConditions(), condition.EqualVT)
+			}) {
+				s.fleet.SetWorkerCondition(condition)
+			}
+		}
+	}
+}
+
+// GetRecentReporterMask returns a mask in which bit i is set if manager i has a recent report.
+func (s *State) GetRecentReporterMask() (mask uint32) {
+	for index := range certificate.ManagerCount {
+		if s.witnesses.findRecentReporter(index) != nil {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
