@@ -84,6 +84,7 @@ const (
 	ResultCode_RESULT_CODE_QUOTA_EXCEEDED    ResultCode = 6
 	ResultCode_RESULT_CODE_EXPIRED           ResultCode = 7
 	ResultCode_RESULT_CODE_WRONG_EPOCH       ResultCode = 8
+	ResultCode_RESULT_CODE_CANCELED          ResultCode = 9
 )
 
 // Enum value maps for ResultCode.
@@ -98,6 +99,7 @@ var (
 		6: "RESULT_CODE_QUOTA_EXCEEDED",
 		7: "RESULT_CODE_EXPIRED",
 		8: "RESULT_CODE_WRONG_EPOCH",
+		9: "RESULT_CODE_CANCELED",
 	}
 	ResultCode_value = map[string]int32{
 		"RESULT_CODE_UNSPECIFIED":       0,
@@ -109,6 +111,7 @@ var (
 		"RESULT_CODE_QUOTA_EXCEEDED":    6,
 		"RESULT_CODE_EXPIRED":           7,
 		"RESULT_CODE_WRONG_EPOCH":       8,
+		"RESULT_CODE_CANCELED":          9,
 	}
 )
 
@@ -326,6 +329,7 @@ type Operation struct {
 	//	*Operation_GrantLogAccess
 	//	*Operation_SetFeatureLevel
 	//	*Operation_UpdateGrant
+	//	*Operation_CancelCommand
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -575,6 +579,15 @@ func (x *Operation) GetUpdateGrant() *UpdateGrant {
 	return nil
 }
 
+func (x *Operation) GetCancelCommand() *CancelCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CancelCommand); ok {
+			return x.CancelCommand
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -671,6 +684,10 @@ type Operation_UpdateGrant struct {
 	UpdateGrant *UpdateGrant `protobuf:"bytes,30,opt,name=update_grant,json=updateGrant,proto3,oneof"`
 }
 
+type Operation_CancelCommand struct {
+	CancelCommand *CancelCommand `protobuf:"bytes,31,opt,name=cancel_command,json=cancelCommand,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -716,6 +733,8 @@ func (*Operation_GrantLogAccess) isOperation_Kind() {}
 func (*Operation_SetFeatureLevel) isOperation_Kind() {}
 
 func (*Operation_UpdateGrant) isOperation_Kind() {}
+
+func (*Operation_CancelCommand) isOperation_Kind() {}
 
 // DeployService creates a service or replaces its spec.
 type DeployService struct {
@@ -1812,6 +1831,52 @@ func (x *UpdateGrant) GetRemovePermissions() []string {
 	return nil
 }
 
+// CancelCommand makes sure that a command without a result does not apply later. An administrator may cancel any
+// command, and another operator those of its own key.
+type CancelCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommandId     []byte                 `protobuf:"bytes,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelCommand) Reset() {
+	*x = CancelCommand{}
+	mi := &file_command_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelCommand) ProtoMessage() {}
+
+func (x *CancelCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
+func (*CancelCommand) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CancelCommand) GetCommandId() []byte {
+	if x != nil {
+		return x.CommandId
+	}
+	return nil
+}
+
 // LogGrant authorizes workers to send a service's logs to reader_key.
 type LogGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1824,7 +1889,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1901,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1914,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogGrant) GetService() string {
@@ -1892,7 +1957,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1969,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1982,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -1980,7 +2045,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2057,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2070,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Payload) GetReports() []*SignedReport {
@@ -2035,7 +2100,7 @@ type SignedReport struct {
 
 func (x *SignedReport) Reset() {
 	*x = SignedReport{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2112,7 @@ func (x *SignedReport) String() string {
 func (*SignedReport) ProtoMessage() {}
 
 func (x *SignedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2125,7 @@ func (x *SignedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReport.ProtoReflect.Descriptor instead.
 func (*SignedReport) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignedReport) GetSigner() uint32 {
@@ -2106,7 +2171,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2183,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2196,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -2208,7 +2273,7 @@ type WorkerCondition struct {
 
 func (x *WorkerCondition) Reset() {
 	*x = WorkerCondition{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2285,7 @@ func (x *WorkerCondition) String() string {
 func (*WorkerCondition) ProtoMessage() {}
 
 func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2298,7 @@ func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerCondition.ProtoReflect.Descriptor instead.
 func (*WorkerCondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WorkerCondition) GetWorkerKey() []byte {
@@ -2302,7 +2367,7 @@ type TaskFact struct {
 
 func (x *TaskFact) Reset() {
 	*x = TaskFact{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2379,7 @@ func (x *TaskFact) String() string {
 func (*TaskFact) ProtoMessage() {}
 
 func (x *TaskFact) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2392,7 @@ func (x *TaskFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFact.ProtoReflect.Descriptor instead.
 func (*TaskFact) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TaskFact) GetTaskId() uint64 {
@@ -2388,7 +2453,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2465,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2478,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Gossip) GetReport() *SignedReport {
@@ -2467,7 +2532,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\xc6\f\n" +
+	"operations\"\x8a\r\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2495,7 +2560,8 @@ const file_command_proto_rawDesc = "" +
 	"\x12cancel_replacement\x18\x14 \x01(\v2\x1d.quorate.v1.CancelReplacementH\x00R\x11cancelReplacement\x12F\n" +
 	"\x10grant_log_access\x18\x15 \x01(\v2\x1a.quorate.v1.GrantLogAccessH\x00R\x0egrantLogAccess\x12I\n" +
 	"\x11set_feature_level\x18\x16 \x01(\v2\x1b.quorate.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevel\x12<\n" +
-	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrantB\x06\n" +
+	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrant\x12B\n" +
+	"\x0ecancel_command\x18\x1f \x01(\v2\x19.quorate.v1.CancelCommandH\x00R\rcancelCommandB\x06\n" +
 	"\x04kind\"\x92\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -2560,7 +2626,10 @@ const file_command_proto_rawDesc = "" +
 	"\vUpdateGrant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12'\n" +
 	"\x0fadd_permissions\x18\x02 \x03(\tR\x0eaddPermissions\x12-\n" +
-	"\x12remove_permissions\x18\x03 \x03(\tR\x11removePermissions\"g\n" +
+	"\x12remove_permissions\x18\x03 \x03(\tR\x11removePermissions\".\n" +
+	"\rCancelCommand\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x01 \x01(\fR\tcommandId\"g\n" +
 	"\bLogGrant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -2620,7 +2689,7 @@ const file_command_proto_rawDesc = "" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
-	"\x11WRITE_MODE_UPDATE\x10\x02*\x89\x02\n" +
+	"\x11WRITE_MODE_UPDATE\x10\x02*\xa3\x02\n" +
 	"\n" +
 	"ResultCode\x12\x1b\n" +
 	"\x17RESULT_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2631,7 +2700,8 @@ const file_command_proto_rawDesc = "" +
 	"\x1dRESULT_CODE_PERMISSION_DENIED\x10\x05\x12\x1e\n" +
 	"\x1aRESULT_CODE_QUOTA_EXCEEDED\x10\x06\x12\x17\n" +
 	"\x13RESULT_CODE_EXPIRED\x10\a\x12\x1b\n" +
-	"\x17RESULT_CODE_WRONG_EPOCH\x10\bB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x17RESULT_CODE_WRONG_EPOCH\x10\b\x12\x18\n" +
+	"\x14RESULT_CODE_CANCELED\x10\tB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -2646,7 +2716,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_command_proto_goTypes = []any{
 	(WriteMode)(0),              // 0: quorate.v1.WriteMode
 	(ResultCode)(0),             // 1: quorate.v1.ResultCode
@@ -2674,25 +2744,26 @@ var file_command_proto_goTypes = []any{
 	(*GrantLogAccess)(nil),      // 23: quorate.v1.GrantLogAccess
 	(*SetFeatureLevel)(nil),     // 24: quorate.v1.SetFeatureLevel
 	(*UpdateGrant)(nil),         // 25: quorate.v1.UpdateGrant
-	(*LogGrant)(nil),            // 26: quorate.v1.LogGrant
-	(*Result)(nil),              // 27: quorate.v1.Result
-	(*Payload)(nil),             // 28: quorate.v1.Payload
-	(*SignedReport)(nil),        // 29: quorate.v1.SignedReport
-	(*Report)(nil),              // 30: quorate.v1.Report
-	(*WorkerCondition)(nil),     // 31: quorate.v1.WorkerCondition
-	(*TaskFact)(nil),            // 32: quorate.v1.TaskFact
-	(*Gossip)(nil),              // 33: quorate.v1.Gossip
-	(*Operator)(nil),            // 34: quorate.v1.Operator
-	(*JoinToken)(nil),           // 35: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),         // 36: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),          // 37: quorate.v1.WorkerSpec
-	(Availability)(0),           // 38: quorate.v1.Availability
-	(*Label)(nil),               // 39: quorate.v1.Label
-	(*SecretPayload)(nil),       // 40: quorate.v1.SecretPayload
-	(*SecretShares)(nil),        // 41: quorate.v1.SecretShares
-	(*Manager)(nil),             // 42: quorate.v1.Manager
-	(*KeyOffer)(nil),            // 43: quorate.v1.KeyOffer
-	(Runtime)(0),                // 44: quorate.v1.Runtime
+	(*CancelCommand)(nil),       // 26: quorate.v1.CancelCommand
+	(*LogGrant)(nil),            // 27: quorate.v1.LogGrant
+	(*Result)(nil),              // 28: quorate.v1.Result
+	(*Payload)(nil),             // 29: quorate.v1.Payload
+	(*SignedReport)(nil),        // 30: quorate.v1.SignedReport
+	(*Report)(nil),              // 31: quorate.v1.Report
+	(*WorkerCondition)(nil),     // 32: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),            // 33: quorate.v1.TaskFact
+	(*Gossip)(nil),              // 34: quorate.v1.Gossip
+	(*Operator)(nil),            // 35: quorate.v1.Operator
+	(*JoinToken)(nil),           // 36: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),         // 37: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),          // 38: quorate.v1.WorkerSpec
+	(Availability)(0),           // 39: quorate.v1.Availability
+	(*Label)(nil),               // 40: quorate.v1.Label
+	(*SecretPayload)(nil),       // 41: quorate.v1.SecretPayload
+	(*SecretShares)(nil),        // 42: quorate.v1.SecretShares
+	(*Manager)(nil),             // 43: quorate.v1.Manager
+	(*KeyOffer)(nil),            // 44: quorate.v1.KeyOffer
+	(Runtime)(0),                // 45: quorate.v1.Runtime
 }
 var file_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -2705,9 +2776,9 @@ var file_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	34, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	35, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	35, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	36, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	15, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	16, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	17, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -2719,33 +2790,34 @@ var file_command_proto_depIdxs = []int32{
 	23, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
 	24, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
 	25, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	36, // 24: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 25: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	37, // 26: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	37, // 27: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	38, // 28: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	39, // 29: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	0,  // 30: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	40, // 31: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	41, // 32: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	39, // 33: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	41, // 34: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	42, // 35: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	43, // 36: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 37: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	26, // 38: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	29, // 39: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	2,  // 40: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	32, // 41: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
-	31, // 42: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	44, // 43: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	29, // 44: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	2,  // 45: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	37, // 25: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 26: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	38, // 27: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	38, // 28: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	39, // 29: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	40, // 30: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	0,  // 31: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	41, // 32: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	42, // 33: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	40, // 34: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	42, // 35: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	43, // 36: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	44, // 37: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 38: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	27, // 39: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	30, // 40: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
+	2,  // 41: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
+	33, // 42: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
+	32, // 43: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	45, // 44: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
+	30, // 45: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	2,  // 46: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2779,16 +2851,17 @@ func file_command_proto_init() {
 		(*Operation_GrantLogAccess)(nil),
 		(*Operation_SetFeatureLevel)(nil),
 		(*Operation_UpdateGrant)(nil),
+		(*Operation_CancelCommand)(nil),
 	}
 	file_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_command_proto_msgTypes[29].OneofWrappers = []any{}
+	file_command_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -301,6 +301,51 @@ func (x *Session) GetAcknowledgedSequence() uint64 {
 	return 0
 }
 
+// Cancellation is the record of a CancelCommand. It lasts until the command's session must have expired.
+type Cancellation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExpiresAtMs   int64                  `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancellation) Reset() {
+	*x = Cancellation{}
+	mi := &file_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellation) ProtoMessage() {}
+
+func (x *Cancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
+func (*Cancellation) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Cancellation) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // Secret is a secret without its ciphertexts.
 type Secret struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +360,7 @@ type Secret struct {
 
 func (x *Secret) Reset() {
 	*x = Secret{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +372,7 @@ func (x *Secret) String() string {
 func (*Secret) ProtoMessage() {}
 
 func (x *Secret) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +385,7 @@ func (x *Secret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secret.ProtoReflect.Descriptor instead.
 func (*Secret) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Secret) GetLabels() []*Label {
@@ -385,7 +430,7 @@ type SecretVersion struct {
 
 func (x *SecretVersion) Reset() {
 	*x = SecretVersion{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +442,7 @@ func (x *SecretVersion) String() string {
 func (*SecretVersion) ProtoMessage() {}
 
 func (x *SecretVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +455,7 @@ func (x *SecretVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersion.ProtoReflect.Descriptor instead.
 func (*SecretVersion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SecretVersion) GetVersion() uint64 {
@@ -461,7 +506,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +518,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +531,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reporter) GetSequence() uint64 {
@@ -555,7 +600,7 @@ type TimeSample struct {
 
 func (x *TimeSample) Reset() {
 	*x = TimeSample{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +612,7 @@ func (x *TimeSample) String() string {
 func (*TimeSample) ProtoMessage() {}
 
 func (x *TimeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +625,7 @@ func (x *TimeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSample.ProtoReflect.Descriptor instead.
 func (*TimeSample) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeSample) GetTimeMs() int64 {
@@ -601,7 +646,7 @@ type SuspectWorker struct {
 
 func (x *SuspectWorker) Reset() {
 	*x = SuspectWorker{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +658,7 @@ func (x *SuspectWorker) String() string {
 func (*SuspectWorker) ProtoMessage() {}
 
 func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +671,7 @@ func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectWorker.ProtoReflect.Descriptor instead.
 func (*SuspectWorker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SuspectWorker) GetHeight() uint64 {
@@ -647,7 +692,7 @@ type TaskClaims struct {
 
 func (x *TaskClaims) Reset() {
 	*x = TaskClaims{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +704,7 @@ func (x *TaskClaims) String() string {
 func (*TaskClaims) ProtoMessage() {}
 
 func (x *TaskClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +717,7 @@ func (x *TaskClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskClaims.ProtoReflect.Descriptor instead.
 func (*TaskClaims) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskClaims) GetFacts() []*TaskFact {
@@ -713,7 +758,9 @@ const file_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"k\n" +
 	"\aSession\x12+\n" +
 	"\x11executed_sequence\x18\x01 \x01(\x04R\x10executedSequence\x123\n" +
-	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\"\xb2\x01\n" +
+	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\"2\n" +
+	"\fCancellation\x12\"\n" +
+	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\"\xb2\x01\n" +
 	"\x06Secret\x12)\n" +
 	"\x06labels\x18\x01 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -754,33 +801,34 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_state_proto_goTypes = []any{
 	(*StateHeader)(nil),     // 0: quorate.v1.StateHeader
 	(*Membership)(nil),      // 1: quorate.v1.Membership
 	(*RetiredKey)(nil),      // 2: quorate.v1.RetiredKey
 	(*Session)(nil),         // 3: quorate.v1.Session
-	(*Secret)(nil),          // 4: quorate.v1.Secret
-	(*SecretVersion)(nil),   // 5: quorate.v1.SecretVersion
-	(*Reporter)(nil),        // 6: quorate.v1.Reporter
-	(*TimeSample)(nil),      // 7: quorate.v1.TimeSample
-	(*SuspectWorker)(nil),   // 8: quorate.v1.SuspectWorker
-	(*TaskClaims)(nil),      // 9: quorate.v1.TaskClaims
-	(*ManagerSet)(nil),      // 10: quorate.v1.ManagerSet
-	(*Replacement)(nil),     // 11: quorate.v1.Replacement
-	(*Label)(nil),           // 12: quorate.v1.Label
-	(*SecretShares)(nil),    // 13: quorate.v1.SecretShares
-	(*WorkerCondition)(nil), // 14: quorate.v1.WorkerCondition
-	(*TaskFact)(nil),        // 15: quorate.v1.TaskFact
+	(*Cancellation)(nil),    // 4: quorate.v1.Cancellation
+	(*Secret)(nil),          // 5: quorate.v1.Secret
+	(*SecretVersion)(nil),   // 6: quorate.v1.SecretVersion
+	(*Reporter)(nil),        // 7: quorate.v1.Reporter
+	(*TimeSample)(nil),      // 8: quorate.v1.TimeSample
+	(*SuspectWorker)(nil),   // 9: quorate.v1.SuspectWorker
+	(*TaskClaims)(nil),      // 10: quorate.v1.TaskClaims
+	(*ManagerSet)(nil),      // 11: quorate.v1.ManagerSet
+	(*Replacement)(nil),     // 12: quorate.v1.Replacement
+	(*Label)(nil),           // 13: quorate.v1.Label
+	(*SecretShares)(nil),    // 14: quorate.v1.SecretShares
+	(*WorkerCondition)(nil), // 15: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),        // 16: quorate.v1.TaskFact
 }
 var file_state_proto_depIdxs = []int32{
-	10, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
-	11, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
-	12, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
-	5,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
-	13, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
-	14, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	15, // 6: quorate.v1.TaskClaims.facts:type_name -> quorate.v1.TaskFact
+	11, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
+	12, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
+	13, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
+	6,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
+	14, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
+	15, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	16, // 6: quorate.v1.TaskClaims.facts:type_name -> quorate.v1.TaskFact
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -803,7 +851,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
