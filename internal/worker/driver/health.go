@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,6 +13,9 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wait"
 )
+
+// ErrProbeUnavailable is the result of a probe that could not run through no fault of the task. It is not a failure.
+var ErrProbeUnavailable = errors.New("the probe could not run")
 
 // RunHealthCheck probes a task until ctx ends, and then returns nil, or until the task is unhealthy, and then returns
 // why. It calls onHealthy at the first success, unless isHealthy is set already.
@@ -47,7 +51,7 @@ func RunHealthCheck(ctx context.Context, check *api.HealthCheck, probe func(cont
 				isHealthy = true
 				onHealthy()
 			}
-		case isCounted && !isInStartPeriod:
+		case isCounted && !isInStartPeriod && !errors.Is(err, ErrProbeUnavailable):
 			if failureCount++; failureCount >= cmp.Or(check.Retries, defaultProbeRetries) {
 				return fmt.Errorf("%d consecutive health checks failed, the last with: %w", failureCount, err)
 			}
@@ -59,7 +63,7 @@ func runProbe(ctx context.Context, probe func(context.Context) error, timeout ti
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := probe(ctx)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrProbeUnavailable) {
 		return fmt.Errorf("no result within %v", timeout)
 	}
 	return err
