@@ -116,7 +116,8 @@ func TestFieldsOfAPayloadAreBoundedTogether(t *testing.T) {
 	chain := managertest.NewChain(t)
 	commands, signed := signDenseCommands(chain, 3)
 	leader := newDetachedManager(chain)
-	leader.pool.Add(commands, nil, time.Now())
+	// The leader no longer waits for its peers to announce commands of this age.
+	leader.pool.Add(commands, nil, time.Now().Add(-time.Minute))
 	if block := checkOwnPayload(t, chain, leader); len(block.Commands) != 2 || !isBlockFull(block.Commands) {
 		t.Errorf("the block has %d commands, expected a full block of 2", len(block.Commands))
 	}
