@@ -34,7 +34,8 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.IntVar(&w.overrides.Bulk.DrainWorkers, "bulk-drain", 0, "`workers` that the operator \"bulk\" drains at once")
 	flags.IntVar(&w.overrides.Bulk.DeployReplicas, "bulk-deploy", 0, "`replicas` of a service that the operator \"bulk\" deploys")
 	flags.Float64Var(&w.overrides.Bulk.FloodRate, "bulk-rate", 0, "scale commands per second with which the operator \"bulk\" floods the cluster")
-	flags.DurationVar(&w.overrides.Bulk.At, "bulk-at", 5*time.Second, "time of the bulk drains and deploy, and start of the flood")
+	flags.IntVar(&w.overrides.Bulk.SecretCount, "bulk-secrets", 0, "`secrets` of 500 KiB that the operator \"bulk\" writes at once, every 10s")
+	flags.DurationVar(&w.overrides.Bulk.At, "bulk-at", 5*time.Second, "time of the bulk drains and deploy, and start of the flood and the secrets")
 	return w
 }
 

@@ -29,6 +29,12 @@ func addRunFlags(flags *pflag.FlagSet, options *supervisor.Options) {
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "keep the plan, histories, logs and profiles in this `directory`")
 	flags.StringVar(&options.Directory, "data-directory", "", "`directory` under which the managers keep their data (default: the temporary directory)")
 	flags.StringVar(&options.WorkerDirectory, "worker-directory", "", "`directory` under which the agents keep their data (default: that of the managers)")
+	flags.BoolVar(&options.UsesPackets, "packets", false, "run each part in a network namespace, and emulate the network at packet level (needs root)")
+	flags.Float64Var(&options.LossPercent, "loss", 0, "with --packets, drop this `percent` of the packets in each direction")
+	flags.DurationVar(&options.Jitter, "jitter", 0, "with --packets, add up to this much to each round trip")
+	flags.Float64Var(&options.ManagerMegabits, "manager-bandwidth", 0, "with --packets, limit each direction of each manager's link to this many `Mbit/s`")
+	flags.StringVar(&options.CongestionControl, "congestion-control", "cubic", "with --packets, the hosts' default TCP `algorithm`")
+	flags.StringVar(&options.OtherExecutable, "parts", "", "run the parts with the quorate-lab `program` of another release")
 	addLoadFlags(flags, &options.Load)
 	addDiagnosticFlags(flags, &options.LogLevel, &options.Profile)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/lab/trace"
 )
 
@@ -13,6 +14,8 @@ const (
 	floodServiceCount = 100
 	floodReplicas     = 4
 )
+
+const secretInterval = 10 * time.Second
 
 // Bulk describes the load with which trace.BulkOperator disturbs the other operators. It is drawn after their
 // events, so those are the same with and without it.
@@ -25,6 +28,8 @@ type Bulk struct {
 	DeployReplicas int
 	// FloodRate is the number of scale commands per second, until the end of the run phase.
 	FloodRate float64
+	// SecretCount secrets of the largest size are written at once, every secretInterval from At on.
+	SecretCount int
 }
 
 func (g *generator) addBulkLoad() {
@@ -41,6 +46,12 @@ func (g *generator) addBulkLoad() {
 	}
 	if bulk.DeployReplicas > 0 {
 		deploy("large", int64(bulk.DeployReplicas), trace.PhaseRun, atMs)
+	}
+	for at := bulk.At; at < g.options.Duration; at += secretInterval {
+		for number := range bulk.SecretCount {
+			name := fmt.Sprintf("bulk-%d-%d", at.Milliseconds(), number)
+			add(trace.Event{Type: trace.TypeSecret, Name: name, SizeBytes: api.MaxSecretBytes}, trace.PhaseRun, trace.ToMilliseconds(at))
+		}
 	}
 	lengthMs := max(trace.ToMilliseconds(g.options.Duration)-atMs, 0)
 	times := g.drawTimes(int(bulk.FloodRate*lengthMs/1000), atMs, lengthMs)

@@ -78,6 +78,7 @@ func (o *Options) validate() error {
 		{"the size of the burst", float64(o.BurstCommands), 0},
 		{"the number of workers to drain", float64(o.Bulk.DrainWorkers), 0},
 		{"the size of the large service", float64(o.Bulk.DeployReplicas), 0},
+		{"the number of large secrets", float64(o.Bulk.SecretCount) * (o.Duration.Seconds()/secretInterval.Seconds() + 1), 0},
 		{"the number of flooding commands", o.Bulk.FloodRate * o.Duration.Seconds(), 0},
 	} {
 		if inRange := quantity.value >= quantity.minimum && quantity.value <= maxGeneratedItems; !inRange {

@@ -46,6 +46,14 @@ func (c *Conditions) resolveManager(endpoint trace.Endpoint) trace.Endpoint {
 	return endpoint
 }
 
+// IsPartitioned reports whether a partition separates two endpoints, which hold manager numbers, not indexes.
+func (c *Conditions) IsPartitioned(from, to trace.Endpoint) bool {
+	from, to = c.resolveManager(from), c.resolveManager(to)
+	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
+		return fault.Action == trace.ActionPartition && fault.Target.Contains(from) != fault.Target.Contains(to)
+	})
+}
+
 // RemoveFault ends the fault with id.
 func (c *Conditions) RemoveFault(id int) {
 	c.Faults = slices.DeleteFunc(c.Faults, func(fault history.Fault) bool { return fault.ID == id })

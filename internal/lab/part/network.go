@@ -57,7 +57,8 @@ func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, er
 	if p.Plan.AddDelay {
 		roundTrip = p.Plan.Fleet.GetRoundTrip(from.Region, key.to.Region)
 	}
-	if p.links[key] == nil && (roundTrip > 0 || p.IsSupervised && p.Plan.BlocksLinks) {
+	mayBlock := p.IsSupervised && p.Plan.BlocksLinks && (!p.Plan.UsesPackets || !from.IsManager)
+	if p.links[key] == nil && (roundTrip > 0 || mayBlock) {
 		link, err := p.emulator.NewLink(roundTrip)
 		if err != nil {
 			return nil, err
@@ -70,13 +71,7 @@ func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, er
 
 // isBlocked reports whether a partition crosses the link, or its dialer is paused inside a process that is not.
 func (p *Process) isBlocked(key linkKey) bool {
-	from, to := p.conditions.resolveManager(key.from), p.conditions.resolveManager(key.to)
-	for _, fault := range p.conditions.Faults {
-		if fault.Action == trace.ActionPartition && fault.Target.Contains(from) != fault.Target.Contains(to) {
-			return true
-		}
-	}
-	return !key.from.IsManager && p.conditions.HasFault(trace.ActionPause, key.from)
+	return p.conditions.IsPartitioned(key.from, key.to) || !key.from.IsManager && p.conditions.HasFault(trace.ActionPause, key.from)
 }
 
 // ObserveSends returns network, changed to call onSend with every message sent on channel.

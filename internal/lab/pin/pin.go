@@ -17,20 +17,25 @@ const (
 )
 
 // StartCommand forks from a thread that is pinned to cores, so that the child's runtime starts with that affinity.
-// A nil cores keeps the affinity of this process.
-func StartCommand(command *exec.Cmd, cores *unix.CPUSet) error {
-	if cores == nil {
+// A nil cores keeps the affinity of this process. preparations change what else the child inherits from that thread.
+func StartCommand(command *exec.Cmd, cores *unix.CPUSet, preparations ...func() error) error {
+	if cores != nil {
+		preparations = append(preparations, func() error { return unix.SchedSetaffinity(0, cores) })
+	}
+	if len(preparations) == 0 {
 		return command.Start()
 	}
 	result := make(chan error)
 	go func() {
 		// The thread stays locked, so the runtime discards it with the goroutine.
 		runtime.LockOSThread()
-		err := unix.SchedSetaffinity(0, cores)
-		if err == nil {
-			err = command.Start()
+		for _, prepare := range preparations {
+			if err := prepare(); err != nil {
+				result <- err
+				return
+			}
 		}
-		result <- err
+		result <- command.Start()
 	}()
 	return <-result
 }

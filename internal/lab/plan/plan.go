@@ -3,12 +3,15 @@
 package plan
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/bootstrap"
@@ -32,6 +35,8 @@ type Options struct {
 	ClockAddress string `json:"clock_address,omitempty"`
 	// AddDelay makes the parts add the trace's round trips to their connections.
 	AddDelay bool `json:"add_delay"`
+	// UsesPackets is set if the supervisor delays and partitions the packets between the parts.
+	UsesPackets bool `json:"uses_packets,omitempty"`
 }
 
 // Plan describes a run.
@@ -57,17 +62,8 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 	if len(options.ManagerAddresses) < certificate.ManagerCount {
 		return nil, fmt.Errorf("got %d manager addresses, expected at least %d", len(options.ManagerAddresses), certificate.ManagerCount)
 	}
-	p := &Plan{Version: formatVersion, Options: options, Fleet: workload.Fleet, Operators: workload.ListOperators(), Directory: directory}
+	p := &Plan{Version: formatVersion, Fleet: workload.Fleet, Operators: workload.ListOperators(), Directory: directory}
 	rand.Read(p.Seed[:])
-	faults := workload.ListFaults()
-	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
-		return event.Action == trace.ActionPartition || event.Action == trace.ActionPause && !event.Target.ResolveView(0).IsSingleManager()
-	})
-	for index := range p.MayLie {
-		p.MayLie[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
-			return event.Action == trace.ActionByzantine && event.Target.MaySelectManager(index)
-		})
-	}
 	cluster, err := bootstrap.CreateLocalCluster(filepath.Join(directory, clusterDirectory), [certificate.ManagerCount]string(options.ManagerAddresses))
 	if err != nil {
 		return nil, err
@@ -82,10 +78,51 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 			return nil, err
 		}
 	}
-	if err := workload.Save(filepath.Join(directory, traceFile)); err != nil {
+	return p, p.save(workload, options)
+}
+
+// PrepareWithExecutable is Prepare for parts that executable, the quorate-lab of another release, will run. That
+// program creates the cluster, so the keys and logs have its formats.
+func PrepareWithExecutable(executable, directory string, workload *trace.Trace, options Options) (*Plan, error) {
+	// The prepare command refuses faults, which only a supervisor injects.
+	faultless, err := trace.New(workload.Fleet, slices.DeleteFunc(slices.Clone(workload.Events), func(event trace.Event) bool { return event.IsFault() }))
+	if err != nil {
 		return nil, err
 	}
-	return p, trace.WriteLines(filepath.Join(directory, planFile), func(encoder *json.Encoder) error { return encoder.Encode(p) })
+	tracePath := filepath.Join(directory, traceFile)
+	if err := cmp.Or(os.MkdirAll(directory, 0o700), faultless.Save(tracePath)); err != nil {
+		return nil, err
+	}
+	command := exec.Command(executable, "prepare", tracePath, "--plan", directory, "--managers", strings.Join(options.ManagerAddresses, ","), "--clock=")
+	if output, err := command.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s prepare: %w: %q", executable, err, output)
+	}
+	p, err := Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	return p, p.save(workload, options)
+}
+
+func (p *Plan) save(workload *trace.Trace, options Options) error {
+	faults := workload.ListFaults()
+	p.Options = options
+	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
+		if event.Action == trace.ActionPartition {
+			// A packet network cuts off whole hosts, and agents share one.
+			return !options.UsesPackets || strings.HasPrefix(string(event.Target), "workers:")
+		}
+		return event.Action == trace.ActionPause && !event.Target.ResolveView(0).IsSingleManager()
+	})
+	for index := range p.MayLie {
+		p.MayLie[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
+			return event.Action == trace.ActionByzantine && event.Target.MaySelectManager(index)
+		})
+	}
+	if err := workload.Save(filepath.Join(p.Directory, traceFile)); err != nil {
+		return err
+	}
+	return trace.WriteLines(filepath.Join(p.Directory, planFile), func(encoder *json.Encoder) error { return encoder.Encode(p) })
 }
 
 // Load reads what Prepare wrote to directory.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/lab/packetnet"
 	"github.com/quorate/quorate/internal/lab/part"
 	"github.com/quorate/quorate/internal/lab/pin"
 )
@@ -33,6 +34,8 @@ type child struct {
 type childConfig struct {
 	name      string
 	arguments []string
+	// host is nil if the child shares the network of this process.
+	host *packetnet.Host
 	// cores is nil if the child is not pinned.
 	cores          *unix.CPUSet
 	onNotification func(part.Notification)
@@ -56,7 +59,11 @@ func startChild(executable, logDirectory string, config childConfig) (*child, er
 	if err := errors.Join(inputError, outputError); err != nil {
 		return nil, err
 	}
-	if err := pin.StartCommand(command, config.cores); err != nil {
+	var preparations []func() error
+	if config.host != nil {
+		preparations = append(preparations, config.host.Enter)
+	}
+	if err := pin.StartCommand(command, config.cores, preparations...); err != nil {
 		return nil, fmt.Errorf("starting %s: %w", config.name, err)
 	}
 	c := &child{name: config.name, process: command.Process, conditions: make(chan []byte, maxQueuedConditions), exited: make(chan struct{})}

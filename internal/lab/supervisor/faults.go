@@ -155,8 +155,5 @@ func (i *injector) finish() error {
 	if err == nil {
 		err = i.waitForManagers(i.ctx)
 	}
-	return errors.Join(err, i.update(func() error {
-		i.conditions.AreFaultsOver = true
-		return nil
-	}))
+	return errors.Join(err, i.announceEndOfFaults(i.ctx))
 }

@@ -6,6 +6,10 @@ const (
 	// agentsPerProcess keeps a fleet process well under 20,000 file descriptors.
 	agentsPerProcess = 500
 
+	// On a packet network each part has its own address, so the ports are fixed.
+	managerPort = 7000
+	clockPort   = 7100
+
 	// startDelay lets every part learn the start of the run phase in advance.
 	startDelay = 200 * time.Millisecond
 	// statusTimeout is how long a manager may take to say which view it is in.

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/lab/packetnet"
 	"github.com/quorate/quorate/internal/lab/part"
 	"github.com/quorate/quorate/internal/lab/plan"
-	"github.com/quorate/quorate/internal/lab/replay"
 	"github.com/quorate/quorate/internal/lab/trace"
 	"github.com/quorate/quorate/internal/wait"
 )
@@ -23,6 +23,8 @@ import (
 type managerHost struct {
 	number, index int
 	directory     string
+	// packetHost is nil without a packet network.
+	packetHost *packetnet.Host
 	// child is nil while the manager is down.
 	child     *child
 	isRetired bool
@@ -46,6 +48,7 @@ func (h *managerHost) kill() {
 func (s *supervisor) addManager(index int) *managerHost {
 	number := len(s.managers)
 	host := &managerHost{number: number, index: index, directory: filepath.Join(s.Directory, plan.GetManagerName(number))}
+	host.packetHost = s.packets.placeManager(&s.plan.Fleet, number, index)
 	s.managers = append(s.managers, host)
 	return host
 }
@@ -65,7 +68,7 @@ func (s *supervisor) reconcileManager(host *managerHost) (err error) {
 	}
 	if host.child == nil {
 		host.child, err = s.startPart(childConfig{
-			name: plan.GetManagerName(host.number), cores: s.cores[host.index],
+			name: plan.GetManagerName(host.number), cores: s.cores[host.index], host: host.packetHost,
 			arguments: []string{"manager", "--number", strconv.Itoa(host.number), "--index", strconv.Itoa(host.index), "--data-directory", host.directory},
 			onNotification: func(notification part.Notification) {
 				select {
@@ -183,7 +186,7 @@ func (s *supervisor) replaceManager(ctx context.Context, index int, onReplaced f
 		return nil
 	})
 	if err == nil {
-		err = replay.ReplaceManager(ctx, s.plan, s.history, index, newcomer.number)
+		err = s.runReplacement(ctx, index, newcomer.number)
 	}
 	return errors.Join(err, s.update(func() error {
 		if err == nil {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/part"
@@ -29,8 +27,9 @@ import (
 // Options configures a run.
 type Options struct {
 	replay.Load
-	// Executable is the quorate-lab program.
-	Executable string
+	NetworkOptions
+	// Executable is the quorate-lab program. OtherExecutable, if set, is that of another release, which runs the parts.
+	Executable, OtherExecutable string
 	// Directory gets the managers' data, and WorkerDirectory the agents'.
 	// OutputDirectory gets the plan, histories, logs and profiles.
 	Directory, OutputDirectory, WorkerDirectory string
@@ -61,7 +60,12 @@ type supervisor struct {
 	members  [certificate.ManagerCount]*managerHost
 	managers []*managerHost
 	fleets   []fleetProcess
-	replay   *child
+	replays  []*child
+	// replacement is the part of the latest manager replacement, or nil.
+	replacement *child
+	packets     packetNetwork
+	// isPrimaryHeld keeps new conditions from the primary replay.
+	isPrimaryHeld bool
 }
 
 type fleetProcess struct {
@@ -82,11 +86,18 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 	if !options.NoPin {
 		s.cores = pin.DivideCores()
 	}
-	addresses, err := findFreeAddresses(workload)
+	planOptions, err := s.openNetwork()
+	if s.packets.Network != nil {
+		defer s.packets.Close()
+	}
 	if err != nil {
 		return nil, err
 	}
-	s.plan, err = plan.Prepare(filepath.Join(options.OutputDirectory, "plan"), workload, plan.Options{ManagerAddresses: addresses, AddDelay: !options.NoDelay})
+	if planDirectory := filepath.Join(options.OutputDirectory, "plan"); options.OtherExecutable == "" {
+		s.plan, err = plan.Prepare(planDirectory, workload, planOptions)
+	} else {
+		s.plan, err = plan.PrepareWithExecutable(options.OtherExecutable, planDirectory, workload, planOptions)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -98,26 +109,6 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 	s.recordFailure(s.run(ctx))
 	s.stopChildren()
 	return s.plan, s.history.Close()
-}
-
-// findFreeAddresses returns an address for each manager, and for a spare for each replacement.
-func findFreeAddresses(workload *trace.Trace) ([]string, error) {
-	count := certificate.ManagerCount
-	for _, event := range workload.ListFaults() {
-		if event.Action == trace.ActionReplace {
-			count++
-		}
-	}
-	var addresses []string
-	for range count {
-		listener, err := bootstrap.ListenOnLoopback()
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
 }
 
 func (s *supervisor) recordFailure(err error) {
@@ -148,8 +139,10 @@ func (s *supervisor) run(ctx context.Context) error {
 			case history.StageSetup:
 				err = faults.startPhase(trace.PhaseSetup)
 			case history.StageReady:
+				s.logPacketStatistics(trace.PhaseSetup)
 				err = faults.startPhase(trace.PhaseRun)
 			case history.StageSent:
+				s.logPacketStatistics(trace.PhaseRun)
 				err = faults.finish()
 			}
 		}
@@ -167,6 +160,9 @@ func (s *supervisor) update(change func() error) error {
 	for index, host := range s.members {
 		s.conditions.Members[index] = host.number
 	}
+	if s.packets.Network != nil {
+		s.packets.UpdatePaths()
+	}
 	for _, host := range s.managers {
 		err = errors.Join(err, s.reconcileManager(host))
 	}
@@ -176,7 +172,9 @@ func (s *supervisor) update(change func() error) error {
 		fleet.setPaused(s.conditions.HasFault(trace.ActionPause, trace.Endpoint{Region: fleet.region}))
 	}
 	for _, running := range s.listChildren() {
-		running.sendConditions(line)
+		if !s.isPrimaryHeld || running != s.replays[0] {
+			running.sendConditions(line)
+		}
 	}
 	return errors.Join(err, encodeError)
 }
@@ -191,10 +189,10 @@ func (s *supervisor) listChildren() []*child {
 	for _, fleet := range s.fleets {
 		children = append(children, fleet.child)
 	}
-	if s.replay != nil {
-		children = append(children, s.replay)
+	if s.replacement != nil {
+		children = append(children, s.replacement)
 	}
-	return children
+	return append(children, s.replays...)
 }
 
 // startPart starts a part with the flags that all parts share. By default, its exit aborts the run.
@@ -204,29 +202,14 @@ func (s *supervisor) startPart(config childConfig) (*child, error) {
 	if config.onExit == nil {
 		config.onExit = func(err error) { s.abort(cmp.Or(err, fmt.Errorf("%s exited before the end of the run", config.name))) }
 	}
-	return startChild(s.Executable, s.OutputDirectory, config)
+	return startChild(cmp.Or(s.OtherExecutable, s.Executable), s.OutputDirectory, config)
 }
 
-func (s *supervisor) startManagersAndReplay() (err error) {
+func (s *supervisor) startManagersAndReplay() error {
 	for index := range s.members {
 		s.members[index] = s.addManager(index)
 	}
-	s.replay, err = s.startPart(childConfig{
-		name: "replay", cores: s.cores[certificate.ManagerCount],
-		arguments: []string{
-			"replay", "--closed-loop", strconv.Itoa(s.ClosedLoopClients), "--idle", s.IdleDuration.String(),
-			"--receipt-interval", strconv.FormatUint(s.ReceiptInterval, 10),
-		},
-		onNotification: func(notification part.Notification) { s.stages <- notification.Stage },
-		onExit: func(err error) {
-			// A replay that exits with status 1 has recorded its own failure.
-			if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != 1) {
-				s.abort(err)
-			}
-			s.stages <- ""
-		},
-	})
-	return err
+	return s.startReplays()
 }
 
 // startFleets gives each region its own processes, so that a pause of a region is a real SIGSTOP.
@@ -238,8 +221,12 @@ func (s *supervisor) startFleets() error {
 	for region, count := range counts {
 		options := part.FleetOptions{Region: region, SliceCount: (count + agentsPerProcess - 1) / agentsPerProcess}
 		for options.Slice = range options.SliceCount {
+			host, err := s.packets.addRegionalHost(region)
+			if err != nil {
+				return err
+			}
 			started, err := s.startPart(childConfig{
-				name: options.Name(), cores: s.cores[certificate.ManagerCount], onNotification: func(part.Notification) {},
+				name: options.Name(), host: host, cores: s.cores[certificate.ManagerCount], onNotification: func(part.Notification) {},
 				arguments: []string{
 					"fleet", "--region=" + region, "--slice", strconv.Itoa(options.Slice), "--slice-count", strconv.Itoa(options.SliceCount),
 					"--driver", s.Driver, "--data-directory", s.WorkerDirectory,
