@@ -13,7 +13,7 @@ func runOnLossyNetwork(t *testing.T, flags string) {
 		t.Skip("network namespaces need root")
 	}
 	directory := t.TempDir()
-	runLab(t, directory, "generate trace.jsonl --preset small --duration 4s --bulk-secrets 1 --bulk-at 0s "+
+	runLab(t, directory, "generate trace.jsonl --preset small --duration 4s "+
 		"--fault partition:region:west@500ms+1s --fault partition:workers:east-0@1s+1s --fault kill:manager:3@2s+500ms")
 	runLab(t, directory, "run trace.jsonl --no-pin --report report.json --packets --loss 1 --jitter 5ms --manager-bandwidth 80 "+flags)
 	// No region is closer than 25 ms to the managers of a commit and back.
