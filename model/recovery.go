@@ -22,8 +22,12 @@ func (e *evaluation) forEachFailure(signer int, visit func(step, state)) {
 			next.managers[signer].stored = 0
 		}
 		next.managers[signer].proposals &= next.managers[signer].stored
-		// Losing the last honest copy of a final block is outside the promises.
-		if remaining := e.evaluateState(&next, false); next != restarted && remaining.isAvailable(int(e.knownCommit)) {
+		// Losing the last durable honest copy of a final block is outside the promises.
+		lostBlocks := e.blocks[e.knownCommit].ancestors
+		for _, other := range next.managers {
+			lostBlocks &^= other.stored
+		}
+		if next != restarted && lostBlocks == 0 {
 			visit(step{signer, "loses its data directory (failure %d)", int(next.failureCount)}, next)
 		}
 	}

@@ -107,7 +107,7 @@ func (e *evaluation) forEachClosingVote(view int, visit func(step, state)) {
 		if lastVote := e.getHighestBlock(own.journal.votes & e.getViewBlocks(view)); lastVote != skip {
 			own.addSignatures(signatures{closingVotes: newSet(lastVote)})
 			visit(step{signer, "signs a view-change vote that names block %d", lastVote}, next)
-		} else if !own.ledViews.contains(view) {
+		} else if hasSoleProposal := own.proposals&own.stored&e.lastBlocks&e.getViewBlocks(view) != 0; !hasSoleProposal {
 			own.addSignatures(signatures{skippedViews: newSet(view)})
 			visit(step{signer, "signs a skip vote in view %d", view}, next)
 		}
