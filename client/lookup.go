@@ -90,6 +90,13 @@ func (c *Client) LookUpOutcome(ctx context.Context, id certificate.Hash) Outcome
 	return newExecutedOutcome(id, result, nil)
 }
 
+// CancelCommand makes sure that the command id, which another client has sent, does not apply after this call has
+// applied. It is rejected as a conflict if the cluster still holds that command's result, and the command applied. Unless
+// the client is an administrator, it affects only a command of the same key. It needs feature level 2.
+func (c *Client) CancelCommand(ctx context.Context, id certificate.Hash) Outcome {
+	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_CancelCommand{CancelCommand: &api.CancelCommand{CommandId: id[:]}}})
+}
+
 // abandonExpiredSession gives up the commands in flight once certified cluster time has passed their session's expiry.
 // The managers' clocks do not suffice: cluster time stands still during an outage, so the commands could still apply,
 // and after those of the next session.

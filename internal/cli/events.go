@@ -84,13 +84,14 @@ func formatEvent(event *api.Event) string {
 
 func (a *app) newCommandCommand() *cobra.Command {
 	var commandID certificate.Hash
-	return newGroup("command", "Look up commands", &cobra.Command{
+	parseID := cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) error {
+		return commandID.UnmarshalText([]byte(arguments[0]))
+	})
+	return newGroup("command", "Look up or cancel commands", a.newCancelCommand(parseID, &commandID), &cobra.Command{
 		Use:   "status ID",
 		Short: "Resolve a command whose outcome was unknown",
 		Long:  "Resolve a command whose outcome was unknown. The exit code is that of the outcome: applied, rejected or still unknown.",
-		Args: cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) error {
-			return commandID.UnmarshalText([]byte(arguments[0]))
-		}),
+		Args:  parseID,
 		RunE: a.withSession(func(ctx context.Context, s *session, _ []string) error {
 			result, err := s.findCommandResult(ctx, commandID)
 			if err != nil {

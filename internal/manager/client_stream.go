@@ -84,7 +84,15 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 	response := &api.ClientResponse{Readiness: &api.Readiness{
 		Ready: status.Ready, Reason: status.Reason, ClockMs: m.config.Now().UnixMilli(), Credits: uint32(m.pool.GetCredits()),
 	}}
+	committed := m.history.getLatest()
 	for _, client := range clients {
+		if status.Ready && committed != nil {
+			// The key's commands would wait without a result, so its clients are made to refuse them.
+			if err := committed.state.CheckSessionLimit(client.stream.PeerKey()); err != nil {
+				client.stream.Send(&api.ClientResponse{Readiness: &api.Readiness{Reason: err.Error(), ClockMs: response.Readiness.ClockMs}})
+				continue
+			}
+		}
 		client.stream.Send(response)
 	}
 }

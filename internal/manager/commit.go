@@ -99,6 +99,7 @@ func (m *Manager) finishBlock(commit queuedCommit) {
 	effects := commit.effects.effects
 	m.pool.Commit(pool.Block{State: commit.state, Commands: commit.effects.block.Commands, Effects: effects, Proof: commit.block.Proof}, time.Now())
 	m.metrics.recordBlock(effects)
+	m.pool.SetClockLead(commit.state.GetClockLeadMs(m.replica.GetStatus().Index))
 	if m.config.OnCommit != nil {
 		m.config.OnCommit(Commit{Checkpoint: commit.block.Checkpoint, Effects: effects, PayloadBytes: commit.block.PayloadBytes})
 	}

@@ -130,6 +130,7 @@ func New(config Config) (*Manager, error) {
 		statusSignal:    wait.NewSignal(),
 	}
 	m.pacer = pacer.New(m.workers.count)
+	m.pool.SetClock(config.Now)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{
 		Keys:          keys,

@@ -3,12 +3,15 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/state/schema"
 )
 
 func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {
@@ -39,5 +42,53 @@ func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {
 			expectEqual(t, "result count of the next command", len(results), 1)
 			expectEqual(t, "code of the next command", results[0].Code, codeApplied)
 		})
+	}
+}
+
+// listLaterFields returns, for each field within message that level 1 lacks, the path of fields that leads to it.
+func listLaterFields(message protoreflect.MessageDescriptor) (paths [][]protoreflect.FieldDescriptor) {
+	level1Type := schema.LoadMessage(1, string(message.Name()))
+	for index := range message.Fields().Len() {
+		field := message.Fields().Get(index)
+		if !level1Type.Defines(int32(field.Number())) {
+			paths = append(paths, []protoreflect.FieldDescriptor{field})
+		} else if field.Message() != nil {
+			for _, path := range listLaterFields(field.Message()) {
+				paths = append(paths, slices.Insert(path, 0, field))
+			}
+		}
+	}
+	return paths
+}
+
+// encodeAtPath returns the last field of path with each wire type, and with content that is no valid message.
+func encodeAtPath(path []protoreflect.FieldDescriptor) (encodings [][]byte) {
+	for wireType, value := range map[protowire.Type]string{protowire.VarintType: "\x01", protowire.BytesType: "\x01\xff", protowire.Fixed32Type: "1234"} {
+		encoded := append(protowire.AppendTag(nil, path[len(path)-1].Number(), wireType), value...)
+		for _, outer := range slices.Backward(path[:len(path)-1]) {
+			encoded = protowire.AppendBytes(protowire.AppendTag(nil, outer.Number(), protowire.BytesType), encoded)
+		}
+		encodings = append(encodings, encoded)
+	}
+	return encodings
+}
+
+func TestLevel1TreatsEveryLaterFieldAsUnknown(t *testing.T) {
+	c, paths := newClusterAtLevel(t, 1), listLaterFields((&api.Command{}).ProtoReflect().Descriptor())
+	expectEqual(t, "commands have later fields", len(paths) > 0, true)
+	for _, path := range paths {
+		field := path[len(path)-1]
+		for _, suffix := range encodeAtPath(path) {
+			encoded := append(c.openSession("root").buildCommand().Signed.Command, suffix...)
+			command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: encoded})
+			require.NoError(t, err)
+			expected := fmt.Sprintf("field %d of %s is unknown at feature level 1", field.Number(), field.ContainingMessage().Name())
+			expectEqual(t, "message", c.executeBlock(nil, command).Results[0].Message, expected)
+		}
+	}
+	for _, path := range listLaterFields((&api.Report{}).ProtoReflect().Descriptor()) {
+		for _, encoded := range encodeAtPath(path) {
+			expectEqual(t, fmt.Sprintf("level of the report %x", encoded), GetReportLevel(encoded), 2)
+		}
 	}
 }

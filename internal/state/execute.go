@@ -47,6 +47,8 @@ type Effects struct {
 	NextManagers *api.ManagerSet
 	// AccessRevoked is set if the key of an operator, a join token or a worker was removed.
 	AccessRevoked bool
+	// EvictedResults lists the results of each session in rising order.
+	EvictedResults []EvictedResult
 
 	revisionCost int
 }
@@ -79,6 +81,10 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 		next.sweepSecrets()
 	}
 	next.sessions.sweepExpired(next.header.TimeMs, sessionRows)
+	if !next.IsLevel1() {
+		effects.EvictedResults = next.sessions.evictResults()
+		next.sweepCancellations()
+	}
 	if effects.NextManagers = next.NextManagers(); effects.NextManagers != nil {
 		next.endEpoch()
 	}
@@ -132,6 +138,8 @@ func (s *State) applyCommand(request *request) error {
 	switch count := len(body.Operations); {
 	case body.DeadlineAtMs != 0 && body.DeadlineAtMs < s.header.TimeMs:
 		return reject(api.ResultCode_RESULT_CODE_EXPIRED, "deadline_at_ms %d is before the cluster time %d", body.DeadlineAtMs, s.header.TimeMs)
+	case s.isCanceled(request.command):
+		return reject(api.ResultCode_RESULT_CODE_CANCELED, "an operator canceled the command before it executed")
 	case s.sessions.exceedsUsage(request.command.Signer, signerQuotaBytes, clusterQuotaBytes):
 		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the open sessions and unacknowledged results of %q exceed the quota of %d MiB per key or %d MiB per cluster: "+
@@ -169,7 +177,7 @@ func (s *State) listTables() []hashedTable {
 		&s.secrets, &s.payloads,
 		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
-		&s.grants,
+		&s.grants, &s.cancellations,
 	}
 	if s.IsLevel1() {
 		return tables[:level1TableCount]

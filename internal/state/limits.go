@@ -30,6 +30,13 @@ const (
 
 	// A signer is charged recordOverheadBytes for each session, and that plus the encoding for each stored result.
 	recordOverheadBytes = 256
+	// A signer's oldest results are evicted above signerEvictionBytes, or above an equal share of clusterEvictionBytes
+	// while all signers together exceed that. maxEvictedResults bounds the work of a block, and exceeds what one adds.
+	signerEvictionBytes  = 24 << 20
+	clusterEvictionBytes = 192 << 20
+	maxEvictedResults    = 16384
+	// maxSignerCancellations bounds the unexpired cancellations of a key, and those of all administrators together.
+	maxSignerCancellations = 256
 	// Above signerQuotaBytes a signer's commands are rejected. Rejections are stored too, so above
 	// signerLimitBytes its commands wait until it acknowledges results or sessions expire.
 	signerQuotaBytes = 32 << 20

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -81,6 +82,8 @@ func describeOperation(operation *api.Operation) description {
 		return description{"cluster.feature-level", strconv.FormatUint(uint64(kind.SetFeatureLevel.GetLevel()), 10), admin, eventClassAccess}
 	case *api.Operation_UpdateGrant:
 		return description{"grant.update", kind.UpdateGrant.GetService(), admin, eventClassAccess}
+	case *api.Operation_CancelCommand:
+		return description{"command.cancel", fmt.Sprintf("%.32x", kind.CancelCommand.GetCommandId()), scaler, eventClassRoutine}
 	default:
 		return description{"unknown", "", admin, eventClassRoutine}
 	}
@@ -104,6 +107,8 @@ func authorizeOperation(signer signer, operation *api.Operation) error {
 	case operator.Role < described.role:
 		return reject(denied, "%s needs the role %s, and operator %q has the role %s",
 			described.action, formatRole(described.role), signer.name, formatRole(operator.Role))
+	case operation.GetCancelCommand() != nil:
+		return nil
 	}
 	if err := checkPrefix(operator, described.target); err != nil {
 		return err
@@ -196,6 +201,8 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 		return s.setFeatureLevel(kind.SetFeatureLevel.GetLevel())
 	case *api.Operation_UpdateGrant:
 		return s.updateGrant(kind.UpdateGrant)
+	case *api.Operation_CancelCommand:
+		return s.cancelCommand(request, kind.CancelCommand.GetCommandId())
 	default:
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
 	}

@@ -54,26 +54,30 @@ type sessionStore struct {
 	sessions table.Table[string, *api.Session]
 	results  table.Table[string, *api.Result]
 
-	// Derived from the tables: result keys by command ID, and the bytes charged by signer and in total.
-	resultKeys table.Map[string, string]
-	usage      table.Map[string, int]
-	totalUsage int
-	// indexWrites holds the writes that resultKeys still lacks. Only queries read it, so they wait for the block's end.
+	// Derived from the tables: result keys by command ID and by encodeAgeKey, and the bytes charged by signer and in total.
+	resultKeys      table.Map[string, string]
+	resultKeysByAge table.Map[string, string]
+	usage           table.Map[string, int]
+	totalUsage      int
+	// indexWrites holds the writes that the result keys still lack. They are applied in parallel at the block's end.
 	indexWrites []indexWrite
 }
 
-// indexWrite sets the result key of a command, or deletes it if resultKey is empty.
+// indexWrite adds a result to the indexes of result keys, or deletes it.
 type indexWrite struct {
-	commandID []byte
+	result    *api.Result
 	resultKey string
+	isDeleted bool
 }
 
 func (s *sessionStore) applyIndexWrites() {
 	for _, write := range s.indexWrites {
-		if write.resultKey == "" {
-			s.resultKeys.Delete(string(write.commandID))
+		if commandID, ageKey := string(write.result.CommandId), encodeAgeKey(write.resultKey, write.result); write.isDeleted {
+			s.resultKeys.Delete(commandID)
+			s.resultKeysByAge.Delete(ageKey)
 		} else {
-			s.resultKeys.Set(string(write.commandID), write.resultKey)
+			s.resultKeys.Set(commandID, write.resultKey)
+			s.resultKeysByAge.Set(ageKey, write.resultKey)
 		}
 	}
 	s.indexWrites = nil
@@ -81,7 +85,7 @@ func (s *sessionStore) applyIndexWrites() {
 
 func (s *sessionStore) fork() sessionStore {
 	return sessionStore{
-		sessions: s.sessions.Fork(), results: s.results.Fork(),
+		sessions: s.sessions.Fork(), results: s.results.Fork(), resultKeysByAge: s.resultKeysByAge.Fork(),
 		resultKeys: s.resultKeys.Fork(), usage: s.usage.Fork(), totalUsage: s.totalUsage, indexWrites: s.indexWrites,
 	}
 }
@@ -171,14 +175,14 @@ func (s *sessionStore) recordResult(sessionKey string, session *api.Session, com
 }
 
 func (s *sessionStore) indexResult(key string, result *api.Result) {
-	s.indexWrites = append(s.indexWrites, indexWrite{result.CommandId, key})
+	s.indexWrites = append(s.indexWrites, indexWrite{result: result, resultKey: key})
 	s.addUsage(key, recordOverheadBytes+result.SizeVT())
 }
 
 func (s *sessionStore) deleteResult(key string) {
 	if result, found := s.results.Get(key); found {
 		s.results.Delete(key)
-		s.indexWrites = append(s.indexWrites, indexWrite{commandID: result.CommandId})
+		s.indexWrites = append(s.indexWrites, indexWrite{result: result, resultKey: key, isDeleted: true})
 		s.addUsage(key, -recordOverheadBytes-result.SizeVT())
 	}
 }
@@ -191,6 +195,12 @@ func (s *sessionStore) findResult(commandID []byte) (*api.Result, certificate.Pu
 	}
 	result, found := s.results.Get(key)
 	return result, certificate.PublicKey([]byte(key[signerOffset:signerEnd])), found
+}
+
+// findResultInBlock is findResult during a block, whose earlier results it includes.
+func (s *sessionStore) findResultInBlock(commandID []byte) (*api.Result, certificate.PublicKey, bool) {
+	s.applyIndexWrites()
+	return s.findResult(commandID)
 }
 
 // sweepExpired deletes at most rowCount rows of expired sessions. A command of an expired session is Dead whether

@@ -165,6 +165,10 @@ func TestSessionQuotaBoundsOneKeyAndSparesOthers(t *testing.T) {
 		t.Fatalf("%d bytes are charged, limit %d", usage, signerLimitBytes)
 	}
 	expectEqual(t, "class of a new session", c.state.Classify(c.openSession("flood").buildCommand(buildScale("web", 1))), Future)
+	if err := c.state.CheckSessionLimit(deriveKey("flood").Public()); err == nil || !strings.Contains(err.Error(), "40 MiB per key") {
+		t.Fatalf("CheckSessionLimit returns %v, expected an error that names the limit", err)
+	}
+	expectEqual(t, "CheckSessionLimit of another key", c.state.CheckSessionLimit(deriveKey("root").Public()), nil)
 	steady.acknowledged = 1
 	expectEqual(t, "class of a command that frees a result", c.state.Classify(steady.buildCommand(buildScale("web", 1))), Executable)
 	c.applyOperations(buildRemoveOperator("flood"))

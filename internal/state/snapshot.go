@@ -70,6 +70,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	}
 	if !s.IsLevel1() {
 		table.ReadSnapshot(reader, &s.grants)
+		table.ReadSnapshot(reader, &s.cancellations)
 	}
 	if err := reader.Err(); err != nil {
 		return nil, err

@@ -35,7 +35,9 @@ type State struct {
 	joinTokens keyring[*api.JoinToken]
 	grants     table.Table[string, *api.Grant]
 	sessions   sessionStore
-	secrets    table.Table[string, *api.Secret]
+	// cancellations is keyed by encodeCancellationKey.
+	cancellations table.Table[string, *api.Cancellation]
+	secrets       table.Table[string, *api.Secret]
 	// payloads is keyed by encodePayloadKey.
 	payloads  table.Table[string, *api.SecretPayload]
 	witnesses witnessStore
@@ -113,6 +115,7 @@ func (s *State) fork() *State {
 		newEvents:   s.newEvents,
 		fleet:       s.fleet.Fork(),
 	}
+	fork.cancellations = s.cancellations.Fork()
 	for class := range s.events {
 		fork.events[class] = s.events[class].Fork()
 	}
@@ -130,6 +133,12 @@ func (s *State) Height() uint64 { return s.header.Height }
 
 // TimeMs returns cluster time, which is 0 until two managers have reported their clocks.
 func (s *State) TimeMs() int64 { return s.header.TimeMs }
+
+// GetClockLeadMs returns by how much the clock in the last report of manager index was ahead of cluster time, or 0.
+func (s *State) GetClockLeadMs(index int) int64 {
+	reporter, _ := s.witnesses.reporters.Get(uint32(index))
+	return max(0, reporter.GetClockMs()-reporter.GetReportedAtMs())
+}
 
 // ClusterID returns the ID of the state's cluster.
 func (s *State) ClusterID() certificate.Hash { return s.managers.ClusterID() }

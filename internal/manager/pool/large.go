@@ -97,7 +97,7 @@ func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerC
 			break
 		}
 		key := pending.command.Session
-		if now.Before(pending.large.forwardAt) || findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
+		if now.Before(pending.large.forwardAt) || p.findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
 			continue
 		}
 		pending.large.forwardAt = now.Add(largeForwardInterval)

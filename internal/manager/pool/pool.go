@@ -65,6 +65,8 @@ type Pool struct {
 	progressAt time.Time
 	// blockInterval is the moving average of the time from progressAt to the next block with a command.
 	blockInterval time.Duration
+	now           func() time.Time
+	clockLeadMs   int64
 
 	largeEntries map[certificate.Hash]*entry
 	announced    [certificate.ManagerCount]announcements
@@ -76,6 +78,7 @@ func New() *Pool {
 		backlogs: map[certificate.PublicKey]*backlog{},
 		entries:  map[certificate.Hash]*entry{},
 		receipts: map[state.SessionKey]*sessionReceipts{},
+		now:      func() time.Time { return time.Time{} },
 
 		largeEntries: map[certificate.Hash]*entry{},
 	}
@@ -229,7 +232,7 @@ func (p *Pool) Sweep(now time.Time) {
 			if now.Sub(pending.progressAt) < forwardDelay {
 				continue
 			}
-			abandoned := now.Sub(pending.progressAt) > gapTimeout && findHead(p.committed, key, pending) == nil
+			abandoned := now.Sub(pending.progressAt) > gapTimeout && p.findHead(p.committed, key, pending) == nil
 			for _, waiting := range pending.entries {
 				if class := p.committed.Classify(waiting.command); abandoned || class == state.Executed || class == state.Dead {
 					obsolete = append(obsolete, waiting.command)

@@ -276,3 +276,27 @@ func TestSessionsOfASignerAreBounded(t *testing.T) {
 		t.Errorf("the pool holds %d commands, expected %d sessions that accept more", pool.Size(), maxSignerSessions)
 	}
 }
+
+func TestCommandPastItsDeadlineWaitsForClusterTimeAndExpires(t *testing.T) {
+	pool, chain := newPool(t)
+	nowMs := chain.State.TimeMs() + 120_000
+	pool.SetClock(func() time.Time { return time.UnixMilli(nowMs) })
+	command := chain.SignCommand(0, &api.Command{Sequence: 1, DeadlineAtMs: chain.State.TimeMs() + 60_000})
+	pool.Add([]*state.Command{command}, nil, time.Now())
+	if _, isPending := pool.GetOldestArrival(chain.State, nil); isPending || len(pool.Select(chain.State, api.MaxPayloadBytes)) > 0 {
+		t.Fatal("the command is proposed at the cluster time from before the outage")
+	}
+	pool.SetClockLead(120_000)
+	if len(pool.Select(chain.State, api.MaxPayloadBytes)) != 1 {
+		t.Fatal("a manager whose clock is known to be ahead withholds the command")
+	}
+	pool.SetClockLead(0)
+	report := &api.Report{Sequence: 2, ClockMs: nowMs}
+	chain.Execute(state.Block{Reports: []state.Report{{Signer: 0, Body: report}, {Signer: 1, Body: report}}})
+	if len(pool.Select(chain.State, api.MaxPayloadBytes)) != 1 {
+		t.Fatal("the command is withheld after cluster time has advanced")
+	}
+	if code := chain.Execute(state.Block{Commands: []*state.Command{command}}).Results[0].Code; code != api.ResultCode_RESULT_CODE_EXPIRED {
+		t.Fatalf("the code is %v, expected RESULT_CODE_EXPIRED", code)
+	}
+}

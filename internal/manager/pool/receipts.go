@@ -65,6 +65,9 @@ func (p *Pool) Commit(block Block, now time.Time) {
 			batches[subscriber].Receipts = append(batches[subscriber].Receipts, receipt)
 		}
 	}
+	for _, evicted := range block.Effects.EvictedResults {
+		p.evictReceipt(evicted)
+	}
 	p.mutex.Unlock()
 	for subscriber, batch := range batches {
 		subscriber.Send(&api.ClientResponse{Receipts: batch})
@@ -77,12 +80,24 @@ func (p *Pool) storeReceipt(command *state.Command, receipt *api.Receipt, proof 
 		receipts = &sessionReceipts{expiresAtMs: command.Body.SessionExpiresAtMs}
 		p.receipts[command.Session] = receipts
 	}
-	for len(receipts.stored) > 0 &&
-		(receipts.stored[0].sequence <= command.Body.AcknowledgedSequence || len(receipts.stored) >= api.MaxUnacknowledgedCommands) {
-		receipts.stored[0] = storedReceipt{}
-		receipts.stored = receipts.stored[1:]
-	}
+	receipts.dropThrough(command.Body.AcknowledgedSequence)
 	receipts.stored = append(receipts.stored, storedReceipt{command.Body.Sequence, command.ID, receipt, proof})
+}
+
+func (r *sessionReceipts) dropThrough(sequence uint64) {
+	for len(r.stored) > 0 && r.stored[0].sequence <= sequence {
+		r.stored[0] = storedReceipt{}
+		r.stored = r.stored[1:]
+	}
+}
+
+// evictReceipt follows the state's eviction of a result, so that the state's quotas bound the receipts too.
+func (p *Pool) evictReceipt(evicted state.EvictedResult) {
+	if receipts := p.receipts[evicted.Session]; receipts != nil {
+		if receipts.dropThrough(evicted.Sequence); len(receipts.stored) == 0 {
+			delete(p.receipts, evicted.Session)
+		}
+	}
 }
 
 func (p *Pool) findReceipt(command *state.Command) *storedReceipt {

@@ -10,13 +10,13 @@ import (
 )
 
 // findHead returns the pending command that the session can execute next on parent, or nil.
-func findHead(parent *state.State, key state.SessionKey, pending *session) *entry {
+func (p *Pool) findHead(parent *state.State, key state.SessionKey, pending *session) *entry {
 	nextSequence, _ := parent.GetSessionProgress(key)
 	head := pending.entries[nextSequence]
 	if head == nil {
 		return nil
 	}
-	if parent.Classify(head.command) != state.Executable {
+	if parent.Classify(head.command) != state.Executable || p.isOverdue(parent, head.command) {
 		head.isBlocked = true
 		return nil
 	}
@@ -30,7 +30,7 @@ func findHead(parent *state.State, key state.SessionKey, pending *session) *entr
 func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
 	var heads []*entry
 	for key, pending := range signer.sessions {
-		if head := findHead(parent, key, pending); head != nil {
+		if head := p.findHead(parent, key, pending); head != nil {
 			heads = append(heads, head)
 		}
 	}
@@ -39,6 +39,9 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*
 	for _, next := range heads {
 		pending := signer.sessions[next.command.Session]
 		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
+			if p.isOverdue(parent, next.command) {
+				break
+			}
 			runnable = append(runnable, next)
 		}
 	}
@@ -90,7 +93,7 @@ func (p *Pool) GetOldestArrival(parent *state.State, excluded []certificate.Publ
 			continue
 		}
 		for key, pending := range signer.sessions {
-			if head := findHead(parent, key, pending); head != nil && !p.isHeldBack(head) && (!found || head.arrival.Before(oldest)) {
+			if head := p.findHead(parent, key, pending); head != nil && !p.isHeldBack(head) && (!found || head.arrival.Before(oldest)) {
 				oldest, found = head.arrival, true
 			}
 		}
@@ -111,7 +114,7 @@ func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 			if now.Sub(pending.progressAt) < delay || now.Sub(pending.forwardedAt) < delay {
 				continue
 			}
-			for next := findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
+			for next := p.findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
 				if byteCount >= maxForwardBytes || len(stalled) == api.MaxPayloadCommands {
 					return stalled
 				}

@@ -38,6 +38,9 @@ func (t *Table[K, V]) Min() (K, V, bool) { return t.rows.Min() }
 // Max returns the row with the highest key.
 func (t *Table[K, V]) Max() (K, V, bool) { return t.rows.Max() }
 
+// GetAt returns the row at index in key order.
+func (t *Table[K, V]) GetAt(index int) (K, V, bool) { return t.rows.GetAt(index) }
+
 // All iterates over the rows in key order. The table must not be written during any iteration.
 func (t *Table[K, V]) All() iter.Seq2[K, V] { return t.rows.All() }
 

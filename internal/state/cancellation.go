@@ -1,0 +1,61 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// anySigner takes the place of the signer in the key of an administrator's cancellation.
+var anySigner certificate.PublicKey
+
+func encodeCancellationKey(signer certificate.PublicKey, commandID []byte) string {
+	return string(signer[:]) + string(commandID)
+}
+
+// cancelCommand records that commandID is to be rejected. The command's signer is unknown until it arrives, so the
+// record of an operator below the role admin matches only commands of that operator's key.
+func (s *State) cancelCommand(request *request, commandID []byte) error {
+	if len(request.command.Body.Operations) > 1 {
+		return errors.New("command.cancel must be the only operation of its command")
+	}
+	if size := len(certificate.Hash{}); len(commandID) != size {
+		return fmt.Errorf("command_id has %d bytes, expected %d", len(commandID), size)
+	}
+	scope := request.command.Signer
+	if isAdministrator(request.signer.operator) {
+		scope = anySigner
+	}
+	if result, signer, found := s.sessions.findResultInBlock(commandID); found && (scope == anySigner || scope == signer) {
+		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+			return nil
+		}
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "command %x has already applied, at height %d", commandID, result.Height)
+	}
+	keys, _ := listKeysFrom(&s.cancellations, string(scope[:]), maxSignerCancellations)
+	if len(keys) == maxSignerCancellations && strings.HasPrefix(keys[len(keys)-1], string(scope[:])) {
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has reached the limit of %d unexpired cancellations",
+			request.signer.name, maxSignerCancellations)
+	}
+	// Cluster time may lag after an outage. The canceled command was signed before this one's session expires.
+	expiresAtMs := request.command.Session.ExpiresAtMs + api.MaxSessionLifetime.Milliseconds()
+	s.cancellations.Set(encodeCancellationKey(scope, commandID), &api.Cancellation{ExpiresAtMs: expiresAtMs})
+	return nil
+}
+
+func (s *State) isCanceled(command *Command) bool {
+	return s.cancellations.Len() > 0 && (s.cancellations.Has(encodeCancellationKey(command.Signer, command.ID[:])) ||
+		s.cancellations.Has(encodeCancellationKey(anySigner, command.ID[:])))
+}
+
+// sweepCancellations visits one row, which the height selects.
+func (s *State) sweepCancellations() {
+	if count := uint64(s.cancellations.Len()); count > 0 {
+		if key, row, _ := s.cancellations.GetAt(int(s.header.Height % count)); row.ExpiresAtMs <= s.header.TimeMs {
+			s.cancellations.Delete(key)
+		}
+	}
+}

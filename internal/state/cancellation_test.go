@@ -1,0 +1,49 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func buildCancelCommand(commandID []byte) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_CancelCommand{CancelCommand: &api.CancelCommand{CommandId: commandID}}}
+}
+
+func TestOnlyTheSignerOrAnAdministratorCancelsACommand(t *testing.T) {
+	const canceled = api.ResultCode_RESULT_CODE_CANCELED
+	for keyName, expected := range map[string]api.ResultCode{"alice": canceled, "root": canceled, "bob": codeApplied} {
+		c := newCluster(t)
+		c.applyOperations(buildDeploy("web", 0), buildAddOperator("alice", api.Role_ROLE_SCALER, "web"), buildAddOperator("bob", api.Role_ROLE_DEPLOYER, ""))
+		client := c.openSession("alice")
+		command := client.buildCommand(buildScale("web", 5))
+		c.expectResult(keyName, codeApplied, "", buildCancelCommand(command.ID[:]))
+		c.state = reloadState(t, c.state)
+		c.jumpTime(hourMs/2 - 1000)
+		results := c.executeBlock(nil, command, client.buildCommand(buildScale("web", 6))).Results
+		expectEqual(t, "code after a cancellation by "+keyName, results[0].Code, expected)
+		expectEqual(t, "code of the session's next command", results[1].Code, codeApplied)
+		c.jumpTime(2 * hourMs)
+		expectEqual(t, "cancellation count after the expiry", c.state.cancellations.Len(), 0)
+	}
+}
+
+func TestCancellationOfAnAppliedCommandIsAConflict(t *testing.T) {
+	c := newCluster(t)
+	command := c.openSession("root").buildCommand(buildDeploy("web", 0))
+	results := c.executeBlock(nil, command, c.openSession("root").buildCommand(buildCancelCommand(command.ID[:]))).Results
+	expectEqual(t, "code in the command's block", results[1].Code, codeConflict)
+	c.expectResult("root", codeConflict, "has already applied", buildCancelCommand(command.ID[:]))
+}
+
+func TestCancellationsAreValidatedAndLimited(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("alice", api.Role_ROLE_SCALER, ""))
+	c.expectResult("alice", codeInvalid, "command_id has 1 bytes", buildCancelCommand([]byte{1}))
+	for index := range maxSignerCancellations {
+		c.expectResult("alice", codeApplied, "", buildCancelCommand(fmt.Appendf(nil, "%032d", index)))
+	}
+	c.expectResult("alice", codeQuota, "limit of 256", buildCancelCommand(make([]byte, 32)))
+	c.applyOperations(buildCancelCommand(make([]byte, 32)))
+}
