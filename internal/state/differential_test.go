@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"unicode"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/release"
@@ -78,7 +79,12 @@ func TestLevel1MatchesThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	sourceDirectory := release.ExtractSource(t)
 	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, replayPackage), os.DirFS(replayPackage)))
-	compareBuilds(t, release.BuildProgram(t, ".", replayPackage), release.BuildProgram(t, sourceDirectory, replayPackage), 1, 1, *historyCount)
+	var environment []string
+	if unicode.Version != "15.0.0" {
+		// The previous release computes other hashes with other Unicode tables.
+		environment = []string{"GOTOOLCHAIN=go1.26.8"}
+	}
+	compareBuilds(t, release.BuildProgram(t, ".", replayPackage), release.BuildProgram(t, sourceDirectory, replayPackage, environment...), 1, 1, *historyCount)
 }
 
 func TestOtherBuildsComputeTheSameHashes(t *testing.T) {

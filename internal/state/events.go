@@ -141,6 +141,7 @@ func (s *State) selectEvents(reader *api.Operator, query *api.Query) []*api.Even
 			}
 		}
 	}
+	// Event numbers are a total order.
 	slices.SortFunc(events, func(left, right *api.Event) int { return cmp.Compare(left.Number, right.Number) })
 	if isForward {
 		return events[:min(limit, len(events))]

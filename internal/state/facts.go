@@ -101,6 +101,7 @@ func (s *State) applyFacts(reports []Report, timeAdvanced bool) {
 			facts = append(facts, signedFact{fact.GetTaskId(), int32(len(facts)), int32(report.Signer), fact})
 		}
 	}
+	// The position makes this a total order.
 	slices.SortFunc(facts, func(left, right signedFact) int {
 		if left.taskID == right.taskID {
 			return int(left.position - right.position)

@@ -142,23 +142,29 @@ func TestAddingARemovedKeyAgainReplaysNothing(t *testing.T) {
 }
 
 func TestSessionQuotaBoundsOneKeyAndSparesOthers(t *testing.T) {
-	c := newCluster(t)
+	t.Parallel()
+	checkSessionQuota(t, newClusterAtLevel(t, 1))
+	checkSessionQuota(t, newCluster(t))
+}
+
+func checkSessionQuota(t *testing.T, c *cluster) {
 	c.applyOperations(buildAddOperator("flood", api.Role_ROLE_VIEWER, ""))
 	steady := c.openSession("flood")
 	c.executeBlock(nil, steady.buildCommand(buildScale("web", 1)))
 	template := c.openSession("flood")
 	var lastResult *api.Result
-	for resultCount := 1; resultCount > 0; {
+	for hasProgress := true; hasProgress; {
 		var commands []*Command
 		for range 1024 {
 			c.sessionCount++
 			template.id, template.sequence = fmt.Appendf(nil, "%016d", c.sessionCount), 0
 			commands = append(commands, template.buildCommand(buildScale("web", 1)))
 		}
-		results := c.executeBlock(nil, commands...).Results
-		if resultCount = len(results); resultCount > 0 {
-			lastResult = results[resultCount-1]
+		effects := c.executeBlock(nil, commands...)
+		if count := len(effects.Results); count > 0 {
+			lastResult = effects.Results[count-1]
 		}
+		hasProgress = len(effects.Results)+len(effects.EvictedResults) > 0
 	}
 	expectEqual(t, "last code", lastResult.GetCode(), codeQuota)
 	if usage := c.state.sessions.totalUsage; usage > signerLimitBytes+4096 {
