@@ -1,0 +1,80 @@
+// Package images resolves the tag of a container image to its digest, so that a command names the exact code to run.
+//
+// It logs in to a registry as `docker pull` would, through ~/.docker/config.json or $DOCKER_CONFIG and its credential helpers.
+package images
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"github.com/distribution/reference"
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+
+	"github.com/quorate/quorate/internal/registry"
+)
+
+// ResolveDigest returns image followed by the digest that its tag names now. For an image with several platforms, that
+// is the digest of their index. An image that has a digest is returned without a request.
+func ResolveDigest(ctx context.Context, image string) (string, error) {
+	_, location, err := parseImage(image)
+	if err != nil || strings.Contains(image, "@") {
+		return image, err
+	}
+	options := []remote.Option{
+		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(tlsOnlyTransport{remote.DefaultTransport}),
+	}
+	// HEAD does not count against pull limits, but its errors have no text, and a registry may omit the digest.
+	descriptor, err := remote.Head(location, options...)
+	if err != nil {
+		manifest, err := remote.Get(location, options...)
+		if err != nil {
+			return "", fmt.Errorf("resolve image %q: %w", image, err)
+		}
+		descriptor = &manifest.Descriptor
+	}
+	return image + "@" + descriptor.Digest.String(), nil
+}
+
+// LoadCredentials returns this user's credentials for the registry of image, as the value of a secret for
+// api.SecretReference.RegistryCredentials. It returns nil if there are none.
+func LoadCredentials(ctx context.Context, image string) ([]byte, error) {
+	parsed, location, err := parseImage(image)
+	if err != nil {
+		return nil, err
+	}
+	authenticator, err := authn.Resolve(ctx, authn.DefaultKeychain, location.Context())
+	if err != nil || authenticator == authn.Anonymous {
+		return nil, err
+	}
+	credentials, err := authn.Authorization(ctx, authenticator)
+	if err != nil {
+		return nil, err
+	}
+	return registry.EncodeCredentials(parsed, *credentials)
+}
+
+func parseImage(image string) (reference.Named, name.Reference, error) {
+	parsed, err := registry.ParseImage(image)
+	if err != nil {
+		return nil, nil, err
+	}
+	location, err := name.ParseReference(parsed.String())
+	return parsed, location, err
+}
+
+// tlsOnlyTransport refuses the library's fallback to HTTP for private addresses, through which anyone on the path could
+// choose the digest that the operator signs. As in Docker, loopback is exempt.
+type tlsOnlyTransport struct{ http.RoundTripper }
+
+func (t tlsOnlyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	host := request.URL.Hostname()
+	if address, _ := netip.ParseAddr(host); request.URL.Scheme != "https" && host != "localhost" && !address.IsLoopback() {
+		return nil, fmt.Errorf("registry %s is not on loopback, so it must use HTTPS", request.URL.Host)
+	}
+	return t.RoundTripper.RoundTrip(request)
+}

@@ -1,0 +1,112 @@
+package dockertest
+
+import (
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/registry"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"golang.org/x/sys/unix"
+)
+
+// Registry is an image registry in memory, on loopback, where engines and clients accept plain HTTP. It needs no engine
+// and no isolation.
+type Registry struct {
+	// Address is the host and port with which the names of its images start.
+	Address string
+	// Credentials, if set, are required of every request.
+	Credentials atomic.Pointer[authn.Basic]
+	// BeforeRequest, if set, is called with every request, and may block it.
+	BeforeRequest atomic.Pointer[func(*http.Request)]
+
+	server *httptest.Server
+}
+
+// StartRegistry returns an empty registry that lasts until the end of the test.
+func StartRegistry(t testing.TB) *Registry {
+	r := NewRegistry()
+	t.Cleanup(r.Close)
+	return r
+}
+
+// NewRegistry starts an empty registry.
+func NewRegistry() *Registry {
+	r, handler := &Registry{}, registry.New(registry.Logger(log.New(io.Discard, "", 0)))
+	r.server = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if hook := r.BeforeRequest.Load(); hook != nil {
+			(*hook)(request)
+		}
+		username, password, _ := request.BasicAuth()
+		if expected := r.Credentials.Load(); expected != nil && *expected != (authn.Basic{Username: username, Password: password}) {
+			response.Header().Set("WWW-Authenticate", `Basic realm="test"`)
+			http.Error(response, `{"errors":[{"code":"UNAUTHORIZED","message":"authentication required"}]}`, http.StatusUnauthorized)
+			return
+		}
+		handler.ServeHTTP(response, request)
+	}))
+	r.Address = r.server.Listener.Addr().String()
+	return r
+}
+
+// ListenInNamespace makes the registry reachable at the same address in the network namespace at path, whose loopback
+// interface must be up.
+func (r *Registry) ListenInNamespace(path string) error {
+	return RunInNetworkNamespace(path, func() error {
+		listener, err := net.Listen("tcp", r.Address)
+		if err == nil {
+			// Serve returns when Close closes the listener.
+			go func() { _ = r.server.Config.Serve(listener) }()
+		}
+		return err
+	})
+}
+
+// RunInNetworkNamespace calls run on a thread in the network namespace at path. The sockets that run opens stay there.
+func RunInNetworkNamespace(path string, run func() error) error {
+	namespace, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	result := make(chan error)
+	go func() {
+		// The thread stays locked, so it ends with this goroutine.
+		runtime.LockOSThread()
+		err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET)
+		if err == nil {
+			err = run()
+		}
+		result <- err
+	}()
+	return errors.Join(<-result, namespace.Close())
+}
+
+// Close stops the registry. It may be called again.
+func (r *Registry) Close() {
+	_ = r.server.Config.Close()
+	r.server.Close()
+}
+
+// PushImage stores image under a name such as web:1, and returns its full name followed by its digest.
+func (r *Registry) PushImage(nameAndTag string, image v1.Image) (string, error) {
+	tag, tagErr := name.NewTag(r.Address + "/" + nameAndTag)
+	digest, digestErr := image.Digest()
+	if err := errors.Join(tagErr, digestErr); err != nil {
+		return "", err
+	}
+	credentials := authn.Anonymous
+	if required := r.Credentials.Load(); required != nil {
+		credentials = required
+	}
+	return tag.String() + "@" + digest.String(), remote.Write(tag, image, remote.WithAuth(credentials))
+}

@@ -1,0 +1,26 @@
+package docker
+
+import "time"
+
+const (
+	// requestTimeout bounds each request to the engine other than a pull and the wait for an exit.
+	requestTimeout = 2 * time.Minute
+	// retryInterval is the time between requests to an engine that is unavailable.
+	retryInterval = 250 * time.Millisecond
+	// engineRestartTimeout is how long a new task waits for an unavailable engine before it fails.
+	engineRestartTimeout = 30 * time.Second
+	// pullProgressTimeout is how long a pull may report no progress.
+	pullProgressTimeout = 5 * time.Minute
+	// maxConcurrentRequests bounds the containers that are being created, and likewise those being removed.
+	maxConcurrentRequests = 8
+	// maxProbeOutputBytes is how much of a failed health check's output the task's status holds.
+	maxProbeOutputBytes = 128
+
+	// readLogTimeout is short, because a manager's stream is not read while its log request is answered.
+	readLogTimeout = 3 * time.Second
+	// streamSkew bounds how much later than a message of stdout an earlier one of stderr is stored, and the reverse.
+	streamSkew = time.Second
+	// The engine keeps at least two whole files of each container's output, which is more than a reader can get.
+	engineLogFileSize  = "5m"
+	engineLogFileCount = "3"
+)

@@ -1,0 +1,76 @@
+package docker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+const (
+	// ownerLabel marks the containers of one worker, and the volumes that any worker has created.
+	ownerLabel = "quorate.owner"
+	// recordLabel holds a record as JSON.
+	recordLabel = "quorate.record"
+	// serviceLabel and taskLabel are for `docker ps --filter` and log collectors.
+	serviceLabel = "quorate.service"
+	taskLabel    = "quorate.task"
+
+	recordVersion = 1
+)
+
+// record is what a later driver needs to adopt a container. The engine stores it with the container, so the two cannot
+// disagree after a crash.
+type record struct {
+	FormatVersion   int              `json:"format_version"`
+	ID              uint64           `json:"id"`
+	Service         string           `json:"service"`
+	Slot            uint32           `json:"slot"`
+	SpecHash        certificate.Hash `json:"spec_hash"`
+	StopSignal      string           `json:"stop_signal"`
+	StopDelay       time.Duration    `json:"stop_delay_ns"`
+	StopGracePeriod time.Duration    `json:"stop_grace_period_ns"`
+	HasTerminal     bool             `json:"has_terminal,omitempty"`
+	// HealthCheck includes what the image contributes. It is nil if the task is not probed.
+	HealthCheck *api.HealthCheck `json:"health_check,omitempty"`
+	// FilesDirectory holds the task's secrets and configs, if it has any.
+	FilesDirectory string `json:"files_directory,omitempty"`
+}
+
+func (r *record) getIdentity() driver.Identity {
+	return driver.Identity{ID: r.ID, Service: r.Service, Slot: r.Slot, SpecHash: r.SpecHash}
+}
+
+func decodeRecord(label string) (decoded record, err error) {
+	if err = json.Unmarshal([]byte(label), &decoded); err == nil && decoded.FormatVersion != recordVersion {
+		err = fmt.Errorf("format version is %d, expected %d", decoded.FormatVersion, recordVersion)
+	}
+	return decoded, err
+}
+
+// getContainerName is unique to a task of this worker, so the engine itself refuses a second container for it.
+func (d *Driver) getContainerName(r *record) string {
+	return fmt.Sprintf("%s.%d.%d.%s", r.Service, r.Slot, r.ID, d.owner)
+}
+
+// loadOwner returns the value of ownerLabel. It derives from the path of directory and is then stored there, so that the
+// worker finds its containers both after the directory was moved and after it was wiped.
+func loadOwner(directory string) (string, error) {
+	path := filepath.Join(directory, "owner")
+	stored, err := os.ReadFile(path)
+	if len(stored) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return string(stored), err
+	}
+	hash := certificate.HashTagged("quorate/container-owner/v1", []byte(directory))
+	owner := fmt.Sprintf("%x", hash[:6])
+	return owner, renameio.WriteFile(path, []byte(owner), 0o600)
+}
