@@ -53,6 +53,9 @@ func (a *app) newJoinTokenCreateCommand() *cobra.Command {
 		if options.Lifetime <= 0 || options.Uses == 0 {
 			return newUsageError("--ttl is %v and --uses is %d, expected positive values", options.Lifetime, options.Uses)
 		}
+		if err := a.restrictOutputFile(); err != nil {
+			return err
+		}
 		options.Name = "token-" + strings.ToLower(rand.Text()[:8])
 		if len(names) > 0 {
 			options.Name = names[0]

@@ -171,7 +171,7 @@ func (a *app) newBackupRestoreCommand() *cobra.Command {
 		defer s.client.Close()
 		summary, err := restoreSecrets(ctx, s.client, recoveryKey, document)
 		if err != nil {
-			return fmt.Errorf("the restore is incomplete, and the same command resumes it: %w", err)
+			return &exitError{exitNotConverged, fmt.Errorf("the restore is incomplete, and the same command resumes it: %w", err)}
 		}
 		return a.printLines(document,
 			fmt.Sprintf("Restored as cluster %s. The administrator's configuration is %s.", config.Trust.ClusterID(), config.Path), summary,

@@ -38,6 +38,9 @@ func (a *app) newDashboardCommand() *cobra.Command {
 		}
 		url := "http://" + listener.Addr().String() + "/"
 		if newToken != "" {
+			if err := a.restrictOutputFile(); err != nil {
+				return err
+			}
 			url += "#token=" + newToken // A browser sends the fragment to no server.
 		}
 		if err := a.printLines(object{"url": url}, "Dashboard: "+url); err != nil {

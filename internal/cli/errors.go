@@ -20,7 +20,7 @@ const (
 	exitRefused = 4
 	// exitUnknown: the command was sent and no receipt arrived. It may still apply.
 	exitUnknown = 5
-	// exitNotConverged: the command applied, but its tasks did not reach the desired state.
+	// exitNotConverged: the command applied, or its first steps did, but it did not reach the desired state.
 	exitNotConverged = 6
 )
 
@@ -75,6 +75,10 @@ func getExitCode(err error) int {
 // reportError prints err to standard error and, with --format json, to standard output. It returns the exit code.
 func (a *app) reportError(command *cobra.Command, err error) int {
 	code := getExitCode(err)
+	if a.applied != nil && code != exitNotConverged {
+		// The other codes would say that nothing has changed.
+		code, err = exitNotConverged, &commandError{*a.applied, fmt.Errorf("the command applied, but a later step failed: %w", err)}
+	}
 	document := object{}
 	printLine(a.stderr, "Error: %v", err)
 	if failure, found := errors.AsType[*commandError](err); found {
@@ -91,7 +95,7 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 		if outcome, found := outcomesByExitCode[code]; found {
 			document["outcome"] = outcome
 		}
-		if rejection, found := errors.AsType[*client.RejectedError](err); found {
+		if rejection, found := errors.AsType[*client.RejectedError](err); found && code == exitRejected {
 			document["code"] = apijson.FormatEnum(rejection.Code)
 		}
 		// The error is already on standard error, so a failure to repeat it needs no report.

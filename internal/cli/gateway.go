@@ -75,6 +75,9 @@ func (a *app) newGatewayCommand() *cobra.Command {
 		url := "http://" + listener.Addr().String()
 		document, lines := object{"url": url}, []string{"Gateway listening on " + url}
 		if newToken != "" {
+			if err := a.restrictOutputFile(); err != nil {
+				return err
+			}
 			document["token"], lines = newToken, append(lines, "Token: "+newToken)
 		}
 		if err := a.printLines(document, lines...); err != nil {

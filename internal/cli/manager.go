@@ -202,7 +202,12 @@ func (a *app) newManagerReplaceCommand() *cobra.Command {
 			}
 			return a.printLines(describeOutcome(outcome), "Cancelled the replacement")
 		}
-		options := client.ReplaceOptions{OldName: arguments[0], Progress: func(step string) { printLine(a.stderr, "%s", step) }}
+		// The first progress report follows the first change of the cluster.
+		hasBegun := false
+		options := client.ReplaceOptions{OldName: arguments[0], Progress: func(step string) {
+			hasBegun = true
+			printLine(a.stderr, "%s", step)
+		}}
 		if options.Newcomer, err = bootstrap.LoadIdentity(arguments[1]); err != nil {
 			return err
 		}
@@ -213,7 +218,9 @@ func (a *app) newManagerReplaceCommand() *cobra.Command {
 		}
 		ctx, stop := context.WithTimeout(ctx, *waitTimeout)
 		defer stop()
-		if err := s.client.ReplaceManager(ctx, options); err != nil {
+		if err := s.client.ReplaceManager(ctx, options); err != nil && hasBegun {
+			return &exitError{exitNotConverged, fmt.Errorf("the replacement has begun, and the same command resumes it: %w", err)}
+		} else if err != nil {
 			return err
 		}
 		epoch := s.client.Trust().Current().Epoch()

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,17 +15,43 @@ import (
 var nodeListing = listing[*api.WorkerInfo]{
 	headers: []any{"NAME", "STATUS", "AVAILABILITY", "REGION", "TASKS", "CPUS", "MEMORY", "LABELS", "MESSAGE"},
 	getRow: func(node *api.WorkerInfo) []any {
-		spec, status := node.GetSpec(), "ready"
-		if node.Down {
-			status = "down"
-		}
+		spec := node.GetSpec()
 		return []any{
-			spec.GetName(), status, apijson.FormatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
+			spec.GetName(), getNodeStatus(node), apijson.FormatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
 			formatCPUs(node.ReservedCpuMillis) + "/" + formatCPUs(spec.GetCpuMillis()),
 			formatMemory(node.ReservedMemoryMib) + "/" + formatMemory(spec.GetMemoryMib()),
 			formatLabels(spec.GetLabels()), node.Message,
 		}
 	},
+	filters: map[string]filterKey[*api.WorkerInfo]{
+		"id":           newTextFilter(strings.HasPrefix, getNodeName),
+		"name":         newTextFilter(strings.HasPrefix, getNodeName),
+		"label":        newLabelFilter(getNodeLabels),
+		"node.label":   newLabelFilter(getNodeLabels),
+		"status":       newChoiceFilter("down ready", getNodeStatus),
+		"availability": newChoiceFilter("active drain pause", func(node *api.WorkerInfo) string { return apijson.FormatEnum(node.Availability) }),
+		"role":         newChoiceFilter("manager worker", func(*api.WorkerInfo) string { return "worker" }),
+		"membership":   newChoiceFilter("accepted pending", func(*api.WorkerInfo) string { return "accepted" }),
+	},
+	fieldAliases: map[string]string{"Hostname": "Name"},
+}
+
+func getNodeName(node *api.WorkerInfo) string { return node.GetSpec().GetName() }
+
+func getNodeLabels(node *api.WorkerInfo) []*api.Label { return node.GetSpec().GetLabels() }
+
+func getNodeStatus(node *api.WorkerInfo) string {
+	if node.Down {
+		return "down"
+	}
+	return "ready"
+}
+
+var errFixedRole = errors.New("a cluster has exactly four managers, which are not workers: change one with `quorate manager replace`")
+
+// newRoleChangeCommand explains why a command of Swarm does not exist.
+func newRoleChangeCommand(verb string) *cobra.Command {
+	return &cobra.Command{Use: verb, Hidden: true, RunE: func(*cobra.Command, []string) error { return &exitError{exitUsage, errFixedRole} }}
 }
 
 var availabilityValue = newChoiceValue(map[string]api.Availability{
@@ -37,14 +64,15 @@ func (a *app) newNodeCommand() *cobra.Command {
 	group := newGroup("node", "Manage workers",
 		newListCommand(a, "List workers", api.QueryKind_QUERY_KIND_WORKERS, (*api.QueryResult).GetWorkers, nodeListing),
 		newInspectCommand(a, "inspect NODE...", "Show workers as JSON", (*session).getWorker),
-		a.newTaskListCommand("ps NODE...", "List the tasks of workers", cobra.MinimumNArgs(1), newWorkerTasksQuery),
+		a.newTaskListCommand("ps [NODE...]", "List the tasks of workers, by default of all", cobra.ArbitraryArgs, newWorkerTasksQuery),
 		a.newNodeChangeCommand("drain", "Move all tasks off workers", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_DRAIN.Enum()}),
 		a.newNodeChangeCommand("activate", "Let workers accept tasks again", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_ACTIVE.Enum()}),
 		a.newNodeUpdateCommand(),
 		a.newNodeRemoveCommand(),
+		newRoleChangeCommand("promote"), newRoleChangeCommand("demote"),
 	)
 	return setCompletion(group, a.completeNames(api.QueryKind_QUERY_KIND_WORKERS, func(result *api.QueryResult) []string {
-		return mapItems(result.GetWorkers(), func(node *api.WorkerInfo) string { return node.GetSpec().GetName() })
+		return mapItems(result.GetWorkers(), getNodeName)
 	}))
 }
 
@@ -89,7 +117,13 @@ func (a *app) newNodeUpdateCommand() *cobra.Command {
 		func(label *api.Label) { change.AddLabels = setLabel(change.AddLabels, label) })
 	listValue.bind(flags, "label-rm", "remove a label by its key",
 		func(key string) { change.RemoveLabels = append(change.RemoveLabels, key) })
-	command.MarkFlagsOneRequired("availability", "label-add", "label-rm")
+	valueType[string]{"worker", func(role string) (string, error) {
+		if !strings.EqualFold(role, "worker") {
+			return "", errFixedRole
+		}
+		return role, nil
+	}}.bind(flags, "role", "accepted as in Docker; every node is a worker", func(string) {})
+	command.MarkFlagsOneRequired("availability", "label-add", "label-rm", "role")
 	return command
 }
 
@@ -107,7 +141,7 @@ func (s *session) observeDrain(name string) observer {
 		if err != nil {
 			return observation{}, err
 		}
-		current := describeStoppingTasks(name, countLiveTasks(result.Tasks), &initialCount)
+		current := describeStoppingTasks(name, result.Tasks, &initialCount)
 		current.cause = node.Message
 		current.isBlocked, err = s.areReplacementsPending(ctx, result.Tasks)
 		return current, err

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -39,6 +40,35 @@ func sanitize(text string) string {
 // printLine writes one sanitized line.
 func printLine(writer io.Writer, format string, arguments ...any) {
 	fmt.Fprintln(writer, sanitize(fmt.Sprintf(format, arguments...)))
+}
+
+// printNotices prints lines to standard error, as one block for the whole invocation.
+func (a *app) printNotices(lines []string) {
+	for _, line := range lines {
+		label := "Notice:"
+		if a.hasPrintedNotice {
+			label = ""
+		}
+		a.hasPrintedNotice = true
+		printLine(a.stderr, "%-7s %s", label, line)
+	}
+}
+
+// restrictOutputFile makes standard output private if it is a regular file, which a shell creates readable by all.
+// A command calls it before it prints a credential.
+func (a *app) restrictOutputFile() error {
+	file, isFile := a.stdout.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 {
+		err = file.Chmod(info.Mode().Perm() &^ 0o077)
+	}
+	if err != nil {
+		return fmt.Errorf("standard output would get a token, and cannot be made private: %w", err)
+	}
+	return nil
 }
 
 // columnGap is the least number of spaces between two cells of a table.

@@ -44,6 +44,8 @@ type observation struct {
 	stabilityPeriod time.Duration
 	// cause is the cluster's explanation of what the goal waits for.
 	cause string
+	// warning is what success does not cover. It is printed when the goal is reached, also with --quiet.
+	warning string
 	// isBlocked says that waiting is unlikely to help.
 	isBlocked bool
 	// hasDeadline says that the cluster itself ends the wait if progress stops.
@@ -97,6 +99,9 @@ func (s *session) waitForGoals(ctx context.Context, options *waitOptions, outcom
 		display = newProgressDisplay(io.Discard)
 	}
 	err := followGoals(ctx, observers, display, options.progressTimeout)
+	for _, warning := range display.warnings {
+		printLine(s.stderr, "Warning: %s", warning)
+	}
 	if err == nil {
 		return nil
 	}
@@ -153,6 +158,9 @@ func followGoals(ctx context.Context, observers []observer, display *progressDis
 				break
 			}
 			display.finish()
+			if first.current.warning != "" {
+				display.warnings = append(display.warnings, first.current.warning)
+			}
 			goals = goals[1:]
 		}
 	}
@@ -168,6 +176,8 @@ type progressDisplay struct {
 	columns         int
 	newest, printed string
 	printedAt       time.Time
+	// warnings holds those of the goals that were reached.
+	warnings []string
 }
 
 func newProgressDisplay(writer io.Writer) *progressDisplay {

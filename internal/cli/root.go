@@ -12,11 +12,14 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/apijson"
 )
 
@@ -24,6 +27,7 @@ import (
 type app struct {
 	configPath       string
 	useJSON          bool
+	template         *outputTemplate
 	timeout          time.Duration
 	receiptDirectory string
 	stdin            io.Reader
@@ -32,7 +36,10 @@ type app struct {
 	// started is set once the command line has been accepted. Earlier errors are usage errors.
 	started bool
 	// printed is set once the JSON document of this invocation has been written.
-	printed bool
+	printed          bool
+	hasPrintedNotice bool
+	// applied is the newest command of this invocation that the cluster has applied.
+	applied *client.Outcome
 }
 
 // Main runs the process's command line and returns its exit code.
@@ -66,11 +73,11 @@ func (a *app) newRootCommand() *cobra.Command {
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
-	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
 		if a.timeout <= 0 {
 			return fmt.Errorf("--timeout is %v, expected a positive duration", a.timeout)
 		}
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), rejectEmptyValues(command, arguments))
 		a.started = err == nil
 		return err
 	}
@@ -112,6 +119,26 @@ func (a *app) newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(a.newVersionCommand())
 	return root
+}
+
+// omittedFlagValues has, for the flags that select or restrict something, the value that would act as if the flag were absent.
+var omittedFlagValues = map[string]string{
+	"config": "", "trust": "", "name": "", "service": "", "node": "", "prefix": "", "token-file": "", "evidence-dir": "",
+	"if-version": "0", "to-revision": "0", "task": "0",
+}
+
+// rejectEmptyValues keeps an unset shell variable from selecting everything, or another cluster, or from dropping a condition.
+func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if value, found := omittedFlagValues[flag.Name]; found && flag.Value.String() == value {
+			err = fmt.Errorf("--%s is %q, which names nothing: give a value, or omit the flag", flag.Name, value)
+		}
+	})
+	// The arguments of a task may be empty.
+	if index := slices.Index(arguments, ""); index >= 0 && command.CommandPath() != "quorate service create" && command.Name() != cobra.ShellCompRequestCmd {
+		err = fmt.Errorf("argument %d is empty", index+1)
+	}
+	return err
 }
 
 func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {

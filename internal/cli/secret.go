@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,12 @@ var secretListing = listing[*api.SecretInfo]{
 		}
 		return []any{secret.Name, newest, formatAge(secret.CreatedAtMs), formatAge(secret.UpdatedAtMs), formatLabels(secret.Labels)}
 	},
+	filters: map[string]filterKey[*api.SecretInfo]{
+		"id":    newTextFilter(strings.HasPrefix, (*api.SecretInfo).GetName),
+		"name":  newTextFilter(strings.HasPrefix, (*api.SecretInfo).GetName),
+		"label": newLabelFilter((*api.SecretInfo).GetLabels),
+	},
+	fieldAliases: map[string]string{"CreatedAt": "Created", "UpdatedAt": "Updated"},
 }
 
 func (a *app) newSecretCommand() *cobra.Command {
@@ -27,11 +34,37 @@ func (a *app) newSecretCommand() *cobra.Command {
 		a.newSecretWriteCommand("update", "Add a version of a secret, and roll the services that use it", api.WriteMode_WRITE_MODE_UPDATE),
 		newListCommand(a, "List secrets", api.QueryKind_QUERY_KIND_SECRETS, (*api.QueryResult).GetSecrets, secretListing),
 		newInspectCommand(a, "inspect SECRET...", "Show secrets, without their values, as JSON", (*session).getSecret),
-		a.newRemoveCommand("rm SECRET...", "Remove secrets that no service uses", func(name string) *api.Operation {
-			return &api.Operation{Kind: &api.Operation_RemoveSecret{RemoveSecret: &api.RemoveSecret{Name: name}}}
-		}),
+		a.newSecretRemoveCommand(),
 	)
 	return group
+}
+
+func newRemoveSecretOperation(name string) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_RemoveSecret{RemoveSecret: &api.RemoveSecret{Name: name}}}
+}
+
+func (a *app) newSecretRemoveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "rm SECRET...", Aliases: []string{"remove"}, Short: "Remove secrets that no service uses", Args: cobra.MinimumNArgs(1)}
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		var warnings []string
+		for _, name := range names {
+			result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Secret: name, MatchRollbackTarget: true})
+			if err != nil {
+				return err
+			}
+			for _, service := range result.Services {
+				warnings = append(warnings, fmt.Sprintf("the rollback target of service %s uses secret %s, so a rollback fails until it is created again", getServiceName(service), name))
+			}
+		}
+		if err := s.executeAndPrint(ctx, names, newRemoveSecretOperation); err != nil {
+			return err
+		}
+		for _, warning := range warnings {
+			printLine(a.stderr, "Warning: %s", warning)
+		}
+		return nil
+	})
+	return command
 }
 
 // newRemoveCommand returns a command that sends one operation for each argument.

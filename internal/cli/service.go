@@ -5,12 +5,15 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/compose"
 )
 
 func (a *app) newServiceCommand() *cobra.Command {
@@ -29,7 +32,7 @@ func (a *app) newServiceCommand() *cobra.Command {
 		a.newServiceLogsCommand(),
 	)
 	return setCompletion(group, a.completeNames(api.QueryKind_QUERY_KIND_SERVICES, func(result *api.QueryResult) []string {
-		return mapItems(result.GetServices(), func(service *api.ServiceInfo) string { return service.GetSpec().GetName() })
+		return mapItems(result.GetServices(), getServiceName)
 	}))
 }
 
@@ -71,10 +74,15 @@ func (a *app) newServiceCreateCommand() *cobra.Command {
 	editor := newSpecEditor(command.Flags(), false)
 	wait := addWaitFlags(command)
 	command.Args = func(_ *cobra.Command, arguments []string) error {
-		editor.apply(spec)
-		return setImageAndCommand(spec, arguments)
+		if err := editor.apply(spec); err != nil {
+			return err
+		}
+		return setImageAndCommand(spec, arguments, command.Flags())
 	}
 	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
+		if err := s.adaptSpec(ctx, editor, spec, nil); err != nil {
+			return err
+		}
 		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))
 		if err != nil {
 			return err
@@ -84,7 +92,22 @@ func (a *app) newServiceCreateCommand() *cobra.Command {
 	return command
 }
 
-func setImageAndCommand(spec *api.ServiceSpec, arguments []string) error {
+// adaptSpec reduces spec to what the cluster can do with it, and prints the notices that editor has collected.
+// current is the service's task spec until now, or nil.
+func (s *session) adaptSpec(ctx context.Context, editor *specEditor, spec *api.ServiceSpec, current *api.TaskSpec) error {
+	if !current.IsContainer() && !spec.Task.EqualVT(current) && compose.DependsOnCluster(spec) {
+		cluster, err := s.getCluster(ctx)
+		if err != nil {
+			return err
+		}
+		editor.addNotice(compose.AdaptToCluster(spec, current, cluster)...)
+	}
+	s.printNotices(editor.notices)
+	editor.notices = nil
+	return nil
+}
+
+func setImageAndCommand(spec *api.ServiceSpec, arguments []string, flags *pflag.FlagSet) error {
 	task := spec.Task
 	if task.Image == "" {
 		if len(arguments) == 0 {
@@ -93,18 +116,23 @@ func setImageAndCommand(spec *api.ServiceSpec, arguments []string) error {
 		task.Image, arguments = arguments[0], arguments[1:]
 		if len(arguments) > 0 && arguments[0] == "--" {
 			arguments = arguments[1:]
+		} else if len(arguments) > 0 && isOwnFlag(flags, arguments[0]) {
+			return fmt.Errorf("%q follows the image %q, where the task's command starts; put flags first, and the service's name in --name, "+
+				"or put -- before an argument of the task", arguments[0], task.Image)
 		}
 	}
-	if len(arguments) > 0 && strings.HasPrefix(arguments[0], "-") {
-		return fmt.Errorf("%q follows the image %q, where the task's command starts; put flags first, and the service's name in --name",
-			arguments[0], task.Image)
-	}
-	task.Command = arguments
+	task.Command = append(task.Command, arguments...)
 	if spec.Name == "" {
 		reference, _, _ := strings.Cut(task.Image, "@")
 		spec.Name, _, _ = strings.Cut(path.Base(reference), ":")
 	}
 	return nil
+}
+
+func isOwnFlag(flags *pflag.FlagSet, argument string) bool {
+	name, _, _ := strings.Cut(argument, "=")
+	name, isLong := strings.CutPrefix(name, "--")
+	return isLong && flags.Lookup(name) != nil
 }
 
 func (a *app) newServiceUpdateCommand() *cobra.Command {
@@ -142,7 +170,12 @@ func (s *session) updateService(ctx context.Context, name string, editor *specEd
 		}
 		spec := before.Spec.CloneVT()
 		spec.Replicas = nil
-		editor.apply(spec)
+		if err := editor.apply(spec); err != nil {
+			return client.Outcome{}, err
+		}
+		if err := s.adaptSpec(ctx, editor, spec, before.Spec.Task); err != nil {
+			return client.Outcome{}, err
+		}
 		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version)))
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
 			return outcome, err
@@ -161,6 +194,9 @@ func (a *app) newServiceScaleCommand() *cobra.Command {
 			replicas, err := parseCount(count)
 			if err != nil {
 				return fmt.Errorf("argument %q is not SERVICE=REPLICAS: %w", argument, err)
+			}
+			if slices.Contains(names, name) {
+				return fmt.Errorf("service %q is named twice", name)
 			}
 			names = append(names, name)
 			operations = append(operations, &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: name, Replicas: replicas}}})

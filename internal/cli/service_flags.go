@@ -1,154 +1,108 @@
 package cli
 
 import (
-	"slices"
-	"strconv"
-
-	"github.com/spf13/pflag"
+	"os"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/compose"
 )
-
-// specEditor turns the flags of `service create` and `service update` into edits of a spec, so that a flag that is
-// absent changes nothing.
-type specEditor struct {
-	flags *pflag.FlagSet
-	// forUpdate selects the names --env-add and --env-rm instead of --env.
-	forUpdate bool
-	// early holds removals and environment files, which the other edits override.
-	early, edits []func(*api.ServiceSpec)
-}
-
-func newSpecEditor(flags *pflag.FlagSet, forUpdate bool) *specEditor {
-	editor := &specEditor{flags: flags, forUpdate: forUpdate}
-	editor.defineServiceFlags()
-	editor.defineTaskFlags()
-	editor.defineHealthFlags()
-	editor.definePlacementFlags()
-	editor.defineRestartFlags()
-	editor.defineRolloutFlags("update", func(spec *api.ServiceSpec) *api.UpdatePolicy { return getOrAllocate(&spec.Update) })
-	editor.defineRolloutFlags("rollback", func(spec *api.ServiceSpec) *api.UpdatePolicy { return getOrAllocate(&spec.Rollback) })
-	return editor
-}
-
-func (e *specEditor) apply(spec *api.ServiceSpec) {
-	getOrAllocate(&spec.Task)
-	for _, edit := range slices.Concat(e.early, e.edits) {
-		edit(spec)
-	}
-}
-
-func (e *specEditor) hasEdits() bool { return len(e.early)+len(e.edits) > 0 }
-
-// getOrAllocate returns *field after allocating it if it is nil.
-func getOrAllocate[T any](field **T) *T {
-	if *field == nil {
-		*field = new(T)
-	}
-	return *field
-}
-
-func defineEdit[T any](e *specEditor, kind valueType[T], name, usage string, edit func(*api.ServiceSpec, T)) {
-	kind.bind(e.flags, name, usage, func(value T) {
-		e.edits = append(e.edits, func(spec *api.ServiceSpec) { edit(spec, value) })
-	})
-}
-
-func defineEarlyEdit[T any](e *specEditor, kind valueType[T], name, usage string, edit func(*api.ServiceSpec, T)) {
-	kind.bind(e.flags, name, usage, func(value T) {
-		e.early = append(e.early, func(spec *api.ServiceSpec) { edit(spec, value) })
-	})
-}
-
-// defineAddition defines a repeatable flag: --name for a new service, and --name-add for an update.
-func defineAddition[T any](e *specEditor, kind valueType[T], name, shorthand, usage string, edit func(*api.ServiceSpec, T)) {
-	if e.forUpdate {
-		defineEdit(e, kind, name+"-add", usage, edit)
-	} else {
-		defineEdit(e, kind, name+","+shorthand, usage, edit)
-	}
-}
-
-// defineRemoval defines --name-rm for an update.
-func defineRemoval[T any](e *specEditor, kind valueType[T], name, usage string, edit func(*api.ServiceSpec, T)) {
-	if e.forUpdate {
-		defineEarlyEdit(e, kind, name+"-rm", usage, edit)
-	}
-}
-
-func defineSwitch(e *specEditor, name, usage string, edit func(*api.ServiceSpec)) {
-	defineEdit(e, valueType[bool]{"bool", strconv.ParseBool}, name, usage, func(spec *api.ServiceSpec, enabled bool) {
-		if enabled {
-			edit(spec)
-		}
-	})
-	flag := e.flags.Lookup(name)
-	flag.NoOptDefVal, flag.DefValue = "true", ""
-}
 
 func (e *specEditor) defineServiceFlags() {
 	defineEdit(e, countValue, "replicas", "number of tasks", func(s *api.ServiceSpec, v uint32) { s.Replicas = &v })
-	defineAddition(e, labelValue, "label", "l", "service label, KEY=VALUE",
-		func(s *api.ServiceSpec, v *api.Label) { s.Labels = setLabel(s.Labels, v) })
-	defineRemoval(e, listValue, "label", "remove a label by its key",
-		func(s *api.ServiceSpec, v string) { s.Labels = removeItem(s.Labels, v, (*api.Label).GetKey) })
+	defineList(e, labelValue, "label,l", "service label, KEY=VALUE", (*api.Label).GetKey, func(s *api.ServiceSpec) *[]*api.Label { return &s.Labels })
 	defineEdit(e, countValue, "max-disruptions", "replicas that drains and rebalances may move at once",
 		func(s *api.ServiceSpec, v uint32) { s.MaxDisruptions = v })
-	if !e.forUpdate {
-		defineEdit(e, modeValue, "mode", "global runs one task on every eligible worker (default replicated)",
-			func(s *api.ServiceSpec, v bool) { s.Global = v })
-		return
+	if e.forUpdate {
+		defineSwitch(e, "force", "replace the tasks even if nothing changes", func(s *api.ServiceSpec) { s.Task.ForceUpdate++ })
+	} else {
+		newChoiceValue(compose.Modes).bind(e.flags, "mode", "global runs one task on every eligible worker, and a job runs to completion (default replicated)",
+			func(mode compose.Mode) { e.mode = mode })
 	}
-	defineEdit(e, wordsValue, "args", "the command and its arguments", func(s *api.ServiceSpec, v []string) { s.Task.Command = v })
-	defineSwitch(e, "force", "replace the tasks even if nothing changes", func(s *api.ServiceSpec) { s.Task.ForceUpdate++ })
+}
+
+func (e *specEditor) defineCommandFlags() {
+	wordsValue := valueType[[]string]{"command", func(text string) ([]string, error) {
+		words, notice, err := compose.SplitCommand(text)
+		e.addNotice(notice)
+		return words, err
+	}}
+	defineEdit(e, wordsValue, "entrypoint", "replaces the image's entrypoint", func(s *api.ServiceSpec, v []string) {
+		compose.SetCommand(s.Task, v, s.Task.Command[s.Task.GetEntrypointLength():])
+	})
+	if e.forUpdate {
+		defineEdit(e, wordsValue, "args", "the command that follows the entrypoint", func(s *api.ServiceSpec, v []string) {
+			s.Task.Command = append(s.Task.Command[:s.Task.GetEntrypointLength()], v...)
+		})
+	}
+}
+
+func (e *specEditor) readEnvironmentFile(path string) ([]string, error) {
+	return compose.ReadEnvironmentFile(path, func(key string) (string, bool) {
+		value, found := os.LookupEnv(key)
+		if !found {
+			e.addNotice(compose.UnsetEntryNotice + ": " + key)
+		}
+		return value, found
+	})
 }
 
 func (e *specEditor) defineTaskFlags() {
-	setVariable := func(s *api.ServiceSpec, v string) { s.Task.Env = setItem(s.Task.Env, v, getEnvironmentKey) }
 	defineEdit(e, stringValue, "image", "image", func(s *api.ServiceSpec, v string) { s.Task.Image = v })
-	defineAddition(e, environmentValue, "env", "e", "environment variable, KEY=VALUE", setVariable)
-	defineRemoval(e, listValue, "env", "remove an environment variable by its name",
-		func(s *api.ServiceSpec, v string) { s.Task.Env = removeItem(s.Task.Env, v, getEnvironmentKey) })
-	defineEarlyEdit(e, environmentFileValue, "env-file", "file of environment variables", func(s *api.ServiceSpec, entries []string) {
-		for _, entry := range entries {
-			setVariable(s, entry)
-		}
+	defineList(e, environmentValue, "env,e", "environment variable, KEY=VALUE", getEnvironmentKey, func(s *api.ServiceSpec) *[]string { return &s.Task.Env })
+	valueType[[]string]{"file", e.readEnvironmentFile}.bind(e.flags, "env-file", "file of environment variables", func(entries []string) {
+		e.fileEdits = append(e.fileEdits, func(s *api.ServiceSpec) {
+			for _, entry := range entries {
+				s.Task.Env = setItem(s.Task.Env, entry, getEnvironmentKey)
+			}
+		})
 	})
-	defineEdit(e, stringValue, "workdir,w", "working directory", func(s *api.ServiceSpec, v string) { s.Task.WorkingDirectory = v })
-	defineAddition(e, secretValue, "secret", "", "secret to deliver as a file, NAME or source=NAME,target=FILE",
+	defineAddition(e, secretValue, "secret", "secret to deliver as a file, NAME or source=NAME[,target=PATH][,uid=ID][,gid=ID][,mode=0444]",
 		func(s *api.ServiceSpec, v *api.SecretReference) {
-			s.Task.Secrets = setItem(s.Task.Secrets, v, getSecretTarget)
+			s.Task.Secrets = setItem(s.Task.Secrets, v.CloneVT(), (*api.SecretReference).GetPath)
 		})
 	defineRemoval(e, listValue, "secret", "remove a secret by its name",
-		func(s *api.ServiceSpec, v string) {
-			s.Task.Secrets = removeItem(s.Task.Secrets, v, (*api.SecretReference).GetName)
+		func(s *api.ServiceSpec, v string) bool {
+			return removeItems(&s.Task.Secrets, v, (*api.SecretReference).GetName)
 		})
-	defineAddition(e, publishValue, "publish", "p", "port to reserve on the worker, [PUBLISHED:]TARGET[/PROTOCOL]",
-		func(s *api.ServiceSpec, v *api.Port) { s.Task.Ports = setItem(s.Task.Ports, v, formatPort) })
-	defineRemoval(e, publishValue, "publish", "remove a port by its target",
-		func(s *api.ServiceSpec, v *api.Port) {
-			s.Task.Ports = removeItem(s.Task.Ports, getPortTarget(v), getPortTarget)
+	defineAddition(e, publishValue, "publish,p", "port to publish, [PUBLISHED:]TARGET[/PROTOCOL] or published=PORT,target=PORT,mode=host",
+		func(s *api.ServiceSpec, ports []*api.Port) {
+			for _, port := range ports {
+				s.Task.Ports = setItem(s.Task.Ports, port.CloneVT(), getPortMapping)
+			}
 		})
+	defineRemoval(e, publishValue, "publish", "remove a port by its target", func(s *api.ServiceSpec, ports []*api.Port) (found bool) {
+		for _, port := range ports {
+			found = removeItems(&s.Task.Ports, getPortTarget(port), getPortTarget) || found
+		}
+		return found
+	})
+	defineEdit(e, durationValue, "stop-delay", "time between leaving the endpoints and the stop signal (default 2s with a port, else 0s)",
+		func(s *api.ServiceSpec, v uint32) { s.Task.StopDelayMs = &v })
 	defineEdit(e, cpuValue, "reserve-cpu", "CPUs to reserve for each task", func(s *api.ServiceSpec, v uint32) { s.Task.CpuMillis = v })
 	defineEdit(e, memoryValue, "reserve-memory", "memory to reserve for each task", func(s *api.ServiceSpec, v uint32) { s.Task.MemoryMib = v })
 	defineEdit(e, durationValue, "stop-grace-period", "time between the stop signal and SIGKILL (default 10s)",
 		func(s *api.ServiceSpec, v uint32) { s.Task.StopGracePeriodMs = &v })
-	defineEdit(e, stringValue, "stop-signal", "signal that stops a task (default SIGTERM)",
+	defineEdit(e, signalValue, "stop-signal", "signal that stops a task (default SIGTERM)",
 		func(s *api.ServiceSpec, v string) { s.Task.StopSignal = v })
 }
 
 func (e *specEditor) defineHealthFlags() {
-	getCheck := func(s *api.ServiceSpec) *api.HealthCheck { return getOrAllocate(&s.Task.HealthCheck) }
+	getCheck := func(s *api.ServiceSpec) *api.HealthCheck {
+		getOrAllocate(&s.Task.HealthCheck).Disabled = false
+		return s.Task.HealthCheck
+	}
 	setProbe := func(s *api.ServiceSpec, probe *api.HealthCheck) {
 		check := getCheck(s)
 		check.Command, check.HttpPort, check.HttpPath, check.TcpPort = probe.Command, probe.HttpPort, probe.HttpPath, probe.TcpPort
 	}
-	defineEdit(e, stringValue, "health-cmd", "shell command that checks health",
+	defineEdit(e, stringValue, "health-cmd", "shell command that checks health; empty selects the image's",
 		func(s *api.ServiceSpec, v string) {
-			setProbe(s, &api.HealthCheck{Command: []string{"/bin/sh", "-c", v}})
+			if setProbe(s, &api.HealthCheck{}); v != "" {
+				s.Task.HealthCheck.Command = []string{"/bin/sh", "-c", v}
+			}
 		})
-	defineEdit(e, httpProbeValue, "health-http", "check health with an HTTP GET on loopback, such as 8080/healthz", setProbe)
-	defineEdit(e, portValue, "health-tcp", "check health with a TCP connection on loopback",
+	defineEdit(e, httpProbeValue, "health-http", "check health with an HTTP GET, such as 8080/healthz", setProbe)
+	defineEdit(e, portValue, "health-tcp", "check health with a TCP connection",
 		func(s *api.ServiceSpec, v uint32) { setProbe(s, &api.HealthCheck{TcpPort: v}) })
 	defineEdit(e, durationValue, "health-interval", "time between checks (default 30s)",
 		func(s *api.ServiceSpec, v uint32) { getCheck(s).IntervalMs = v })
@@ -158,25 +112,25 @@ func (e *specEditor) defineHealthFlags() {
 		func(s *api.ServiceSpec, v uint32) { getCheck(s).Retries = v })
 	defineEdit(e, durationValue, "health-start-period", "time after the start during which failed checks do not count",
 		func(s *api.ServiceSpec, v uint32) { getCheck(s).StartPeriodMs = v })
-	defineSwitch(e, "no-healthcheck", "remove the health check", func(s *api.ServiceSpec) { s.Task.HealthCheck = nil })
+	defineEdit(e, durationValue, "health-start-interval", "longest time between checks until the first success",
+		func(s *api.ServiceSpec, v uint32) { getCheck(s).StartIntervalMs = v })
+	defineSwitch(e, "no-healthcheck", "run no health check, not even the image's", func(s *api.ServiceSpec) { s.Task.HealthCheck = &api.HealthCheck{Disabled: true} })
 }
 
 func (e *specEditor) definePlacementFlags() {
-	defineAddition(e, listValue, "constraint", "", "placement constraint, such as node.labels.disk==ssd", func(s *api.ServiceSpec, v string) {
+	defineAddition(e, listValue, "constraint", "placement constraint, such as node.labels.disk==ssd", func(s *api.ServiceSpec, v string) {
 		placement := getOrAllocate(&s.Placement)
 		placement.Constraints = setItem(placement.Constraints, v, removeWhiteSpace)
 	})
-	defineRemoval(e, listValue, "constraint", "remove a constraint", func(s *api.ServiceSpec, v string) {
-		placement := getOrAllocate(&s.Placement)
-		placement.Constraints = removeItem(placement.Constraints, removeWhiteSpace(v), removeWhiteSpace)
+	defineRemoval(e, listValue, "constraint", "remove a constraint", func(s *api.ServiceSpec, v string) bool {
+		return compose.IsAlwaysSatisfied(v) || removeItems(&getOrAllocate(&s.Placement).Constraints, removeWhiteSpace(v), removeWhiteSpace)
 	})
-	defineAddition(e, spreadValue, "placement-pref", "", "attribute to spread over, such as spread=node.labels.rack", func(s *api.ServiceSpec, v string) {
+	defineAddition(e, spreadValue, "placement-pref", "attribute to spread over, such as spread=node.labels.rack", func(s *api.ServiceSpec, v string) {
 		placement := getOrAllocate(&s.Placement)
 		placement.Spread = setItem(placement.Spread, v, removeWhiteSpace)
 	})
-	defineRemoval(e, spreadValue, "placement-pref", "remove a placement preference", func(s *api.ServiceSpec, v string) {
-		placement := getOrAllocate(&s.Placement)
-		placement.Spread = removeItem(placement.Spread, removeWhiteSpace(v), removeWhiteSpace)
+	defineRemoval(e, spreadValue, "placement-pref", "remove a placement preference", func(s *api.ServiceSpec, v string) bool {
+		return removeItems(&getOrAllocate(&s.Placement).Spread, removeWhiteSpace(v), removeWhiteSpace)
 	})
 	defineEdit(e, countValue, "replicas-max-per-node", "most tasks on one worker; 0 means no limit",
 		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Placement).MaxReplicasPerWorker = v })

@@ -3,42 +3,83 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/apijson"
+	"github.com/quorate/quorate/internal/compose"
 )
 
 var serviceListing = listing[*api.ServiceInfo]{
 	headers: []any{"NAME", "MODE", "REPLICAS", "IMAGE", "PORTS", "STATUS"},
 	getRow: func(service *api.ServiceInfo) []any {
 		spec := service.GetSpec()
-		mode := "replicated"
-		if spec.GetGlobal() {
-			mode = "global"
-		}
 		return []any{
-			spec.GetName(), mode, fmt.Sprintf("%d/%d", service.RunningTasks, service.DesiredTasks),
+			spec.GetName(), getServiceMode(service), fmt.Sprintf("%d/%d", service.RunningTasks, service.DesiredTasks),
 			spec.GetTask().GetImage(), joinItems(spec.GetTask().GetPorts(), formatPort), describeServiceStatus(service),
 		}
 	},
+	filters: map[string]filterKey[*api.ServiceInfo]{
+		"id":    newTextFilter(strings.HasPrefix, getServiceName),
+		"name":  newTextFilter(strings.HasPrefix, getServiceName),
+		"mode":  newChoiceFilter("global replicated", getServiceMode),
+		"label": newLabelFilter(func(service *api.ServiceInfo) []*api.Label { return compose.ListSwarmLabels(service.Spec) }),
+	},
 }
 
-// describeServiceStatus says what is unusual about service, if anything.
-func describeServiceStatus(service *api.ServiceInfo) string {
-	switch {
-	case service.PendingTasks > 0:
-		return describePending(service)
-	case service.RolloutState != api.RolloutState_ROLLOUT_STATE_NONE && service.RolloutState != api.RolloutState_ROLLOUT_STATE_COMPLETED:
-		return describeRollout(service)
-	case service.RunningTasks < service.DesiredTasks:
-		return service.LastFailure
-	default:
-		return ""
+func getServiceName(service *api.ServiceInfo) string { return service.GetSpec().GetName() }
+
+func getServiceMode(service *api.ServiceInfo) string {
+	if service.GetSpec().GetGlobal() {
+		return "global"
 	}
+	return "replicated"
 }
+
+// namedCount is a number of tasks or services, and the state that they are in.
+type namedCount struct {
+	count uint64
+	state string
+}
+
+// describeCounts describes the counts that are not 0.
+func describeCounts(counts ...namedCount) (parts []string) {
+	for _, item := range counts {
+		if item.count > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", item.count, item.state))
+		}
+	}
+	return parts
+}
+
+// describeServiceStatus says all that is unusual about service.
+func describeServiceStatus(service *api.ServiceInfo) string {
+	var parts []string
+	if service.PendingTasks > 0 {
+		parts = append(parts, describePending(service))
+	}
+	if service.RolloutState != api.RolloutState_ROLLOUT_STATE_NONE && service.RolloutState != api.RolloutState_ROLLOUT_STATE_COMPLETED {
+		parts = append(parts, describeRollout(service))
+	}
+	if service.UpdatedTasks < service.RunningTasks {
+		parts = append(parts, fmt.Sprintf("%d/%d updated", service.UpdatedTasks, service.DesiredTasks))
+	}
+	parts = append(parts, describeCounts(
+		namedCount{uint64(service.StartingTasks), "starting"}, namedCount{uint64(service.CompletedTasks), "complete"},
+		namedCount{uint64(service.LostTasks), "on down workers"}, namedCount{uint64(service.RestartingTasks), "restarting"},
+		namedCount{uint64(service.FailedTasks), "failed"})...)
+	if service.RunningTasks+service.CompletedTasks < service.DesiredTasks && service.LastFailure != "" {
+		parts = append(parts, "last failure: "+service.LastFailure)
+	}
+	if service.GetSpec().GetGlobal() && service.DesiredTasks == 0 {
+		parts = append(parts, noEligibleWorkerMessage)
+	}
+	return strings.Join(parts, "; ")
+}
+
+const noEligibleWorkerMessage = "no worker is eligible"
 
 func describePending(service *api.ServiceInfo) string {
 	return fmt.Sprintf("%d pending: %s", service.PendingTasks, service.PendingReason)
@@ -57,12 +98,21 @@ var taskListing = listing[*api.TaskInfo]{
 		var id any = task.Id
 		state := apijson.FormatEnum(task.State)
 		if task.Id == 0 {
-			id = "-"
+			id = noIdentifier
 		} else {
 			state += " " + formatAge(task.UpdatedAtMs)
 		}
 		return []any{id, formatTaskName(task.Service, task.Slot), task.Image, task.Worker, getDesiredState(task), state, task.Message}
 	},
+	filters: map[string]filterKey[*api.TaskInfo]{
+		"id":            newTextFilter(strings.EqualFold, func(task *api.TaskInfo) string { return fmt.Sprint(task.Id) }),
+		"name":          newTextFilter(strings.HasPrefix, func(task *api.TaskInfo) string { return formatTaskName(task.Service, task.Slot) }),
+		"node":          newTextFilter(strings.EqualFold, (*api.TaskInfo).GetWorker),
+		"desired-state": newChoiceFilter("accepted ready running shutdown", getDesiredState),
+		"state": newChoiceFilter("pending assigned starting running stopping complete failed shutdown lost",
+			func(task *api.TaskInfo) string { return apijson.FormatEnum(task.State) }),
+	},
+	fieldAliases: map[string]string{"Error": "Message"},
 }
 
 func formatTaskName(service string, slot uint32) string { return fmt.Sprintf("%s.%d", service, slot) }
@@ -71,41 +121,23 @@ func getDesiredState(task *api.TaskInfo) string {
 	switch task.State {
 	case api.TaskState_TASK_STATE_PENDING, api.TaskState_TASK_STATE_ASSIGNED, api.TaskState_TASK_STATE_STARTING, api.TaskState_TASK_STATE_RUNNING:
 		return "running"
+	case api.TaskState_TASK_STATE_LOST:
+		if task.Assigned {
+			return "running"
+		}
 	default:
-		return "shutdown"
 	}
+	return "shutdown"
 }
-
-// taskFilterKeys maps each key of --filter to the value of a task that it compares.
-var taskFilterKeys = newChoiceValue(map[string]func(*api.TaskInfo) string{
-	"desired-state": getDesiredState,
-	"state":         func(task *api.TaskInfo) string { return apijson.FormatEnum(task.State) },
-	"node":          (*api.TaskInfo).GetWorker,
-})
 
 // newTaskListCommand returns a `ps` command that lists the tasks of newQuery for each argument, or all tasks
 // if there is none.
 func (a *app) newTaskListCommand(use, summary string, checkArguments cobra.PositionalArgs, newQuery func(name string) *api.Query) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
-	quiet := command.Flags().BoolP("quiet", "q", false, "print only task IDs")
-	// As in Docker, a task must match one value of each key.
-	type filter struct {
-		getValue func(*api.TaskInfo) string
-		values   []string
-	}
-	filters := map[string]filter{}
-	valueType[*api.Label]{"filter", func(text string) (*api.Label, error) {
-		condition, err := parseLabel(text)
-		if err != nil {
-			return nil, err
-		}
-		getValue, err := taskFilterKeys.parse(condition.Key)
-		filters[condition.Key] = filter{getValue, append(filters[condition.Key].values, condition.Value)}
-		return condition, err
-	}}.bind(command.Flags(), "filter,f", "show only tasks with KEY=VALUE, where KEY is "+taskFilterKeys.name, func(*api.Label) {})
-
+	printer := taskListing.addFlags(a, command)
+	addRedundantFlags(command, "no-trunc", "no-resolve")
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
-		queries := mapItems(names, newQuery)
+		queries := mapItems(removeDuplicates(names), newQuery)
 		if len(queries) == 0 {
 			queries = []*api.Query{{Kind: api.QueryKind_QUERY_KIND_TASKS}}
 		}
@@ -117,13 +149,7 @@ func (a *app) newTaskListCommand(use, summary string, checkArguments cobra.Posit
 			}
 			tasks = append(tasks, result.Tasks...)
 		}
-		for _, condition := range filters {
-			tasks = slices.DeleteFunc(tasks, func(task *api.TaskInfo) bool { return !slices.Contains(condition.values, condition.getValue(task)) })
-		}
-		if *quiet {
-			tasks = slices.DeleteFunc(tasks, func(task *api.TaskInfo) bool { return task.Id == 0 })
-		}
-		return taskListing.print(a, tasks, *quiet)
+		return printer.printItems(tasks)
 	})
 	return command
 }

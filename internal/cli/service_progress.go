@@ -35,6 +35,13 @@ func (g serviceGoal) isFailedBy(state api.RolloutState) bool {
 	}
 }
 
+// isSupersededBy reports whether current rolls out other tasks than first, the earliest observation after the command.
+// The rollback of a deploy is followed to its end, which isFailedBy reports.
+func (g serviceGoal) isSupersededBy(current, first *api.ServiceInfo) bool {
+	isOwnRollback := g == goalDeploy && current.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+	return g.followsRollout() && !isOwnRollback && !current.Spec.GetTask().EqualVT(first.Spec.GetTask())
+}
+
 func (s *session) observeDeploy(name string) observer { return s.observeService(name, goalDeploy) }
 
 func (s *session) observeRollback(name string) observer { return s.observeService(name, goalRollback) }
@@ -47,7 +54,8 @@ func (s *session) observeRebalance(name string) observer {
 
 func (s *session) observeService(name string, goal serviceGoal) observer {
 	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
-	earlierFailure, isFirst := "", true
+	var earlierFailure string
+	var first *api.ServiceInfo
 	return func(ctx context.Context) (observation, error) {
 		service, err := s.getService(ctx, name)
 		if err != nil {
@@ -56,8 +64,13 @@ func (s *session) observeService(name string, goal serviceGoal) observer {
 		if goal.isFailedBy(service.RolloutState) {
 			return observation{}, fmt.Errorf("the rollout of service %s failed: %s", name, describeRollout(service))
 		}
-		if isFirst && !goal.followsRollout() {
-			earlierFailure, isFirst = service.LastFailure, false
+		if first == nil {
+			if first = service; !goal.followsRollout() {
+				earlierFailure = service.LastFailure
+			}
+		}
+		if goal.isSupersededBy(service, first) {
+			return observation{}, fmt.Errorf("another command has replaced revision %d of service %s by revision %d", first.Revision, name, service.Revision)
 		}
 		completedCount, err := s.countCompletedSlots(ctx, service)
 		return describeProgress(service, goal, completedCount, earlierFailure), err
@@ -104,7 +117,7 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
 	isRebalancing := goal == goalRebalance && service.Rebalancing
 	current.done = current.remaining == 0 && !isRolling && !isRebalancing
-	if len(service.Spec.GetTask().GetCommand()) > 0 && completedCount < desired {
+	if task := service.Spec.GetTask(); (task.IsContainer() || len(task.GetCommand()) > 0) && completedCount < desired {
 		current.stabilityPeriod = stabilityPeriod
 	}
 
@@ -125,6 +138,10 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 		// A task that stops frees capacity, so nothing is blocked yet.
 	case service.PendingTasks > 0:
 		current.cause, current.isBlocked = describePending(service), true
+	case service.Spec.GetGlobal() && desired == 0:
+		current.warning = fmt.Sprintf("service %s has no task, because %s", service.Spec.Name, noEligibleWorkerMessage)
+	case running < desired && service.LostTasks > 0 && service.RestartingTasks+service.FailedTasks == 0:
+		current.cause = fmt.Sprintf("%d on down workers", service.LostTasks)
 	case !isRolling && running < desired && service.LastFailure != "":
 		current.cause, current.isBlocked = service.LastFailure, service.LastFailure != earlierFailure
 	}
@@ -138,14 +155,19 @@ func (s *session) observeRemoval(name string) observer {
 		if err != nil && client.GetResultCode(err) != api.ResultCode_RESULT_CODE_NOT_FOUND {
 			return observation{}, fmt.Errorf("the tasks of service %s cannot be read: %w", name, err)
 		}
-		return describeStoppingTasks(name, countLiveTasks(result.GetTasks()), &initialCount), nil
+		return describeStoppingTasks(name, result.GetTasks(), &initialCount), nil
 	}
 }
 
-// describeStoppingTasks describes the progress of taskCount toward 0 from the highest count so far.
-func describeStoppingTasks(name string, taskCount uint32, highestCount *uint32) observation {
+// describeStoppingTasks describes the progress of the live ones among tasks toward 0 from the highest count so far.
+func describeStoppingTasks(name string, tasks []*api.TaskInfo, highestCount *uint32) observation {
+	taskCount, warning := countTasks(tasks, liveTaskStates...), ""
+	if lostCount := countTasks(tasks, api.TaskState_TASK_STATE_LOST); lostCount > 0 {
+		warning = fmt.Sprintf("%s: %d tasks are on down workers, and may run until those reconnect", name, lostCount)
+	}
 	*highestCount = max(*highestCount, taskCount)
 	return observation{
+		warning:     warning,
 		description: fmt.Sprintf("%s: %d tasks remain", name, taskCount),
 		completed:   *highestCount - taskCount,
 		total:       *highestCount,
@@ -154,14 +176,14 @@ func describeStoppingTasks(name string, taskCount uint32, highestCount *uint32) 
 	}
 }
 
+// liveTaskStates are those of the tasks that have, or may soon have, a process on a worker that is up.
 var liveTaskStates = []api.TaskState{
 	api.TaskState_TASK_STATE_ASSIGNED, api.TaskState_TASK_STATE_STARTING, api.TaskState_TASK_STATE_RUNNING, api.TaskState_TASK_STATE_STOPPING,
 }
 
-// countLiveTasks counts the tasks that have, or may soon have, a process on a worker that is up.
-func countLiveTasks(tasks []*api.TaskInfo) (count uint32) {
+func countTasks(tasks []*api.TaskInfo, states ...api.TaskState) (count uint32) {
 	for _, task := range tasks {
-		if slices.Contains(liveTaskStates, task.State) {
+		if slices.Contains(states, task.State) {
 			count++
 		}
 	}

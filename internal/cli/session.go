@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
@@ -36,7 +38,11 @@ func (a *app) loadConfig() (client.Config, error) {
 			return client.Config{}, fmt.Errorf("neither --config nor %s is set, and %w", configVariable, err)
 		}
 	}
-	return client.LoadConfig(path)
+	config, err := client.LoadConfig(path)
+	if errors.Is(err, fs.ErrNotExist) && strings.Contains(a.configPath, "=") {
+		return config, newUsageError("--config names the operator's configuration; give a service a config with --config-add: %w", err)
+	}
+	return config, err
 }
 
 // openSession connects as config. The caller closes the session's client. options override the defaults, which suit
@@ -101,6 +107,7 @@ func (s *session) submit(ctx context.Context, send func(context.Context) client.
 	if outcome.Err != nil {
 		return outcome, &commandError{outcome, outcome.Err}
 	}
+	s.applied = &outcome
 	return outcome, nil
 }
 
@@ -129,59 +136,6 @@ func describeOutcome(outcome client.Outcome) object {
 		document["code"], document["height"] = apijson.FormatEnum(result.Code), result.Height
 	}
 	return document
-}
-
-// listing describes how a list command prints items of one type.
-type listing[M proto.Message] struct {
-	headers []any
-	// getRow returns an item's cells. The first one identifies the item, and is all that --quiet prints.
-	getRow func(M) []any
-}
-
-func (l listing[M]) print(a *app, items []M, quiet bool) error {
-	if quiet {
-		identifiers := mapItems(items, func(item M) string { return fmt.Sprint(l.getRow(item)[0]) })
-		return a.printLines(identifiers, identifiers...)
-	}
-	if a.useJSON {
-		return a.print(newArray(items), nil)
-	}
-	rows := newTable(l.headers...)
-	for _, item := range items {
-		rows.addRow(l.getRow(item)...)
-	}
-	return rows.write(a.stdout)
-}
-
-// newListCommand returns an `ls` command that prints what getItems selects from a query of kind.
-func newListCommand[M proto.Message](a *app, summary string, kind api.QueryKind, getItems func(*api.QueryResult) []M, list listing[M]) *cobra.Command {
-	command := &cobra.Command{Use: "ls", Aliases: []string{"list"}, Short: summary, Args: cobra.NoArgs}
-	quiet := command.Flags().BoolP("quiet", "q", false, "print only names")
-	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
-		result, err := s.read(ctx, &api.Query{Kind: kind})
-		if err != nil {
-			return err
-		}
-		return list.print(a, getItems(result), *quiet)
-	})
-	return command
-}
-
-// newInspectCommand returns an `inspect` command, which prints a JSON array in either format, as Docker's does.
-func newInspectCommand[M proto.Message](a *app, use, summary string, get func(*session, context.Context, string) (M, error)) *cobra.Command {
-	return &cobra.Command{
-		Use: use, Short: summary, Args: cobra.MinimumNArgs(1),
-		RunE: a.withSession(func(ctx context.Context, s *session, names []string) error {
-			items := make([]M, len(names))
-			for index, name := range names {
-				var err error
-				if items[index], err = get(s, ctx, name); err != nil {
-					return err
-				}
-			}
-			return apijson.Write(a.stdout, newArray(items), true)
-		}),
-	}
 }
 
 // getOnlyItem returns the item that a query for one name found.

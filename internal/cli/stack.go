@@ -16,6 +16,7 @@ import (
 func (a *app) newStackCommand() *cobra.Command {
 	group := newGroup("stack", "Manage groups of services from Compose files",
 		a.newStackDeployCommand(),
+		a.newStackConfigCommand(),
 		a.newStackListCommand(),
 		a.newStackServicesCommand(),
 		a.newStackTasksCommand(),
@@ -45,26 +46,22 @@ func summarizeStacks(services []*api.ServiceInfo) []stackSummary {
 	return mapItems(slices.Sorted(maps.Keys(stacks)), func(name string) stackSummary { return stacks[name] })
 }
 
+var stackListing = listing[stackSummary]{
+	headers: []any{"NAME", "SERVICES", "REPLICAS"},
+	getRow: func(stack stackSummary) []any {
+		return []any{stack.Name, stack.Services, fmt.Sprintf("%d/%d", stack.RunningTasks, stack.DesiredTasks)}
+	},
+}
+
 func (a *app) newStackListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "ls", Aliases: []string{"list"}, Short: "List stacks", Args: cobra.NoArgs}
-	quiet := command.Flags().BoolP("quiet", "q", false, "print only names")
+	printer := stackListing.addFlags(a, command)
 	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
 		result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES})
 		if err != nil {
 			return err
 		}
-		stacks := summarizeStacks(result.Services)
-		if *quiet {
-			names := mapItems(stacks, func(stack stackSummary) string { return stack.Name })
-			return a.printLines(names, names...)
-		}
-		return a.print(stacks, func() error {
-			rows := newTable("NAME", "SERVICES", "REPLICAS")
-			for _, stack := range stacks {
-				rows.addRow(stack.Name, stack.Services, fmt.Sprintf("%d/%d", stack.RunningTasks, stack.DesiredTasks))
-			}
-			return rows.write(a.stdout)
-		})
+		return printer.printItems(summarizeStacks(result.Services))
 	})
 	return command
 }
@@ -95,13 +92,13 @@ func (s *session) listStackServices(ctx context.Context, name string) ([]*api.Se
 
 func (a *app) newStackServicesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "services STACK", Short: "List the services of a stack", Args: requireStackNames(cobra.ExactArgs(1))}
-	quiet := command.Flags().BoolP("quiet", "q", false, "print only names")
+	printer := serviceListing.addFlags(a, command)
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
 		services, err := s.listStackServices(ctx, names[0])
 		if err != nil {
 			return err
 		}
-		return serviceListing.print(a, services, *quiet)
+		return printer.printItems(services)
 	})
 	return command
 }
@@ -133,15 +130,15 @@ func (a *app) newStackRemoveCommand() *cobra.Command {
 			if outcome, err = s.execute(ctx, mapItems(serviceNames, newRemoveServiceOperation)...); err != nil {
 				return err
 			}
-			if err := s.waitForGoals(ctx, wait, outcome, mapItems(serviceNames, s.observeRemoval)...); err != nil {
+			if err := s.waitForGoals(ctx, wait, outcome, mapItems(serviceNames, s.observeRemoval)...); err != nil && len(secretNames) > 0 {
+				return fmt.Errorf("%w; the stack's secrets remain until the command is run again", err)
+			} else if err != nil {
 				return err
 			}
 		}
 		// The cluster refuses to remove a secret while an assigned task uses it, so this takes a second command.
 		if len(secretNames) > 0 {
-			secretsOutcome, err := s.execute(ctx, mapItems(secretNames, func(name string) *api.Operation {
-				return &api.Operation{Kind: &api.Operation_RemoveSecret{RemoveSecret: &api.RemoveSecret{Name: name}}}
-			})...)
+			secretsOutcome, err := s.execute(ctx, mapItems(secretNames, newRemoveSecretOperation)...)
 			switch {
 			case len(serviceNames) == 0 && err != nil:
 				return err
@@ -149,7 +146,7 @@ func (a *app) newStackRemoveCommand() *cobra.Command {
 				outcome = secretsOutcome
 			case err != nil:
 				return &commandError{outcome, &exitError{exitNotConverged,
-					fmt.Errorf("the services were removed, but not the secrets; run the command again once nothing uses them: %w", err)}}
+					fmt.Errorf("the services were removed, but the secrets may remain; run the command again once nothing uses them: %w", err)}}
 			}
 		}
 		return s.printOutcome(outcome, slices.Concat(serviceNames, secretNames)...)

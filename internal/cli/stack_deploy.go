@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorate/quorate/api"
@@ -29,10 +30,9 @@ func (a *app) newStackDeployCommand() *cobra.Command {
 	}
 	options := &stackDeployOptions{wait: addWaitFlags(command)}
 	flags := command.Flags()
-	flags.StringSliceVarP(&options.paths, "compose-file", "c", nil, "stack `file`, or - for standard input; later files override earlier ones")
+	addStackFileFlag(command, &options.paths)
 	flags.BoolVar(&options.prune, "prune", false, "remove the stack's services that the files no longer have")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "show what would change, and change nothing")
-	requireFlags(command, "compose-file")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// A wrong file is reported even if no cluster is reachable.
 		stack, err := a.loadStack(command.Context(), arguments[0], options.paths)
@@ -46,7 +46,36 @@ func (a *app) newStackDeployCommand() *cobra.Command {
 	return command
 }
 
-func (a *app) loadStack(ctx context.Context, name string, paths []string) (*compose.Stack, error) {
+func (a *app) newStackConfigCommand() *cobra.Command {
+	command := &cobra.Command{Use: "config -c FILE", Short: "Print the stack files after interpolation and merging", Args: cobra.NoArgs}
+	var paths []string
+	addStackFileFlag(command, &paths)
+	skipInterpolation := command.Flags().Bool("skip-interpolation", false, "leave variables as they are")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		files, err := a.readStackFiles(paths)
+		if err != nil {
+			return err
+		}
+		merged, err := compose.Merge(command.Context(), files, os.Environ(), *skipInterpolation)
+		if err != nil {
+			return err
+		}
+		var document object
+		if err := yaml.Unmarshal(merged, &document); err != nil {
+			return err
+		}
+		// YAML escapes control characters itself.
+		return a.print(document, func() error { _, err := a.stdout.Write(merged); return err })
+	}
+	return command
+}
+
+func addStackFileFlag(command *cobra.Command, paths *[]string) {
+	command.Flags().StringSliceVarP(paths, "compose-file", "c", nil, "stack `file`, or - for standard input; later files override earlier ones")
+	requireFlags(command, "compose-file")
+}
+
+func (a *app) readStackFiles(paths []string) ([]compose.File, error) {
 	files := make([]compose.File, len(paths))
 	for index, path := range paths {
 		content, err := a.readInput(path, compose.MaxFileBytes)
@@ -58,26 +87,29 @@ func (a *app) loadStack(ctx context.Context, name string, paths []string) (*comp
 		}
 		files[index] = compose.File{Path: path, Content: content}
 	}
+	return files, nil
+}
+
+func (a *app) loadStack(ctx context.Context, name string, paths []string) (*compose.Stack, error) {
+	files, err := a.readStackFiles(paths)
+	if err != nil {
+		return nil, err
+	}
 	stack, err := compose.Load(ctx, name, files, os.Environ())
 	if err != nil {
 		return nil, err
 	}
-	for index, notice := range stack.Notices {
-		label := ""
-		if index == 0 {
-			label = "Notice:"
-		}
-		printLine(a.stderr, "%-7s %s", label, notice)
-	}
+	a.printNotices(stack.Notices)
 	return stack, nil
 }
 
-// readStackInputs returns the services that belong to a stack or have a name that it could take, and all secrets.
-func (s *session) readStackInputs(ctx context.Context, name string) ([]*api.ServiceInfo, []*api.SecretInfo, error) {
+// readStackInputs returns the services that belong to a stack or have a name that it could take, all secrets, and the cluster.
+func (s *session) readStackInputs(ctx context.Context, name string) (*api.QueryResult, error) {
 	queries := [...]*api.Query{
 		{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: name},
 		{Kind: api.QueryKind_QUERY_KIND_SERVICES, ServicePrefix: name + "_"},
 		{Kind: api.QueryKind_QUERY_KIND_SECRETS},
+		{Kind: api.QueryKind_QUERY_KIND_CLUSTER},
 	}
 	var results [len(queries)]*api.QueryResult
 	var reads errgroup.Group
@@ -88,19 +120,20 @@ func (s *session) readStackInputs(ctx context.Context, name string) ([]*api.Serv
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	others := slices.DeleteFunc(results[1].Services, func(service *api.ServiceInfo) bool { return service.GetSpec().GetStack() == name })
-	return append(results[0].Services, others...), results[2].Secrets, nil
+	return &api.QueryResult{Services: append(results[0].Services, others...), Secrets: results[2].Secrets, Cluster: results[3].Cluster}, nil
 }
 
 func (s *session) deployStack(ctx context.Context, stack *compose.Stack, options *stackDeployOptions) error {
-	services, secrets, err := s.readStackInputs(ctx, stack.Name)
+	current, err := s.readStackInputs(ctx, stack.Name)
 	if err != nil {
 		return err
 	}
+	s.printNotices(stack.AdaptToCluster(current.Services, current.Cluster))
 	// The reads have followed any handover, so the client's trust names the current managers.
-	plan, err := stack.PlanDeploy(services, secrets, compose.Sealer{Trust: s.client.Trust(), OperatorKey: s.config.Key}, options.prune)
+	plan, err := stack.PlanDeploy(current.Services, current.Secrets, compose.Sealer{Trust: s.client.Trust(), OperatorKey: s.config.Key}, options.prune)
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +54,7 @@ func (a *app) newStatusCommand() *cobra.Command {
 				return err
 			}
 		}
-		if err := a.print(status.describe(readErr), func() error { return status.printText(a) }); err != nil {
+		if err := a.print(status.describe(readErr), func() error { return status.printText(a, readErr) }); err != nil {
 			return err
 		}
 		return readErr
@@ -105,6 +107,9 @@ func (c *clusterStatus) describe(readErr error) object {
 			return manager
 		}),
 	}
+	if errors.Is(readErr, client.ErrUnknownKey) {
+		document["quorum"] = nil
+	}
 	if readErr != nil {
 		document["error"] = readErr.Error()
 	} else {
@@ -113,20 +118,32 @@ func (c *clusterStatus) describe(readErr error) object {
 	return document
 }
 
-func (c *clusterStatus) printText(a *app) error {
+func addFleetRows(summary *table, fleet *api.FleetSummary) {
+	services := fmt.Sprint(fleet.GetServices())
+	if problems := describeCounts(namedCount{fleet.GetDegradedServices(), "degraded"}, namedCount{fleet.GetPausedRollouts(), "with a paused rollout"}); problems != nil {
+		services += " (" + strings.Join(problems, ", ") + "; see `quorate service ls`)"
+	}
+	summary.addRow("Services:", services)
+	summary.addRow("Workers:", fmt.Sprintf("%d (%d down)", fleet.GetWorkers(), fleet.GetDownWorkers()))
+	tasks := []string{fmt.Sprintf("%d running, %d starting, %d stopping, %d pending",
+		fleet.GetRunningTasks(), fleet.GetStartingTasks(), fleet.GetStoppingTasks(), fleet.GetPendingTasks())}
+	summary.addRow("Tasks:", strings.Join(append(tasks, describeCounts(namedCount{fleet.GetRestartingTasks(), "restarting"},
+		namedCount{fleet.GetFailedTasks(), "failed"}, namedCount{fleet.GetLostTasks(), "on down workers"})...), ", "))
+}
+
+func (c *clusterStatus) printText(a *app, readErr error) error {
 	summary := newTable("Cluster:", c.trust.ClusterID())
 	summary.addRow("Epoch:", c.trust.Current().Epoch())
-	if c.cluster == nil {
+	switch {
+	case errors.Is(readErr, client.ErrUnknownKey):
+		summary.addRow("Quorum:", "unknown: the managers do not accept this key")
+	case c.cluster == nil:
 		summary.addRow("Quorum:", "none: commands and reads are refused, and running tasks keep running")
-	} else {
-		fleet := c.cluster.GetFleet()
+	default:
 		summary.addRow("Quorum:", "yes")
 		summary.addRow("Time:", formatTime(c.cluster.TimeMs))
 		summary.addRow("Feature level:", c.cluster.FeatureLevel)
-		summary.addRow("Services:", fleet.GetServices())
-		summary.addRow("Workers:", fmt.Sprintf("%d (%d down)", fleet.GetWorkers(), fleet.GetDownWorkers()))
-		summary.addRow("Tasks:", fmt.Sprintf("%d running, %d starting, %d stopping, %d pending",
-			fleet.GetRunningTasks(), fleet.GetStartingTasks(), fleet.GetStoppingTasks(), fleet.GetPendingTasks()))
+		addFleetRows(summary, c.cluster.GetFleet())
 		if replacement := c.cluster.Replacement; replacement != nil {
 			old := c.cluster.Managers.Managers[replacement.Index]
 			summary.addRow("Replacement:", fmt.Sprintf("%s by %s, in progress", old.Name, replacement.Newcomer.GetName()))

@@ -44,12 +44,15 @@ type valueType[T any] struct {
 // bind defines the flag "name" or "name,shorthand".
 func (t valueType[T]) bind(flags *pflag.FlagSet, name, usage string, store func(T)) {
 	name, shorthand, _ := strings.Cut(name, ",")
-	flags.VarP(parsedFlag[T]{t.name, t.parse, store}, name, shorthand, usage)
+	if flag := flags.VarPF(parsedFlag[T]{t.name, t.parse, store}, name, shorthand, usage); t.name == "bool" {
+		flag.NoOptDefVal = "true"
+	}
 }
 
 var (
 	stringValue   = valueType[string]{"string", func(text string) (string, error) { return text, nil }}
 	listValue     = valueType[string]{"list", stringValue.parse}
+	switchValue   = valueType[bool]{"bool", strconv.ParseBool}
 	countValue    = valueType[uint32]{"uint", parseCount}
 	durationValue = valueType[uint32]{"duration", parseMilliseconds}
 	cpuValue      = valueType[uint32]{"decimal", parseCPUMillis}
@@ -112,10 +115,18 @@ func parseCPUMillis(text string) (uint32, error) {
 	return roundUp(cpus*1000, "thousandths of a CPU")
 }
 
-func parseMebibytes(text string) (uint32, error) {
+func parseByteSize(text string) (uint64, error) {
 	size, err := units.RAMInBytes(text)
-	if err != nil {
+	if err != nil || size < 0 {
 		return 0, errors.New("expected a size, such as 512M or 2GiB")
+	}
+	return uint64(size), nil
+}
+
+func parseMebibytes(text string) (uint32, error) {
+	size, err := parseByteSize(text)
+	if err != nil {
+		return 0, err
 	}
 	return roundUp(float64(size)/units.MiB, "MiB")
 }
@@ -152,6 +163,15 @@ func setItem[T any, K comparable](items []T, item T, getKey func(T) K) []T {
 	return append(items, item)
 }
 
-func removeItem[T any, K comparable](items []T, key K, getKey func(T) K) []T {
-	return slices.DeleteFunc(items, func(item T) bool { return getKey(item) == key })
+// removeItems deletes the items that have key, and reports whether there were any.
+func removeItems[T any, K comparable](items *[]T, key K, getKey func(T) K) bool {
+	countBefore := len(*items)
+	*items = slices.DeleteFunc(*items, func(item T) bool { return getKey(item) == key })
+	return len(*items) < countBefore
+}
+
+// removeDuplicates keeps the first occurrence of each name.
+func removeDuplicates(names []string) []string {
+	counts := map[string]int{}
+	return slices.DeleteFunc(names, func(name string) bool { counts[name]++; return counts[name] > 1 })
 }

@@ -1,6 +1,7 @@
 package compose
 
 import (
+	"cmp"
 	"math"
 	"strings"
 
@@ -18,7 +19,7 @@ func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.Se
 	if deploy == nil {
 		deploy = &types.DeployConfig{}
 	}
-	service.Global = convertChoice(c, "deploy.mode", deploy.Mode, map[string]bool{"replicated": false, "global": true})
+	mode := convertChoice(c, "deploy.mode", deploy.Mode, Modes)
 	replicasKey, replicas := "deploy.replicas", deploy.Replicas
 	if config.Scale != nil {
 		if replicas != nil && *replicas != *config.Scale {
@@ -26,35 +27,45 @@ func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.Se
 		}
 		replicasKey, replicas = "scale", config.Scale
 	}
-	if replicas != nil && service.Global {
+	if replicas != nil && mode.IsGlobal {
 		c.failKey(replicasKey, "a global service runs one task on each worker, and has no replica count")
 	} else if replicas != nil {
 		service.Replicas = new(c.convertNumber(replicasKey, float64(*replicas), *replicas))
 	}
 
-	var err error
-	service.Labels, err = convertLabels(deploy.Labels)
-	c.checkError("deploy.labels", err)
+	service.Labels = c.convertOptions("deploy.labels", deploy.Labels)
 	service.Placement = c.convertPlacement(deploy.Placement)
 	service.Update = c.convertUpdatePolicy("deploy.update_config", deploy.UpdateConfig)
 	service.Rollback = c.convertUpdatePolicy("deploy.rollback_config", deploy.RollbackConfig)
 	service.Restart = c.convertRestartPolicy(deploy.RestartPolicy)
-	if reserved := deploy.Resources.Reservations; reserved != nil {
-		// The library holds CPUs in a float32, so 0.1 is slightly more than 100 millis and must not be rounded up.
-		cpuMillis := float64(reserved.NanoCPUs) * 1000
-		if cpuMillis >= 1 {
-			cpuMillis = math.Round(cpuMillis)
-		}
-		service.Task.CpuMillis = c.convertNumber("deploy.resources.reservations.cpus", cpuMillis, reserved.NanoCPUs)
-		service.Task.MemoryMib = c.convertNumber("deploy.resources.reservations.memory", float64(reserved.MemoryBytes)/units.MiB, int64(reserved.MemoryBytes))
+	if service.Restart == nil {
+		service.Restart = c.parseRestart(config.Restart)
 	}
+	mode.Apply(service)
+	reserved := cmp.Or(deploy.Resources.Reservations, &types.Resource{})
+	memoryBytes := cmp.Or(reserved.MemoryBytes, config.MemReservation)
+	service.Task.CpuMillis = c.convertCPUs("deploy.resources.reservations.cpus", float32(reserved.NanoCPUs))
+	service.Task.MemoryMib = c.convertNumber("deploy.resources.reservations.memory", float64(memoryBytes)/units.MiB, int64(memoryBytes))
+}
+
+// parseRestart converts the key restart, which Swarm reads if there is no deploy.restart_policy.
+func (c *serviceConverter) parseRestart(text string) *api.RestartPolicy {
+	switch condition, attempts, _ := strings.Cut(text, ":"); condition {
+	case "", "always", "unless-stopped":
+	case "no":
+		c.notices.add("as in Swarm, `restart: no` has no effect (write deploy.restart_policy.condition: none)", c.name)
+	case "on-failure":
+		return &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_ON_FAILURE, MaxAttempts: c.parseCount("restart", cmp.Or(attempts, "0"))}
+	default:
+		c.failKey("restart", "%s is not one of always, no, on-failure[:ATTEMPTS], unless-stopped", spec.Quote(text))
+	}
+	return nil
 }
 
 func (c *serviceConverter) convertPlacement(config types.Placement) *api.Placement {
 	placement := &api.Placement{MaxReplicasPerWorker: c.convertCount("deploy.placement.max_replicas_per_node", config.MaxReplicas)}
 	for _, expression := range config.Constraints {
-		// Every worker runs Linux.
-		if strings.EqualFold(strings.Join(strings.Fields(expression), ""), "node.platform.os==linux") {
+		if IsAlwaysSatisfied(expression) {
 			continue
 		}
 		_, err := spec.ParsePlacement(&api.Placement{Constraints: []string{expression}})
@@ -81,9 +92,10 @@ func (c *serviceConverter) convertUpdatePolicy(key string, config *types.UpdateC
 		c.failKey(key+".max_failure_ratio", "%v is not between 0 and 1", config.MaxFailureRatio)
 		ratio = 0
 	}
-	policy := &api.UpdatePolicy{
+	return &api.UpdatePolicy{
 		Parallelism:   convertOptional(key+".parallelism", config.Parallelism, c.convertCount),
 		DelayMs:       c.convertDuration(key+".delay", config.Delay),
+		MonitorMs:     new(c.convertDuration(key+".monitor", config.Monitor)),
 		StartFirst:    convertChoice(c, key+".order", config.Order, map[string]bool{"stop-first": false, "start-first": true}),
 		MaxFailurePpm: uint32(math.Round(ratio * 1e6)),
 		FailureAction: convertChoice(c, key+".failure_action", config.FailureAction, map[string]api.FailureAction{
@@ -92,11 +104,6 @@ func (c *serviceConverter) convertUpdatePolicy(key string, config *types.UpdateC
 			"rollback": api.FailureAction_FAILURE_ACTION_ROLLBACK,
 		}),
 	}
-	// As in Swarm, a monitor period of 0 selects the default.
-	if config.Monitor != 0 {
-		policy.MonitorMs = new(c.convertDuration(key+".monitor", config.Monitor))
-	}
-	return policy
 }
 
 func (c *serviceConverter) convertRestartPolicy(config *types.RestartPolicy) *api.RestartPolicy {

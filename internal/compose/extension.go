@@ -35,24 +35,26 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 		case "max_disruptions":
 			service.MaxDisruptions = c.parseCount(key, text)
 		case "progress_deadline":
-			var deadline types.Duration
-			c.checkError(key, deadline.DecodeMapstructure(text))
 			service.Update = cmp.Or(service.Update, &api.UpdatePolicy{})
-			service.Update.ProgressDeadlineMs = c.convertDuration(key, deadline)
+			service.Update.ProgressDeadlineMs = c.parseDuration(key, text)
+		case "stop_delay":
+			service.Task.StopDelayMs = new(c.parseDuration(key, text))
 		default:
-			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, max_disruptions or progress_deadline")
+			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, max_disruptions, progress_deadline or stop_delay")
 		}
 	}
-	switch {
-	case isHealthCheckDisabled(config.HealthCheck):
-	case probe.SizeVT() > 0:
+	if probe.SizeVT() > 0 && !isHealthCheckDisabled(config.HealthCheck) {
 		// A network probe replaces the test command, which stays in the file for other tools.
 		check := c.convertHealthTiming(config.HealthCheck)
 		check.HttpPort, check.HttpPath, check.TcpPort = probe.HttpPort, probe.HttpPath, probe.TcpPort
 		service.Task.HealthCheck = check
-	case config.HealthCheck != nil && service.Task.HealthCheck == nil:
-		c.notices.add("a healthcheck without a test has no effect, because the image's own test is not known", c.name)
 	}
+}
+
+func (c *serviceConverter) parseDuration(key, text string) uint32 {
+	var duration types.Duration
+	c.checkError(key, duration.DecodeMapstructure(text))
+	return c.convertDuration(key, duration)
 }
 
 func (c *serviceConverter) parseCount(key, text string) uint32 {

@@ -1,10 +1,14 @@
 package compose
 
 const (
-	// MaxFileBytes is the largest stack file.
+	// MaxFileBytes is the largest stack file or environment file.
 	MaxFileBytes = 2 << 20
+	// maxFiles is the largest number of stack files, included ones counted.
+	maxFiles = 256
 	// maxServices is the largest number of services, and of secrets, in a stack. A deploy is one command.
 	maxServices = 1024
+	// MaxPorts stops the expansion of port ranges. It equals the limit of a spec.
+	MaxPorts = 128
 	// maxNamedServices is how many services a notice names for one key.
 	maxNamedServices = 3
 )

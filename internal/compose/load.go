@@ -1,5 +1,6 @@
 // Package compose turns stack files in the Compose format into service specs and secrets, and compares them with
-// what a cluster runs. compose-go parses, interpolates, merges and validates the files.
+// what a cluster runs. compose-go parses, interpolates, merges and validates the files. Where its rules differ from
+// those of `docker stack deploy`, this package applies Docker's.
 package compose
 
 import (
@@ -16,9 +17,7 @@ import (
 	"sync"
 
 	"github.com/compose-spec/compose-go/v2/loader"
-	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/types"
-	"github.com/mattn/go-shellwords"
 	"github.com/sirupsen/logrus"
 
 	"github.com/quorate/quorate/api"
@@ -52,18 +51,33 @@ func Load(ctx context.Context, stackName string, files []File, environment []str
 	if err := spec.ValidateName("stack", stackName); err != nil {
 		return nil, err
 	}
-	if len(files) == 0 {
-		return nil, errors.New("no stack file is given")
+	stack, err := loadStack(ctx, stackName, files, types.NewMapping(environment))
+	return stack, attributeError(files, err)
+}
+
+// Merge returns the merged files as one YAML document.
+func Merge(ctx context.Context, files []File, environment []string, skipInterpolation bool) ([]byte, error) {
+	reader := &layerReader{stackName: "stack", notices: &noticeSet{}, skipInterpolation: skipInterpolation}
+	project, _, err := reader.loadProject(ctx, files, types.NewMapping(environment))
+	if err != nil {
+		return nil, attributeError(files, err)
+	}
+	project.Name = ""
+	return project.MarshalYAML()
+}
+
+// attributeError makes err, which may be nil, name the files at fault.
+func attributeError(files []File, err error) error {
+	if attributed, found := errors.AsType[*fileError](err); found {
+		return attributed
+	} else if err == nil || len(files) == 0 {
+		return err
 	}
 	var paths []string
 	for _, file := range files {
 		paths = append(paths, file.Path)
 	}
-	stack, err := loadStack(ctx, stackName, files, types.NewMapping(environment))
-	if err != nil {
-		return nil, formatError(paths, err)
-	}
-	return stack, nil
+	return formatError(paths, err)
 }
 
 // decodingErrorPattern matches how compose-go names the key of a value that it cannot decode.
@@ -85,8 +99,11 @@ func formatError(paths []string, err error) error {
 
 func loadStack(ctx context.Context, stackName string, files []File, environment types.Mapping) (*Stack, error) {
 	notices := &noticeSet{}
-	project, err := loadProject(ctx, stackName, files, environment, notices)
+	project, unenforced, err := (&layerReader{stackName: stackName, notices: notices}).loadProject(ctx, files, environment)
 	if err != nil {
+		return nil, err
+	}
+	if err := reportUnenforcedKeys(project, unenforced, notices); err != nil {
 		return nil, err
 	}
 	if count := len(project.Services); count == 0 || count > maxServices {
@@ -96,7 +113,6 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 		return nil, fmt.Errorf("secrets: the stack has %d secrets, limit %d", count, maxServices)
 	}
 	stack := &Stack{Name: stackName}
-	secretNames := map[string]string{}
 	for _, key := range slices.Sorted(maps.Keys(project.Secrets)) {
 		secret, err := loadSecret(stackName, key, project.Secrets[key], environment)
 		if err != nil {
@@ -105,12 +121,12 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 		if slices.ContainsFunc(stack.Secrets, func(other Secret) bool { return other.Name == secret.Name && (!other.External || !secret.External) }) {
 			return nil, fmt.Errorf("secrets.%s: another secret has the name %q", key, secret.Name)
 		}
-		stack.Secrets, secretNames[key] = append(stack.Secrets, secret), secret.Name
+		stack.Secrets = append(stack.Secrets, secret)
 	}
 	slices.SortFunc(stack.Secrets, func(left, right Secret) int { return cmp.Compare(left.Name, right.Name) })
 	for _, name := range slices.Sorted(maps.Keys(project.Services)) {
-		converter := &serviceConverter{name: name, secretNames: secretNames, notices: notices}
-		service, err := converter.convertService(stackName, project.Services[name])
+		converter := &serviceConverter{name: name, stackName: stackName, project: project, notices: notices}
+		service, err := converter.convertService(project.Services[name])
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +139,18 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	return stack, nil
 }
 
-func loadProject(ctx context.Context, stackName string, files []File, environment types.Mapping, notices *noticeSet) (project *types.Project, err error) {
+// setCommonOptions turns off the rules of single-host Compose, mostly about networks and volumes, that Swarm does not have.
+func setCommonOptions(options *loader.Options) {
+	options.SetProjectName("stack", true)
+	options.SkipNormalization, options.SkipConsistencyCheck, options.SkipDefaultValues = true, true, true
+	options.SkipResolveLabels, options.SkipResolveEnvironment = true, true
+}
+
+// loadProject returns the merged files, and their keys that are not in enforcedKeys.
+func (r *layerReader) loadProject(ctx context.Context, files []File, environment types.Mapping) (project *types.Project, unenforced []loader.UnsupportedAttribute, err error) {
+	if len(files) == 0 {
+		return nil, nil, errors.New("no stack file is given")
+	}
 	silenceLibraryLog()
 	// compose-go merges documents with unchecked type assertions before it validates them.
 	defer func() {
@@ -131,53 +158,27 @@ func loadProject(ctx context.Context, stackName string, files []File, environmen
 			err = fmt.Errorf("a value has the wrong type: %v", cause)
 		}
 	}()
-	details := types.ConfigDetails{Environment: environment}
+	var details types.ConfigDetails
 	if details.WorkingDir, err = filepath.Abs(filepath.Dir(files[0].Path)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, file := range files {
-		// Without content, even empty content, the library would open the path.
-		details.ConfigFiles = append(details.ConfigFiles, types.ConfigFile{Filename: file.Path, Content: append([]byte{}, file.Content...)})
+	if err := r.readFiles(ctx, files, details.WorkingDir, environment, nil); err != nil {
+		return nil, nil, err
 	}
-	var truncatedCommands []loader.UnsupportedAttribute
-	project, err = loader.LoadWithContext(ctx, details, func(options *loader.Options) {
-		options.UnsupportedAttributesCheck = &loader.UnsupportedAttributesCheck{
-			Supported: enforcedKeys,
-			Patterns: []loader.UnsupportedAttributePattern{
-				{Path: "services.*.command", Detect: hasShellOperator},
-				{Path: "services.*.entrypoint", Detect: hasShellOperator},
-			},
-			Report: func(attributes []loader.UnsupportedAttribute) {
-				for _, attribute := range attributes {
-					if attribute.Path.Matches("services.*.command") || attribute.Path.Matches("services.*.entrypoint") {
-						truncatedCommands = append(truncatedCommands, attribute)
-					} else {
-						notices.addUnenforcedKey(attribute.Path)
-					}
-				}
-			},
+	for _, layer := range r.layers {
+		services := getMapping(layer, "services")
+		for name := range services {
+			service := getMapping(services, name)
+			storeAsList(service, "environment")
+			storeAsList(service, "labels")
+			storeAsList(getMapping(service, "deploy"), "labels")
 		}
-		options.SetProjectName(loader.NormalizeProjectName(stackName), true)
-		// Both implement rules of single-host Compose, mostly about networks and volumes, that Swarm does not have.
-		options.SkipNormalization, options.SkipConsistencyCheck = true, true
-		options.SkipResolveLabels = true
-		options.Interpolate.Substitute = func(text string, lookup template.Mapping) (string, error) {
-			notices.addUnsetVariables(text, lookup)
-			return template.Substitute(text, lookup)
-		}
-	})
-	if err == nil && len(truncatedCommands) > 0 {
-		return nil, fmt.Errorf(`%s: %s has an unquoted ; & | < or >, and no shell runs it: quote the character, or write sh -c "..."`,
-			truncatedCommands[0].Path.String(), spec.Quote(fmt.Sprint(truncatedCommands[0].Value)))
+		details.ConfigFiles = append(details.ConfigFiles, types.ConfigFile{Config: layer})
 	}
-	return project, err
-}
-
-// hasShellOperator reports whether compose-go would silently drop the rest of a command string: its word splitter
-// stops at the first shell operator.
-func hasShellOperator(command any) bool {
-	text, _ := command.(string)
-	parser := shellwords.NewParser()
-	_, err := parser.Parse(text)
-	return err == nil && parser.Position >= 0
+	project, err = loader.LoadWithContext(ctx, details, setCommonOptions,
+		loader.WithSupportedAttributes(enforcedKeys, func(attributes []loader.UnsupportedAttribute) { unenforced = attributes }),
+		func(options *loader.Options) {
+			options.SkipInterpolation, options.SkipValidation, options.ResolvePaths = true, true, false
+		})
+	return project, unenforced, err
 }

@@ -42,6 +42,11 @@ func loadContents(t testing.TB, contents ...string) *Stack {
 	return stack
 }
 
+func attachDefaultNetwork(alias string) []*api.NetworkAttachment {
+	return []*api.NetworkAttachment{{Name: "shop_default", Aliases: []string{alias}}}
+}
+
+// expectServices expects the default network of a service whose text names none.
 func expectServices(t *testing.T, actual []*api.ServiceSpec, expectedTexts ...string) {
 	t.Helper()
 	if len(actual) != len(expectedTexts) {
@@ -51,6 +56,9 @@ func expectServices(t *testing.T, actual []*api.ServiceSpec, expectedTexts ...st
 		expected := &api.ServiceSpec{}
 		if err := prototext.Unmarshal([]byte(text), expected); err != nil {
 			t.Fatal(err)
+		}
+		if expected.Task.Networks == nil && !expected.Task.GetContainer().GetHostNetwork() {
+			expected.Task.Networks = attachDefaultNetwork(strings.TrimPrefix(expected.Name, "shop_"))
 		}
 		if !actual[index].EqualVT(expected) {
 			t.Errorf("service is\n%v\nexpected\n%v", actual[index], expected)
@@ -67,18 +75,21 @@ func TestLoadConvertsEverySupportedKey(t *testing.T) {
 			image: "postgres:17" command: ["postgres", "-c", "fsync=on"]
 			env: ["PASSED_THROUGH=yes", "POSTGRES_DB=shop", "POSTGRES_USER="]
 			health_check { tcp_port: 5432 interval_ms: 5000 }
+			container { mounts { source: "shop_data" target: "/var/lib/postgresql/data" } } networks { name: "shop_front" aliases: "db.primary" }
 		}`,
 		`name: "shop_web" stack: "shop" replicas: 3 labels { key: "tier" value: "front" }
 		task {
 			image: "registry.example/shop:1.2" command: ["/usr/bin/server", "--listen", ":8080", "--greeting", "$HOME café"]
 			env: ["EMPTY=", "MODE=production", "WORKERS=4"]
-			secrets { name: "shop_api_key" target: "api_key" } secrets { name: "tls" target: "server.pem" }
+			secrets { name: "shop_api_key" target: "api_key" } secrets { name: "tls" target: "server.pem" mode: 0400 }
 			health_check {
 				command: ["/bin/sh", "-c", "curl -f http://localhost:8080/health || exit 1"]
 				interval_ms: 10000 timeout_ms: 2000 retries: 5 start_period_ms: 60000
 			}
 			stop_grace_period_ms: 90000 cpu_millis: 100 memory_mib: 200
-			ports { target: 8080 published: 80 } ports { target: 9090 published: 9090 protocol: "udp" }
+			entrypoint_length: 1 container { memory_limit_bytes: 1073741824 }
+			networks { name: "shop_default" aliases: "web" } networks { name: "shop_front" aliases: "web" }
+			ports { target: 8080 ingress: 80 } ports { target: 9090 published: 9090 protocol: "udp" }
 		}
 		placement { constraints: ["node.role == worker", "node.labels.disk != hdd"] spread: "node.labels.rack" max_replicas_per_worker: 1 }
 		update { parallelism: 2 delay_ms: 1500 start_first: true monitor_ms: 30000 max_failure_ppm: 100000 failure_action: FAILURE_ACTION_ROLLBACK }
@@ -88,9 +99,6 @@ func TestLoadConvertsEverySupportedKey(t *testing.T) {
 		t.Errorf("secrets are %s", actual)
 	}
 	expectedNotices := []string{
-		"these keys are not enforced: deploy.resources.limits (web); networks (db.primary, web); secrets.mode (web); " +
-			"top-level networks; top-level volumes; volumes (db.primary)",
-		"there is no routing mesh, so each replica reserves its published ports on its own worker: web",
 		"unset variables were replaced by the empty string: DB_USER",
 	}
 	if !slices.Equal(stack.Notices, expectedNotices) {
@@ -136,7 +144,7 @@ func TestEnvironmentFileFromWindows(t *testing.T) {
 		t.Fatal(err)
 	}
 	stack := loadContents(t, "services: {web: {image: nginx, env_file: ["+path+"]}}")
-	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" env: ["A=1", "B=two words"] }`)
+	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" env: ["A=1", "B=\"two words\""] }`)
 }
 
 func TestQuotedOperatorsAndNoBreakSpacesStayInTheCommand(t *testing.T) {
@@ -152,7 +160,7 @@ func TestLaterFileOverridesEarlierOne(t *testing.T) {
 		"services: {web: {image: nginx, environment: [A=1, B=2], healthcheck: {test: [CMD, probe]}}, debug: {image: sh, profiles: [debug]}}",
 		"services: {web: {environment: {B: 3}, deploy: {replicas: 0}, healthcheck: {disable: true}}}",
 	)
-	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" replicas: 0 task { image: "nginx" env: ["A=1", "B=3"] }`)
+	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" replicas: 0 task { image: "nginx" env: ["A=1", "B=3"] health_check { disabled: true } }`)
 	if !slices.Equal(stack.Notices, []string{"services with profiles are not deployed: debug"}) {
 		t.Errorf("notices are %q", stack.Notices)
 	}
@@ -168,8 +176,20 @@ func TestErrorNamesFileKeyAndCause(t *testing.T) {
 		{"services: {web: {build: .}}", "services.web.image", "builds no images"},
 		{"services: {web: {image: a}, web: {image: b}}", "web", "already defined"},
 		{"services: {web: {image: '${IMAGE:?set it}'}}", "services.web.image", "set it"},
-		{inService("command: migrate && serve"), "services.web.command", "sh -c"},
-		{inService("entrypoint: serve > log"), "services.web.entrypoint", "sh -c"},
+		{inService(`command: echo "a`), "services.web.command", "quote is not closed"},
+		{inService("stop_signal: SIGTREM"), "services.web.stop_signal", "SIGTREM"},
+		{inService("security_opt: ['seccomp:strict.json']"), "services.web.security_opt", "cannot be enforced"},
+		{inService("network_mode: none"), "services.web.network_mode", "cannot be enforced"},
+		{inService("cpuset: '0'"), "services.web.cpuset", "cannot be enforced"},
+		{inService("runtime: runsc"), "services.web.runtime", "cannot be enforced"},
+		{inService("blkio_config: {weight: 10}"), "services.web.blkio_config", "cannot be enforced"},
+		{inService("ports: ['127.0.0.1:80:80']"), "services.web.ports.host_ip", "cannot be enforced"},
+		{inService("volumes: [{type: volume, target: /a, volume: {subpath: b}}]"), "services.web.volumes.volume.subpath", "cannot be enforced"},
+		{inService("") + "\nnetworks: {default: {driver_opts: {encrypted: ''}}}", "services.web.networks", "not encrypted"},
+		{inService("") + "\nconfigs: {a: {file: a, template_driver: golang}}", "configs.a.template_driver", "another content"},
+		{inService("configs: [a]") + "\nconfigs: {a: {external: true}}", "services.web.configs", "external"},
+		{inService("networks: [absent]"), "services.web.networks", "not declared"},
+		{inService("volumes: ['absent:/a']"), "services.web.volumes", "not declared"},
 		{inService("imgae: x"), "services.web", "imgae"},
 		{inService("deploy: {placement: {constraints: [node.role == manager]}}"), "services.web.deploy.placement.constraints", "label a worker"},
 		{inService("deploy: {placement: {constraints: [disk=ssd]}}"), "services.web.deploy.placement.constraints", "ATTRIBUTE==VALUE"},
@@ -177,17 +197,17 @@ func TestErrorNamesFileKeyAndCause(t *testing.T) {
 		{inService("deploy: {replicas: -1}"), "services.web.deploy.replicas", "-1 is negative"},
 		{inService("deploy: {replicas: 4294967297}"), "services.web.deploy.replicas", "too large"},
 		{inService("deploy: {mode: global, replicas: 2}"), "services.web.deploy.replicas", "global"},
-		{inService("deploy: {mode: replicated-job}"), "services.web.deploy.mode", "global, replicated"},
+		{inService("deploy: {mode: job}"), "services.web.deploy.mode", "global, global-job, replicated"},
 		{inService("deploy: {update_config: {max_failure_ratio: 30}}"), "services.web.deploy.update_config.max_failure_ratio", "between 0 and 1"},
 		{inService("deploy: {update_config: {delay: soon}}"), "services.web.deploy.update_config.delay", "soon"},
 		{inService("deploy: {restart_policy: {condition: always}}"), "services.web.deploy.restart_policy.condition", "any, none, on-failure"},
 		{inService("deploy: {resources: {reservations: {memory: lots}}}"), "services.web.deploy.resources.reservations.memory", "lots"},
 		{inService("stop_grace_period: 2000h"), "services.web.stop_grace_period", "too large"},
 		{inService("healthcheck: {test: [curl, localhost]}"), "services.web.healthcheck.test", "CMD-SHELL"},
-		{inService("ports: ['8000-8010:80']"), "services.web.ports", "8000-8010"},
+		{inService("ports: ['8000-9010:80']"), "services.web.ports", "8000-9010"},
 		{inService("ports: ['80:80', '80:81']"), "services.web", "published twice"},
 		{inService("secrets: [absent]"), "services.web.secrets", "not declared"},
-		{inService("env_file: absent.env"), "absent.env", "not found"},
+		{inService("env_file: absent.env"), "absent.env", "no such file"},
 		{inService("x-quorate: {health_port: 80}"), "services.web.x-quorate.health_port", "unknown key"},
 		{inService("") + "\nsecrets: {key: {file: absent.txt}}", "secrets.key", "no such file"},
 		{inService("") + "\nsecrets: {key: {environment: UNSET}}", "secrets.key", "UNSET is unset"},

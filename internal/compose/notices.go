@@ -7,29 +7,10 @@ import (
 	"strings"
 
 	"github.com/compose-spec/compose-go/v2/template"
-	"github.com/compose-spec/compose-go/v2/tree"
 )
 
-// enforcedKeys lists every key that has an effect. All others are reported, also those that the Compose
-// specification gains later.
-var enforcedKeys = slices.Concat(
-	expandKeys("", "name version"),
-	expandKeys("secrets.*.", "name file environment external labels labels.* labels.[]"),
-	expandKeys("services.*.", "image command entrypoint environment environment.* environment.[] "+
-		"env_file.[].* working_dir stop_grace_period stop_signal scale profiles.[] secrets.[].source secrets.[].target "+
-		"ports.[].target ports.[].published ports.[].protocol ports.[].mode"),
-	expandKeys("services.*.healthcheck.", "test test.[] interval timeout retries start_period disable"),
-	expandKeys("services.*.deploy.", "mode replicas labels labels.* labels.[] update_config.* rollback_config.* restart_policy.* "+
-		"placement.constraints.[] placement.preferences.[].spread placement.max_replicas_per_node "+
-		"resources.reservations.cpus resources.reservations.memory"),
-)
-
-func expandKeys(prefix, keys string) (paths []tree.Path) {
-	for key := range strings.FieldsSeq(keys) {
-		paths = append(paths, tree.Path(prefix+key))
-	}
-	return paths
-}
+// UnsetEntryNotice precedes the names of variables that should take their values from the caller, which has none.
+const UnsetEntryNotice = "environment entries without a value were omitted, because the variables are unset"
 
 // noticeSet collects notices, each with the services or other names that it concerns.
 type noticeSet struct {
@@ -47,15 +28,9 @@ func addName(namesByKey *map[string][]string, key string, names ...string) {
 
 func (n *noticeSet) add(text, name string) { addName(&n.namesByText, text, name) }
 
-func (n *noticeSet) addUnenforcedKey(path tree.Path) {
-	// Path.String restores the dots within one part, such as a service's name.
-	parts := path.Parts()
-	if len(parts) < 3 || parts[0] != "services" {
-		addName(&n.servicesByKey, "top-level "+path.String())
-		return
-	}
-	key := strings.ReplaceAll(tree.NewPath(parts[2:]...).String(), "."+tree.PathMatchList, "")
-	addName(&n.servicesByKey, key, tree.Path(parts[1]).String())
+// addServiceKey notes that key has no effect in services.
+func (n *noticeSet) addServiceKey(key string, services ...string) {
+	addName(&n.servicesByKey, key, services...)
 }
 
 // addUnsetVariables notes the variables of text that are unset and have no default.

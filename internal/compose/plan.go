@@ -2,6 +2,7 @@ package compose
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -102,6 +103,9 @@ func (p *Plan) addService(desired, existing *api.ServiceSpec, newestVersions map
 	if predicted.Replicas == nil && existing != nil && !predicted.Global {
 		predicted.Replicas = existing.Replicas
 	}
+	if predicted.Task.Runtime == nil && existing.GetTask().IsContainer() {
+		predicted.Task.Runtime = existing.Task.Runtime
+	}
 	for _, reference := range predicted.Task.Secrets {
 		reference.Version = newestVersions[reference.Name]
 	}
@@ -168,6 +172,8 @@ func flattenMessage(values map[string]string, prefix string, message protoreflec
 			values[path] = strings.ToLower(string(field.Enum().Values().ByNumber(value.Enum()).Name()))
 		case field.Kind() == protoreflect.StringKind:
 			values[path] = strconv.Quote(value.String())
+		case field.Kind() == protoreflect.BytesKind:
+			values[path] = fmt.Sprintf("%d bytes, SHA-256 %x", len(value.Bytes()), sha256.Sum256(value.Bytes()))
 		default:
 			values[path] = value.String()
 		}

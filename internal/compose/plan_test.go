@@ -46,7 +46,7 @@ func TestRedeployLeavesTheReplicaCountAndTheForceCounter(t *testing.T) {
 	current := []*api.ServiceInfo{
 		{Spec: &api.ServiceSpec{Name: "other", Task: &api.TaskSpec{Image: "nginx"}}},
 		{Spec: &api.ServiceSpec{Name: "shop_old", Stack: "shop", Task: &api.TaskSpec{Image: "nginx"}}},
-		{Spec: &api.ServiceSpec{Name: "shop_web", Stack: "shop", Replicas: new(uint32(7)), Task: &api.TaskSpec{Image: "nginx", Env: []string{"A=1"}, ForceUpdate: 2}}},
+		{Spec: &api.ServiceSpec{Name: "shop_web", Stack: "shop", Replicas: new(uint32(7)), Task: &api.TaskSpec{Image: "nginx", Env: []string{"A=1"}, ForceUpdate: 2, Networks: attachDefaultNetwork("web")}}},
 	}
 	plan, err := loadContents(t, "services: {web: {image: nginx, environment: [A=1]}}").PlanDeploy(current, nil, Sealer{}, false)
 	expectChanges(t, plan, err, "[{service shop_old keep []} {service shop_web unchanged []}]")

@@ -3,8 +3,6 @@ package compose
 import (
 	"cmp"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/compose-spec/compose-go/v2/types"
 
@@ -23,13 +21,12 @@ type Secret struct {
 }
 
 func loadSecret(stackName, key string, config types.SecretConfig, environment types.Mapping) (Secret, error) {
-	if config.External {
-		name := cmp.Or(config.Name, key)
-		return Secret{Name: name, External: true}, spec.ValidateName("secret", name)
+	secret := Secret{Name: getObjectName(stackName, key, config.Name, config.External), External: bool(config.External)}
+	if secret.External {
+		return secret, spec.ValidateName("secret", secret.Name)
 	}
-	secret := Secret{Name: cmp.Or(config.Name, stackName+"_"+key)}
 	var labelsErr, valueErr error
-	secret.Labels, labelsErr = convertLabels(config.Labels)
+	secret.Labels, labelsErr = ConvertLabels(config.Labels)
 	secret.Value, valueErr = readSecretValue(config, environment)
 	return secret, cmp.Or(spec.ValidateName("secret", secret.Name), labelsErr, valueErr)
 }
@@ -38,12 +35,8 @@ func readSecretValue(config types.SecretConfig, environment types.Mapping) ([]by
 	source, value := "environment variable "+config.Environment, []byte(environment[config.Environment])
 	switch {
 	case config.File != "":
-		file, err := os.Open(config.File)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		if value, err = io.ReadAll(io.LimitReader(file, api.MaxSecretBytes+1)); err != nil {
+		var err error
+		if value, err = readFile(config.File, api.MaxSecretBytes); err != nil {
 			return nil, err
 		}
 		source = "file " + config.File
@@ -61,7 +54,8 @@ func readSecretValue(config types.SecretConfig, environment types.Mapping) ([]by
 	return value, nil
 }
 
-func convertLabels(labels types.Labels) ([]*api.Label, error) {
+// ConvertLabels validates labels, and returns them sorted by key.
+func ConvertLabels(labels map[string]string) ([]*api.Label, error) {
 	var converted []*api.Label
 	for key, value := range labels {
 		converted = append(converted, &api.Label{Key: key, Value: value})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,18 +14,15 @@ import (
 	"github.com/quorate/quorate/internal/state/fleet/spec"
 )
 
-// swarmSecretsDirectory is where Swarm mounts a secret whose target is a bare name.
-const swarmSecretsDirectory = "/run/secrets/"
-
-func (c *serviceConverter) convertService(stackName string, config types.ServiceConfig) (*api.ServiceSpec, error) {
+func (c *serviceConverter) convertService(config types.ServiceConfig) (*api.ServiceSpec, error) {
 	if config.Image == "" {
 		c.failKey("image", "the key is missing or empty, and a stack deploy builds no images")
 	}
 	service := &api.ServiceSpec{
-		Name: stackName + "_" + c.name, Stack: stackName,
+		Name: c.stackName + "_" + c.name, Stack: c.stackName,
 		Task: &api.TaskSpec{
 			Image:             config.Image,
-			Command:           slices.Concat(config.Entrypoint, config.Command),
+			Container:         c.convertContainer(config),
 			Env:               c.convertEnvironment(config.Environment),
 			WorkingDirectory:  config.WorkingDir,
 			Secrets:           c.convertSecrets(config.Secrets),
@@ -36,11 +32,18 @@ func (c *serviceConverter) convertService(stackName string, config types.Service
 			Ports:             c.convertPorts(config.Ports),
 		},
 	}
+	SetCommand(service.Task, config.Entrypoint, config.Command)
+	c.applyNetworks(service.Task, config.Networks)
 	if strings.ContainsAny(strings.Join(slices.Concat(service.Task.Command, service.Task.Env), ""), "\u00a0\r") {
 		c.notices.add("the command or the environment has a no-break space or a carriage return, which separates nothing and was kept", c.name)
 	}
 	c.applyDeploy(service, config)
 	c.applyExtension(service, config)
+	notices, err := ApplySwarmRules(service, nil)
+	c.checkError("stop_signal", err)
+	for _, notice := range notices {
+		c.notices.add(notice, c.name)
+	}
 	if c.err != nil {
 		return nil, c.err
 	}
@@ -56,45 +59,39 @@ func (c *serviceConverter) convertEnvironment(environment types.MappingWithEqual
 		if value := environment[key]; value != nil {
 			entries = append(entries, key+"="+*value)
 		} else {
-			c.notices.add("environment entries without a value were omitted, because the variables are unset", key)
+			c.notices.add(UnsetEntryNotice, key)
 		}
 	}
 	return entries
-}
-
-func (c *serviceConverter) convertSecrets(configs []types.ServiceSecretConfig) (references []*api.SecretReference) {
-	for _, config := range configs {
-		name, found := c.secretNames[config.Source]
-		if !found {
-			c.failKey("secrets", "%s is not declared under the top-level key secrets", spec.Quote(config.Source))
-		}
-		target := strings.TrimPrefix(cmp.Or(config.Target, config.Source), swarmSecretsDirectory)
-		if strings.Contains(target, "/") {
-			c.notices.add("secret targets were reduced to their file names, because a task gets all its secrets in one directory", c.name)
-		}
-		references = append(references, &api.SecretReference{Name: name, Target: path.Base(target)})
-	}
-	return references
 }
 
 func (c *serviceConverter) convertPorts(configs []types.ServicePortConfig) (ports []*api.Port) {
 	for _, config := range configs {
 		published, err := strconv.ParseUint(cmp.Or(config.Published, "0"), 10, 16)
 		if err != nil {
-			c.failKey("ports", "published port %s of target %d is not one number up to 65535", spec.Quote(config.Published), config.Target)
+			c.failKey("ports", "published port %s of target %d is not a number up to 65535, or a range that keeps the service within %d ports",
+				spec.Quote(config.Published), config.Target, MaxPorts)
 		}
 		isHostMode := convertChoice(c, "ports.mode", config.Mode, map[string]bool{"host": true, "ingress": false})
-		if published != 0 && !isHostMode {
-			c.notices.add("there is no routing mesh, so each replica reserves its published ports on its own worker", c.name)
-		}
 		protocol := convertChoice(c, "ports.protocol", config.Protocol, map[string]string{"tcp": "", "udp": "udp"})
-		port := &api.Port{Target: config.Target, Published: uint32(published), Protocol: protocol}
-		// Entries that differ only in host_ip, such as one for IPv4 and one for IPv6, are one reservation.
-		if !slices.ContainsFunc(ports, port.EqualVT) {
+		// Entries that differ only in host_ip, such as one for IPv4 and one for IPv6, are one port.
+		if port := NewPort(config.Target, uint32(published), protocol, isHostMode); !slices.ContainsFunc(ports, port.EqualVT) {
 			ports = append(ports, port)
+		}
+		if len(ports) > MaxPorts {
+			c.failKey("ports", "the service has more than %d ports", MaxPorts)
+			break
 		}
 	}
 	return ports
+}
+
+// NewPort returns a port in one of Swarm's two modes. published may be 0.
+func NewPort(target, published uint32, protocol string, isHostMode bool) *api.Port {
+	if isHostMode {
+		return &api.Port{Target: target, Published: published, Protocol: protocol}
+	}
+	return &api.Port{Target: target, Ingress: published, Protocol: protocol}
 }
 
 // convertHealthTiming returns a health check without a probe.
@@ -103,10 +100,11 @@ func (c *serviceConverter) convertHealthTiming(config *types.HealthCheckConfig) 
 		return &api.HealthCheck{}
 	}
 	return &api.HealthCheck{
-		IntervalMs:    convertOrZero("healthcheck.interval", config.Interval, c.convertDuration),
-		TimeoutMs:     convertOrZero("healthcheck.timeout", config.Timeout, c.convertDuration),
-		StartPeriodMs: convertOrZero("healthcheck.start_period", config.StartPeriod, c.convertDuration),
-		Retries:       convertOrZero("healthcheck.retries", config.Retries, c.convertCount),
+		IntervalMs:      convertOrZero("healthcheck.interval", config.Interval, c.convertDuration),
+		TimeoutMs:       convertOrZero("healthcheck.timeout", config.Timeout, c.convertDuration),
+		StartPeriodMs:   convertOrZero("healthcheck.start_period", config.StartPeriod, c.convertDuration),
+		StartIntervalMs: convertOrZero("healthcheck.start_interval", config.StartInterval, c.convertDuration),
+		Retries:         convertOrZero("healthcheck.retries", config.Retries, c.convertCount),
 	}
 }
 
@@ -114,12 +112,17 @@ func isHealthCheckDisabled(config *types.HealthCheckConfig) bool {
 	return config != nil && (config.Disable || len(config.Test) > 0 && strings.EqualFold(config.Test[0], "NONE"))
 }
 
-// convertHealthCheck returns nil unless the file gives a test command.
 func (c *serviceConverter) convertHealthCheck(config *types.HealthCheckConfig) *api.HealthCheck {
-	if config == nil || len(config.Test) == 0 || isHealthCheckDisabled(config) {
+	if config == nil {
 		return nil
 	}
+	if isHealthCheckDisabled(config) {
+		return &api.HealthCheck{Disabled: true}
+	}
 	check := c.convertHealthTiming(config)
+	if len(config.Test) == 0 {
+		return check
+	}
 	switch kind, arguments := strings.ToUpper(config.Test[0]), config.Test[1:]; {
 	case kind == "CMD" && len(arguments) > 0:
 		check.Command = arguments

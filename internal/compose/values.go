@@ -15,11 +15,10 @@ import (
 
 // serviceConverter converts one service. After an error it goes on with zero values, and keeps the first error.
 type serviceConverter struct {
-	name string
-	// secretNames maps the keys of the top-level secrets to their names in the cluster.
-	secretNames map[string]string
-	notices     *noticeSet
-	err         error
+	name, stackName string
+	project         *types.Project
+	notices         *noticeSet
+	err             error
 }
 
 func (c *serviceConverter) checkError(key string, err error) {
@@ -30,6 +29,23 @@ func (c *serviceConverter) checkError(key string, err error) {
 
 func (c *serviceConverter) failKey(key, format string, arguments ...any) {
 	c.checkError(key, fmt.Errorf(format, arguments...))
+}
+
+func (c *serviceConverter) failUndeclared(key, name string) {
+	c.failKey(key, "%s is not declared under the top-level key %s", spec.Quote(name), key)
+}
+
+func (c *serviceConverter) failRestriction(key, value string) {
+	c.checkError(key, newRestrictionError(value))
+}
+
+// convertCPUs returns thousandths of a CPU. In a float32, 0.1 is slightly more than 100 of them and must not be rounded up.
+func (c *serviceConverter) convertCPUs(key string, cpus float32) uint32 {
+	millis := float64(cpus) * 1000
+	if millis >= 1 {
+		millis = math.Round(millis)
+	}
+	return c.convertNumber(key, millis, cpus)
 }
 
 // convertNumber rounds value, which is written as text in the file, up to an integer.

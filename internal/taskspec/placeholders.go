@@ -72,6 +72,15 @@ func ListTemplates(spec *api.TaskSpec) (fields []*string) {
 	for index := range spec.Env {
 		addField(&spec.Env[index])
 	}
+	if container := spec.Container; container != nil {
+		addField(&container.Hostname)
+		for _, mount := range container.Mounts {
+			// Other sources need a grant, which names them literally.
+			if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && !mount.External {
+				addField(&mount.Source)
+			}
+		}
+	}
 	return fields
 }
 

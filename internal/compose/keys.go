@@ -1,0 +1,85 @@
+package compose
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/compose-spec/compose-go/v2/loader"
+	"github.com/compose-spec/compose-go/v2/tree"
+	"github.com/compose-spec/compose-go/v2/types"
+
+	"github.com/quorate/quorate/internal/state/fleet/spec"
+)
+
+// enforcedKeys lists every key that has an effect. All others are reported, also those that the Compose
+// specification gains later.
+var enforcedKeys = slices.Concat(
+	expandKeys("", "name version"),
+	expandKeys("secrets.*.", "name file environment external labels labels.* labels.[]"),
+	expandKeys("configs.*.", "name file environment content external"),
+	expandKeys("volumes.*.", "name external driver driver_opts.*"),
+	expandKeys("networks.*.", "name external internal"),
+	expandKeys("services.*.", "image command.[] entrypoint.[] environment.[] working_dir stop_grace_period stop_signal scale restart profiles.[] "+
+		"ports.[].target ports.[].published ports.[].protocol ports.[].mode secrets.[].* configs.[].* networks.*.aliases.[] "+
+		"user group_add.[] hostname labels.[] sysctls.* sysctls.[] read_only init tty stdin_open cap_add.[] cap_drop.[] security_opt.[] "+
+		"extra_hosts.* extra_hosts.[] dns.[] dns_search dns_search.[] dns_opt.[] shm_size privileged network_mode pid ipc tmpfs tmpfs.[] "+
+		"ulimits.*.* cpus mem_limit mem_reservation pids_limit"),
+	expandKeys("services.*.volumes.[].", "type source target read_only consistency volume.nocopy bind.propagation bind.create_host_path tmpfs.*"),
+	expandKeys("services.*.healthcheck.", "test test.[] interval timeout retries start_period start_interval disable"),
+	expandKeys("services.*.deploy.", "mode replicas labels.[] update_config.* rollback_config.* restart_policy.* "+
+		"placement.constraints.[] placement.preferences.[].spread placement.max_replicas_per_node "+
+		"resources.reservations.cpus resources.reservations.memory resources.limits.cpus resources.limits.memory resources.limits.pids"),
+)
+
+// restrictingKeys lists the keys that are not enforced, and without which a container could do or see more than its
+// file allows.
+var restrictingKeys = expandKeys("services.*.", "blkio_config cgroup cgroup_parent cpu_count cpu_percent cpu_period cpu_quota "+
+	"cpu_rt_period cpu_rt_runtime cpu_shares cpuset isolation mem_swappiness memswap_limit runtime storage_opt umask userns_mode "+
+	"ports.[].host_ip volumes.[].volume.subpath volumes.[].bind.recursive")
+
+// unrestrictedValues are the values of restrictingKeys that restrict nothing.
+var unrestrictedValues = []string{"", "<nil>", "-1", "default", "host", "runc", "0.0.0.0", "::", "enabled", "writable"}
+
+// contentKeys lists the keys that are not enforced, and without which a file would have another content.
+var contentKeys = expandKeys("", "secrets.*.driver secrets.*.template_driver configs.*.template_driver")
+
+func expandKeys(prefix, keys string) (paths []tree.Path) {
+	for key := range strings.FieldsSeq(keys) {
+		paths = append(paths, tree.Path(prefix+key))
+	}
+	return paths
+}
+
+func newRestrictionError(value string) error {
+	return fmt.Errorf("%s restricts the container and cannot be enforced: remove it to deploy without the restriction", spec.Quote(value))
+}
+
+// formatKey returns path as messages name it. Path.String restores the dots within one part, such as a service's name.
+func formatKey(parts []string) string {
+	return strings.ReplaceAll(tree.NewPath(parts...).String(), "."+tree.PathMatchList, "")
+}
+
+// reportUnenforcedKeys adds a notice for each of attributes, or returns an error if one must not be ignored.
+func reportUnenforcedKeys(project *types.Project, attributes []loader.UnsupportedAttribute, notices *noticeSet) error {
+	for _, attribute := range attributes {
+		parts, value := attribute.Path.Parts(), fmt.Sprint(attribute.Value)
+		var service string
+		if len(parts) > 2 && parts[0] == "services" {
+			service = formatKey(parts[1:2])
+		}
+		_, isDisabled := project.DisabledServices[service]
+		switch {
+		case isDisabled, attribute.Path.Matches("networks.*.driver") && value == "overlay":
+		case slices.ContainsFunc(restrictingKeys, attribute.Path.Matches) && !slices.Contains(unrestrictedValues, value):
+			return fmt.Errorf("%s: %w", formatKey(parts), newRestrictionError(value))
+		case slices.ContainsFunc(contentKeys, attribute.Path.Matches):
+			return fmt.Errorf("%s: drivers are not supported, so the file would have another content than in Swarm", formatKey(parts))
+		case service != "":
+			notices.addServiceKey(formatKey(parts[2:]), service)
+		default:
+			notices.addServiceKey("top-level " + formatKey(parts))
+		}
+	}
+	return nil
+}

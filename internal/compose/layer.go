@@ -1,0 +1,258 @@
+package compose
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/compose-spec/compose-go/v2/dotenv"
+	"github.com/compose-spec/compose-go/v2/loader"
+	"github.com/compose-spec/compose-go/v2/template"
+	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/docker/go-connections/nat"
+)
+
+// mapping is a YAML mapping.
+type mapping = map[string]any
+
+func getMapping(parent mapping, key string) mapping {
+	child, _ := parent[key].(mapping)
+	return child
+}
+
+// layerReader reads stack files into layers. A layer is one file after interpolation, with its paths, commands and
+// environment resolved. As in `docker stack deploy`, that happens before files are merged.
+type layerReader struct {
+	stackName         string
+	skipInterpolation bool
+	notices           *noticeSet
+	// layers is in merge order. A layer no longer has the values that a later one replaces.
+	layers    []mapping
+	fileCount int
+}
+
+// fileError is an error that is attributed to one stack file.
+type fileError struct {
+	path string
+	err  error
+}
+
+func (e *fileError) Error() string { return formatError([]string{e.path}, e.err).Error() }
+
+// readFiles appends the layers of files. Relative paths in all of them start at directory. includers holds the paths of
+// the files that include them.
+func (r *layerReader) readFiles(ctx context.Context, files []File, directory string, environment types.Mapping, includers []string) error {
+	for _, file := range files {
+		if r.fileCount++; r.fileCount > maxFiles {
+			return fmt.Errorf("the stack has more than %d files", maxFiles)
+		}
+		err := r.readLayer(ctx, file, directory, environment, includers)
+		if _, isAttributed := errors.AsType[*fileError](err); isAttributed {
+			return err
+		} else if err != nil {
+			return &fileError{file.Path, err}
+		}
+	}
+	return nil
+}
+
+func (r *layerReader) readLayer(ctx context.Context, file File, directory string, environment types.Mapping, includers []string) error {
+	resetPaths, err := findResetPaths(file.Content)
+	if err != nil {
+		return err
+	}
+	layer, err := loader.LoadModelWithContext(ctx, types.ConfigDetails{
+		WorkingDir: directory, Environment: environment.Clone(),
+		// The first entry makes the library accept a file that has only a version.
+		ConfigFiles: []types.ConfigFile{{Filename: file.Path, Config: mapping{"services": mapping{}}}, {Filename: file.Path, Content: file.Content}},
+	}, setCommonOptions, func(options *loader.Options) {
+		// The library's include would read .env.
+		options.SkipInclude, options.SkipInterpolation = true, r.skipInterpolation
+		options.SetProjectName(loader.NormalizeProjectName(r.stackName), true)
+		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
+			r.notices.addUnsetVariables(text, lookUp)
+			return template.Substitute(text, lookUp)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	var includes []types.IncludeConfig
+	if err := loader.Transform(layer["include"], &includes); err != nil {
+		return fmt.Errorf("include: %w", err)
+	}
+	delete(layer, "include")
+	for _, include := range includes {
+		if err := r.readInclude(ctx, include, directory, environment, append(slices.Clip(includers), file.Path)); err != nil {
+			return fmt.Errorf("include: %w", err)
+		}
+	}
+	services := getMapping(layer, "services")
+	for _, name := range slices.Sorted(maps.Keys(services)) {
+		service := getMapping(services, name)
+		expandPortRanges(service)
+		if err := cmp.Or(r.splitCommands(name, service), r.resolveEnvironment(service, environment)); err != nil {
+			return fmt.Errorf("services.%s.%w", name, err)
+		}
+	}
+	for _, earlier := range r.layers {
+		removeReplacedValues(earlier, layer, resetPaths)
+	}
+	r.layers = append(r.layers, layer)
+	return nil
+}
+
+func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConfig, directory string, environment types.Mapping, includers []string) error {
+	resolvePath := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(directory, path)
+	}
+	if len(include.Path) == 0 {
+		return errors.New("an entry has no path")
+	}
+	var files []File
+	for _, path := range include.Path {
+		if path = resolvePath(path); slices.Contains(includers, path) {
+			return fmt.Errorf("%s includes itself", path)
+		}
+		content, err := readFile(path, MaxFileBytes)
+		if err != nil {
+			return err
+		}
+		files = append(files, File{Path: path, Content: content})
+	}
+	for index, path := range include.EnvFile {
+		include.EnvFile[index] = resolvePath(path)
+	}
+	defaults, err := dotenv.GetEnvFromFile(environment, include.EnvFile)
+	if err != nil {
+		return err
+	}
+	return r.readFiles(ctx, files, resolvePath(cmp.Or(include.ProjectDirectory, filepath.Dir(files[0].Path))), environment.Clone().Merge(defaults), includers)
+}
+
+// expandPortRanges publishes a target on every port of its range, as Swarm does. It leaves a range that is too long.
+func expandPortRanges(service mapping) {
+	ports, _ := service["ports"].([]any)
+	var expanded []any
+	for _, entry := range ports {
+		port := entry.(mapping)
+		first, last, err := nat.ParsePortRange(fmt.Sprint(port["published"]))
+		if err != nil || len(expanded)+int(last-first) >= MaxPorts {
+			expanded = append(expanded, port)
+			continue
+		}
+		for published := first; published <= last; published++ {
+			port["published"] = fmt.Sprint(published)
+			expanded = append(expanded, maps.Clone(port))
+		}
+	}
+	if expanded != nil {
+		service["ports"] = expanded
+	}
+}
+
+// splitCommands replaces command strings by lists, because the library would split them by other rules than Docker's.
+func (r *layerReader) splitCommands(name string, service mapping) error {
+	for _, key := range []string{"entrypoint", "command"} {
+		text, isString := service[key].(string)
+		if !isString {
+			continue
+		}
+		words, notice, err := SplitCommand(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", key, err)
+		}
+		if notice != "" {
+			r.notices.add(notice, name)
+		}
+		list := make([]any, len(words))
+		for index, word := range words {
+			list[index] = word
+		}
+		service[key] = list
+	}
+	return nil
+}
+
+// resolveEnvironment folds env_file into environment, which becomes a mapping.
+func (r *layerReader) resolveEnvironment(service mapping, environment types.Mapping) error {
+	var files []types.EnvFile
+	if err := loader.Transform(service["env_file"], &files); err != nil {
+		return fmt.Errorf("env_file: %w", err)
+	}
+	variables := mapping{}
+	for index, file := range files {
+		entries, err := ReadEnvironmentFile(file.Path, func(key string) (string, bool) {
+			value, found := environment[key]
+			if !found {
+				r.notices.add(UnsetEntryNotice, key)
+			}
+			return value, found
+		})
+		_, statesRequired := service["env_file"].([]any)[index].(mapping)["required"]
+		if isOptional := statesRequired && !bool(file.Required); err != nil && (!isOptional || !errors.Is(err, fs.ErrNotExist)) {
+			return fmt.Errorf("env_file: %w", err)
+		}
+		for _, entry := range entries {
+			key, value, _ := strings.Cut(entry, "=")
+			if len(value) > 1 && strings.ContainsAny(value[:1], `"'`) && value[0] == value[len(value)-1] {
+				r.notices.add("quotes in an env_file are part of the value, as in Docker", key)
+			}
+			variables[key] = value
+		}
+	}
+	maps.Copy(variables, convertToMapping(service["environment"]))
+	for key, value := range variables {
+		if callerValue, found := environment[key]; found && value == nil {
+			variables[key] = callerValue
+		} else if value == "" && callerValue != "" {
+			r.notices.add("empty environment values stay empty, where Docker would use the caller's (write KEY without = for that)", key)
+		}
+	}
+	delete(service, "env_file")
+	if delete(service, "environment"); len(variables) > 0 {
+		service["environment"] = variables
+	}
+	return nil
+}
+
+// convertToMapping accepts a mapping, or a list of KEY=VALUE and KEY entries. The value of KEY is nil.
+func convertToMapping(value any) mapping {
+	if converted, isMapping := value.(mapping); isMapping {
+		return converted
+	}
+	converted := mapping{}
+	entries, _ := value.([]any)
+	for _, entry := range entries {
+		key, text, hasValue := strings.Cut(fmt.Sprint(entry), "=")
+		if converted[key] = nil; hasValue {
+			converted[key] = text
+		}
+	}
+	return converted
+}
+
+// storeAsList converts the mapping parent[key] to a list of KEY=VALUE and KEY entries. In a mapping, the library would
+// take a KEY that starts with x- for an extension.
+func storeAsList(parent mapping, key string) {
+	var entries []any
+	pairs := getMapping(parent, key)
+	for _, name := range slices.Sorted(maps.Keys(pairs)) {
+		if value := pairs[name]; value != nil {
+			name += "=" + fmt.Sprint(value)
+		}
+		entries = append(entries, name)
+	}
+	if entries != nil {
+		parent[key] = entries
+	}
+}

@@ -1,0 +1,79 @@
+package compose
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quorate/quorate/api"
+)
+
+// DependsOnCluster reports whether AdaptToCluster may change service, or have a notice for it.
+func DependsOnCluster(service *api.ServiceSpec) bool {
+	adapted := service.CloneVT()
+	AdaptToCluster(adapted, nil, &api.ClusterInfo{FeatureLevel: 1})
+	return !adapted.EqualVT(service)
+}
+
+// AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss. It does nothing if
+// the tasks will be containers. current is the service's task spec until now, or nil.
+func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *api.ClusterInfo) (notices []string) {
+	task := service.Task
+	if task.IsContainer() || current.IsContainer() || task.Runtime == nil && cluster.GetFleet().GetContainerWorkers() > 0 {
+		return nil
+	}
+	for _, port := range task.Ports {
+		if port.Ingress != 0 {
+			port.Published, port.Ingress = port.Ingress, 0
+			notices = []string{"stand-ins have no routing mesh, so each replica reserves its published ports on its own worker"}
+		}
+	}
+	if len(task.Networks) == 1 && task.Networks[0].Name == service.Stack+"_"+defaultNetwork && !task.Networks[0].Internal {
+		task.Networks = nil
+	}
+	if settings := listContainerSettings(task); len(settings) > 0 {
+		notices = append(notices, "no worker runs containers, and stand-ins ignore "+strings.Join(settings, ", "))
+	}
+	if cluster.GetFeatureLevel() < 2 {
+		notices = append(notices, reduceToLevel1(task)...)
+	}
+	return notices
+}
+
+// listContainerSettings names what only a container engine applies of task.
+func listContainerSettings(task *api.TaskSpec) (settings []string) {
+	task.Container.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
+		settings = append(settings, string(field.Name()))
+		return true
+	})
+	for setting, isSet := range map[string]bool{
+		"networks":                 len(task.Networks) > 0,
+		"the image's health check": task.HealthCheck.GetImageCommand(),
+		"the directories, owners and modes of secrets": slices.ContainsFunc(task.Secrets, func(secret *api.SecretReference) bool {
+			return secret.Directory != "" || secret.Uid != 0 || secret.Gid != 0 || secret.Mode != 0
+		}),
+	} {
+		if isSet {
+			settings = append(settings, setting)
+		}
+	}
+	slices.Sort(settings)
+	return settings
+}
+
+// AdaptToCluster adapts each service, and returns the notices that it adds to s.Notices. current holds the cluster's services.
+func (s *Stack) AdaptToCluster(current []*api.ServiceInfo, cluster *api.ClusterInfo) []string {
+	notices, currentTasks := &noticeSet{}, map[string]*api.TaskSpec{}
+	for _, service := range current {
+		currentTasks[service.GetSpec().GetName()] = service.GetSpec().GetTask()
+	}
+	for _, service := range s.Services {
+		for _, notice := range AdaptToCluster(service, currentTasks[service.Name], cluster) {
+			notices.add(notice, strings.TrimPrefix(service.Name, s.Name+"_"))
+		}
+	}
+	lines := notices.formatLines()
+	s.Notices = append(s.Notices, lines...)
+	return lines
+}

@@ -1,0 +1,62 @@
+package compose
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/docker/cli/pkg/kvfile"
+	"github.com/google/shlex"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// SplitCommand splits a command string as Docker does: quotes and backslashes group, and no shell runs it.
+// notice is not empty if text has shell syntax that its author may have expected to work.
+func SplitCommand(text string) (words []string, notice string, err error) {
+	if words, err = shlex.Split(text); err != nil {
+		return nil, "", fmt.Errorf("a quote is not closed, or a backslash ends the string: %w", err)
+	}
+	switch {
+	case slices.ContainsFunc(words, func(word string) bool {
+		return slices.Contains([]string{"&&", "||", ";", "|", "&", "<", ">", ">>", "2>&1"}, word)
+	}):
+		notice = `no shell runs a command, so operators such as && and > are passed as arguments (write sh -c "...")`
+	case strings.Count(strings.Join(words, ""), "#") < strings.Count(text, "#"):
+		notice = "an unquoted # starts a comment, which was removed from the command"
+	}
+	return words, notice, nil
+}
+
+// ReadEnvironmentFile returns the KEY=VALUE entries of a file in the format of Docker's --env-file. Values are literal:
+// quotes, # and $ mean nothing in them. A line without = takes its value from lookUp, and is omitted if that has none.
+func ReadEnvironmentFile(path string, lookUp func(key string) (string, bool)) ([]string, error) {
+	content, err := readFile(path, MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := kvfile.ParseFromReader(transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(encoding.Nop.NewDecoder())), lookUp)
+	if err != nil {
+		// The library lists the bytes of a line that is not UTF-8, which may be a password.
+		cause, _, _ := strings.Cut(err.Error(), ": [")
+		return nil, fmt.Errorf("%s: %s", path, cause)
+	}
+	return entries, nil
+}
+
+func readFile(path string, maxBytes int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, int64(maxBytes)+1))
+	if err == nil && len(content) > maxBytes {
+		return nil, fmt.Errorf("file %s is larger than the limit of %d bytes", path, maxBytes)
+	}
+	return content, err
+}
