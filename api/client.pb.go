@@ -640,12 +640,14 @@ type PeerStatus struct {
 	Index       uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Connected   bool                   `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
 	RoundTripUs uint64                 `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	// The time from entering a view that the peer leads until its proposal arrives.
+	// The tail of the time from forwarding a command to the peer until it committed, when the peer last led.
 	TurnaroundUs uint64 `protobuf:"varint,4,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	// Why the manager suspects the peer. Empty if it does not.
-	Suspicion     string `protobuf:"bytes,5,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Suspicion string `protobuf:"bytes,5,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	// Why the peer leads less than others, which is no accusation. Empty if it does not.
+	LeadershipNote string `protobuf:"bytes,6,opt,name=leadership_note,json=leadershipNote,proto3" json:"leadership_note,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -709,6 +711,13 @@ func (x *PeerStatus) GetTurnaroundUs() uint64 {
 func (x *PeerStatus) GetSuspicion() string {
 	if x != nil {
 		return x.Suspicion
+	}
+	return ""
+}
+
+func (x *PeerStatus) GetLeadershipNote() string {
+	if x != nil {
+		return x.LeadershipNote
 	}
 	return ""
 }
@@ -906,14 +915,15 @@ const file_client_proto_rawDesc = "" +
 	" \x01(\x04R\fskippedViews\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\v \x01(\rR\ttimeoutMs\x12\x14\n" +
-	"\x05error\x18\f \x01(\tR\x05error\"\xa7\x01\n" +
+	"\x05error\x18\f \x01(\tR\x05error\"\xd0\x01\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\"\n" +
 	"\rround_trip_us\x18\x03 \x01(\x04R\vroundTripUs\x12#\n" +
 	"\rturnaround_us\x18\x04 \x01(\x04R\fturnaroundUs\x12\x1c\n" +
-	"\tsuspicion\x18\x05 \x01(\tR\tsuspicion\"`\n" +
+	"\tsuspicion\x18\x05 \x01(\tR\tsuspicion\x12'\n" +
+	"\x0fleadership_note\x18\x06 \x01(\tR\x0eleadershipNote\"`\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +

@@ -229,6 +229,7 @@ func (m *PeerStatus) CloneVT() *PeerStatus {
 	r.RoundTripUs = m.RoundTripUs
 	r.TurnaroundUs = m.TurnaroundUs
 	r.Suspicion = m.Suspicion
+	r.LeadershipNote = m.LeadershipNote
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -598,6 +599,9 @@ func (this *PeerStatus) EqualVT(that *PeerStatus) bool {
 		return false
 	}
 	if this.Suspicion != that.Suspicion {
+		return false
+	}
+	if this.LeadershipNote != that.LeadershipNote {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1259,6 +1263,13 @@ func (m *PeerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeadershipNote) > 0 {
+		i -= len(m.LeadershipNote)
+		copy(dAtA[i:], m.LeadershipNote)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeadershipNote)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.Suspicion) > 0 {
 		i -= len(m.Suspicion)
 		copy(dAtA[i:], m.Suspicion)
@@ -1659,6 +1670,10 @@ func (m *PeerStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnaroundUs))
 	}
 	l = len(m.Suspicion)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LeadershipNote)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3391,6 +3406,38 @@ func (m *PeerStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Suspicion = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipNote", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeadershipNote = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -76,16 +76,22 @@ func (x *SignedHeader) GetSignature() []byte {
 	return nil
 }
 
-// Vote is a block vote or a skip vote.
+// Vote is a block vote, a view-change vote, a skip vote or a complaint.
 type Vote struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Signer uint32                 `protobuf:"varint,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	View   uint64                 `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
-	// The encoded checkpoint of a block vote. Empty for a skip vote, which signs the view.
+	// The encoded checkpoint of a block vote. Empty for the other kinds.
 	Checkpoint []byte `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Signature  []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The header of a block vote's block. Omitted inside a Lock.
-	Header        *SignedHeader `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
+	// The header of a block vote's block, which is omitted inside a Lock. Without a checkpoint, it makes this a
+	// view-change vote, and is the header of the signer's last block vote in the view.
+	Header      *SignedHeader `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
+	IsComplaint bool          `protobuf:"varint,6,opt,name=is_complaint,json=isComplaint,proto3" json:"is_complaint,omitempty"`
+	// A vote that closes its view on a header shows the chain below it: a commit certificate of the view, if there is
+	// one, and the encoded headers of the view between the two, oldest first. The signature covers neither.
+	Commit        *CommitCertificate `protobuf:"bytes,7,opt,name=commit,proto3" json:"commit,omitempty"`
+	Ancestors     [][]byte           `protobuf:"bytes,8,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,7 +161,28 @@ func (x *Vote) GetHeader() *SignedHeader {
 	return nil
 }
 
-// Lock proves that no other block can commit in the header's view.
+func (x *Vote) GetIsComplaint() bool {
+	if x != nil {
+		return x.IsComplaint
+	}
+	return false
+}
+
+func (x *Vote) GetCommit() *CommitCertificate {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Vote) GetAncestors() [][]byte {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+// Lock proves that the last block of a view extends every block that can commit in it.
 type Lock struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *SignedHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -212,7 +239,7 @@ func (x *Lock) GetVotes() []*Vote {
 // SkipCertificate proves that no block can commit in a view.
 type SkipCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Three skip votes, or votes of the three non-leaders for three different blocks.
+	// Three closing votes that select no base.
 	Votes         []*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,11 +286,15 @@ func (x *SkipCertificate) GetVotes() []*Vote {
 type Justification struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	View  uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
-	// The certificate of the block to extend. Neither is set for the first block of an epoch.
+	// The certificate of the block to extend is commit, lock or closing_votes. None is set at the start of an epoch, and
+	// in a message that only carries skip certificates.
 	Commit *CommitCertificate `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	Lock   *Lock              `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
 	// One certificate for each view between that block and view, in order.
-	Skips         []*SkipCertificate `protobuf:"bytes,4,rep,name=skips,proto3" json:"skips,omitempty"`
+	Skips        []*SkipCertificate `protobuf:"bytes,4,rep,name=skips,proto3" json:"skips,omitempty"`
+	ClosingVotes []*Vote            `protobuf:"bytes,5,rep,name=closing_votes,json=closingVotes,proto3" json:"closing_votes,omitempty"`
+	// Shows that the block of commit is the last of its view.
+	CommitHeader  *SignedHeader `protobuf:"bytes,6,opt,name=commit_header,json=commitHeader,proto3" json:"commit_header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,12 +357,26 @@ func (x *Justification) GetSkips() []*SkipCertificate {
 	return nil
 }
 
+func (x *Justification) GetClosingVotes() []*Vote {
+	if x != nil {
+		return x.ClosingVotes
+	}
+	return nil
+}
+
+func (x *Justification) GetCommitHeader() *SignedHeader {
+	if x != nil {
+		return x.CommitHeader
+	}
+	return nil
+}
+
 // Block is a proposal, sent by its leader or relayed by anyone.
 type Block struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Header  *SignedHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Payload []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	// Absent when the block is known to be final.
+	// Set for the first block of a view, unless it is known to be final.
 	Justification *Justification `protobuf:"bytes,3,opt,name=justification,proto3" json:"justification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -543,7 +588,9 @@ type Ping struct {
 	// Asks for a StartupReply.
 	Starting bool `protobuf:"varint,7,opt,name=starting,proto3" json:"starting,omitempty"`
 	// Asks leaders to put this value in a header.
-	RejoinNonce   []byte `protobuf:"bytes,8,opt,name=rejoin_nonce,json=rejoinNonce,proto3" json:"rejoin_nonce,omitempty"`
+	RejoinNonce []byte `protobuf:"bytes,8,opt,name=rejoin_nonce,json=rejoinNonce,proto3" json:"rejoin_nonce,omitempty"`
+	// The sender's round trip to each manager. 0 means unknown.
+	RoundTripsUs  []uint32 `protobuf:"varint,9,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +677,13 @@ func (x *Ping) GetStarting() bool {
 func (x *Ping) GetRejoinNonce() []byte {
 	if x != nil {
 		return x.RejoinNonce
+	}
+	return nil
+}
+
+func (x *Ping) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
 	}
 	return nil
 }
@@ -1075,6 +1129,11 @@ type PeerMessage struct {
 	Gossip       []byte        `protobuf:"bytes,10,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	SyncRequest  *SyncRequest  `protobuf:"bytes,11,opt,name=sync_request,json=syncRequest,proto3" json:"sync_request,omitempty"`
 	SyncResponse *SyncResponse `protobuf:"bytes,12,opt,name=sync_response,json=syncResponse,proto3" json:"sync_response,omitempty"`
+	// Complaints and skip votes of any managers.
+	Complaints []*Vote `protobuf:"bytes,13,rep,name=complaints,proto3" json:"complaints,omitempty"`
+	// If not 0, block_request asks for up to this many blocks in fetched_blocks: the named one, then its ancestors.
+	RequestedBlockCount uint32   `protobuf:"varint,14,opt,name=requested_block_count,json=requestedBlockCount,proto3" json:"requested_block_count,omitempty"`
+	FetchedBlocks       []*Block `protobuf:"bytes,15,rep,name=fetched_blocks,json=fetchedBlocks,proto3" json:"fetched_blocks,omitempty"`
 	// The commands that were cut out of block.payload because the receiver holds them, by rising offset.
 	OmittedCommands []*OmittedCommand `protobuf:"bytes,30,rep,name=omitted_commands,json=omittedCommands,proto3" json:"omitted_commands,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1195,6 +1254,27 @@ func (x *PeerMessage) GetSyncResponse() *SyncResponse {
 	return nil
 }
 
+func (x *PeerMessage) GetComplaints() []*Vote {
+	if x != nil {
+		return x.Complaints
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRequestedBlockCount() uint32 {
+	if x != nil {
+		return x.RequestedBlockCount
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetFetchedBlocks() []*Block {
+	if x != nil {
+		return x.FetchedBlocks
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetOmittedCommands() []*OmittedCommand {
 	if x != nil {
 		return x.OmittedCommands
@@ -1210,11 +1290,15 @@ type SigningHistory struct {
 	Floor             uint64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	LastProposalView  uint64 `protobuf:"varint,3,opt,name=last_proposal_view,json=lastProposalView,proto3" json:"last_proposal_view,omitempty"`
 	LastBlockVoteView uint64 `protobuf:"varint,4,opt,name=last_block_vote_view,json=lastBlockVoteView,proto3" json:"last_block_vote_view,omitempty"`
-	LastSkipVoteView  uint64 `protobuf:"varint,5,opt,name=last_skip_vote_view,json=lastSkipVoteView,proto3" json:"last_skip_vote_view,omitempty"`
+	// The highest view of a skip vote or a view-change vote.
+	LastSkipVoteView uint64 `protobuf:"varint,5,opt,name=last_skip_vote_view,json=lastSkipVoteView,proto3" json:"last_skip_vote_view,omitempty"`
 	// The highest view of a block vote for a checkpoint that names a next manager set.
 	LastEndingVoteView uint64 `protobuf:"varint,6,opt,name=last_ending_vote_view,json=lastEndingVoteView,proto3" json:"last_ending_vote_view,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The heights of those block votes. 0 stands for the only block of its view.
+	LastBlockVoteHeight  uint64 `protobuf:"varint,7,opt,name=last_block_vote_height,json=lastBlockVoteHeight,proto3" json:"last_block_vote_height,omitempty"`
+	LastEndingVoteHeight uint64 `protobuf:"varint,8,opt,name=last_ending_vote_height,json=lastEndingVoteHeight,proto3" json:"last_ending_vote_height,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SigningHistory) Reset() {
@@ -1289,22 +1373,39 @@ func (x *SigningHistory) GetLastEndingVoteView() uint64 {
 	return 0
 }
 
+func (x *SigningHistory) GetLastBlockVoteHeight() uint64 {
+	if x != nil {
+		return x.LastBlockVoteHeight
+	}
+	return 0
+}
+
+func (x *SigningHistory) GetLastEndingVoteHeight() uint64 {
+	if x != nil {
+		return x.LastEndingVoteHeight
+	}
+	return 0
+}
+
 // SigningRecord is written and synced before the signatures in it are sent.
 type SigningRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Rises with every record that precedes a signature. The high-water mark repeats it.
-	Sequence      uint64          `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	History       *SigningHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
-	Proposals     []*SignedHeader `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	Votes         []*Vote         `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
-	Justification *Justification  `protobuf:"bytes,6,opt,name=justification,proto3" json:"justification,omitempty"`
+	Sequence  uint64          `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	History   *SigningHistory `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Proposals []*SignedHeader `protobuf:"bytes,4,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	// The manager's votes, and the complaints that made it close a view.
+	Votes         []*Vote        `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
+	Justification *Justification `protobuf:"bytes,6,opt,name=justification,proto3" json:"justification,omitempty"`
 	// If not 0, the log may lack signatures of this epoch, so the manager must rejoin before it votes in it.
 	RejoinEpoch uint64 `protobuf:"varint,7,opt,name=rejoin_epoch,json=rejoinEpoch,proto3" json:"rejoin_epoch,omitempty"`
 	// Set only in a summary, which replaces all earlier signing records. A log without one has lost its start.
 	ClusterId []byte `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The log is complete only together with a snapshot of at least this height.
-	BaseHeight    uint64 `protobuf:"varint,9,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	BaseHeight uint64 `protobuf:"varint,9,opt,name=base_height,json=baseHeight,proto3" json:"base_height,omitempty"`
+	// The highest commit certificate. The manager signs nothing until its state has reached it.
+	Commit        *CommitCertificate `protobuf:"bytes,10,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1501,13 @@ func (x *SigningRecord) GetBaseHeight() uint64 {
 		return x.BaseHeight
 	}
 	return 0
+}
+
+func (x *SigningRecord) GetCommit() *CommitCertificate {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
 }
 
 // CommitRecord marks logged blocks as final.
@@ -1587,7 +1695,7 @@ const file_consensus_proto_rawDesc = "" +
 	"quorate.v1\x1a\x11certificate.proto\"D\n" +
 	"\fSignedHeader\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa2\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x9a\x02\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x1e\n" +
@@ -1595,17 +1703,22 @@ const file_consensus_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\fR\n" +
 	"checkpoint\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x120\n" +
-	"\x06header\x18\x05 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\"`\n" +
+	"\x06header\x18\x05 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12!\n" +
+	"\fis_complaint\x18\x06 \x01(\bR\visComplaint\x125\n" +
+	"\x06commit\x18\a \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x12\x1c\n" +
+	"\tancestors\x18\b \x03(\fR\tancestors\"`\n" +
 	"\x04Lock\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12&\n" +
 	"\x05votes\x18\x02 \x03(\v2\x10.quorate.v1.VoteR\x05votes\"9\n" +
 	"\x0fSkipCertificate\x12&\n" +
-	"\x05votes\x18\x01 \x03(\v2\x10.quorate.v1.VoteR\x05votes\"\xb3\x01\n" +
+	"\x05votes\x18\x01 \x03(\v2\x10.quorate.v1.VoteR\x05votes\"\xa9\x02\n" +
 	"\rJustification\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x125\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x12$\n" +
 	"\x04lock\x18\x03 \x01(\v2\x10.quorate.v1.LockR\x04lock\x121\n" +
-	"\x05skips\x18\x04 \x03(\v2\x1b.quorate.v1.SkipCertificateR\x05skips\"\x94\x01\n" +
+	"\x05skips\x18\x04 \x03(\v2\x1b.quorate.v1.SkipCertificateR\x05skips\x125\n" +
+	"\rclosing_votes\x18\x05 \x03(\v2\x10.quorate.v1.VoteR\fclosingVotes\x12=\n" +
+	"\rcommit_header\x18\x06 \x01(\v2\x18.quorate.v1.SignedHeaderR\fcommitHeader\"\x94\x01\n" +
 	"\x05Block\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12?\n" +
@@ -1619,7 +1732,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06signer\x18\x03 \x01(\rR\x06signer\x121\n" +
 	"\x05first\x18\x04 \x01(\v2\x1b.quorate.v1.SignedStatementR\x05first\x123\n" +
-	"\x06second\x18\x05 \x01(\v2\x1b.quorate.v1.SignedStatementR\x06second\"\xf7\x01\n" +
+	"\x06second\x18\x05 \x01(\v2\x1b.quorate.v1.SignedStatementR\x06second\"\x9d\x02\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\x17\n" +
@@ -1629,7 +1742,8 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06commit\x18\x05 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x12\x16\n" +
 	"\x06voting\x18\x06 \x01(\bR\x06voting\x12\x1a\n" +
 	"\bstarting\x18\a \x01(\bR\bstarting\x12!\n" +
-	"\frejoin_nonce\x18\b \x01(\fR\vrejoinNonce\"\xa3\x01\n" +
+	"\frejoin_nonce\x18\b \x01(\fR\vrejoinNonce\x12$\n" +
+	"\x0eround_trips_us\x18\t \x03(\rR\froundTripsUs\"\xa3\x01\n" +
 	"\fStartupReply\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x124\n" +
 	"\bproposal\x18\x02 \x01(\v2\x18.quorate.v1.SignedHeaderR\bproposal\x12&\n" +
@@ -1664,7 +1778,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12'\n" +
 	"\x0fsnapshot_height\x18\x06 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
 	"\vchunk_index\x18\a \x01(\x04R\n" +
-	"chunkIndex\"\x80\x05\n" +
+	"chunkIndex\"\xa0\x06\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12$\n" +
@@ -1678,15 +1792,22 @@ const file_consensus_proto_rawDesc = "" +
 	"\x06gossip\x18\n" +
 	" \x01(\fR\x06gossip\x12:\n" +
 	"\fsync_request\x18\v \x01(\v2\x17.quorate.v1.SyncRequestR\vsyncRequest\x12=\n" +
-	"\rsync_response\x18\f \x01(\v2\x18.quorate.v1.SyncResponseR\fsyncResponse\x12E\n" +
-	"\x10omitted_commands\x18\x1e \x03(\v2\x1a.quorate.v1.OmittedCommandR\x0fomittedCommands\"\xfd\x01\n" +
+	"\rsync_response\x18\f \x01(\v2\x18.quorate.v1.SyncResponseR\fsyncResponse\x120\n" +
+	"\n" +
+	"complaints\x18\r \x03(\v2\x10.quorate.v1.VoteR\n" +
+	"complaints\x122\n" +
+	"\x15requested_block_count\x18\x0e \x01(\rR\x13requestedBlockCount\x128\n" +
+	"\x0efetched_blocks\x18\x0f \x03(\v2\x11.quorate.v1.BlockR\rfetchedBlocks\x12E\n" +
+	"\x10omitted_commands\x18\x1e \x03(\v2\x1a.quorate.v1.OmittedCommandR\x0fomittedCommands\"\xe9\x02\n" +
 	"\x0eSigningHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12,\n" +
 	"\x12last_proposal_view\x18\x03 \x01(\x04R\x10lastProposalView\x12/\n" +
 	"\x14last_block_vote_view\x18\x04 \x01(\x04R\x11lastBlockVoteView\x12-\n" +
 	"\x13last_skip_vote_view\x18\x05 \x01(\x04R\x10lastSkipVoteView\x121\n" +
-	"\x15last_ending_vote_view\x18\x06 \x01(\x04R\x12lastEndingVoteView\"\x8c\x03\n" +
+	"\x15last_ending_vote_view\x18\x06 \x01(\x04R\x12lastEndingVoteView\x123\n" +
+	"\x16last_block_vote_height\x18\a \x01(\x04R\x13lastBlockVoteHeight\x125\n" +
+	"\x17last_ending_vote_height\x18\b \x01(\x04R\x14lastEndingVoteHeight\"\xc3\x03\n" +
 	"\rSigningRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -1698,7 +1819,9 @@ const file_consensus_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\b \x01(\fR\tclusterId\x12\x1f\n" +
 	"\vbase_height\x18\t \x01(\x04R\n" +
-	"baseHeight\"r\n" +
+	"baseHeight\x125\n" +
+	"\x06commit\x18\n" +
+	" \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\"r\n" +
 	"\fCommitRecord\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12!\n" +
 	"\fblock_hashes\x18\x02 \x03(\fR\vblockHashes\"\xcd\x01\n" +
@@ -1751,50 +1874,56 @@ var file_consensus_proto_goTypes = []any{
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Vote.header:type_name -> quorate.v1.SignedHeader
-	0,  // 1: quorate.v1.Lock.header:type_name -> quorate.v1.SignedHeader
-	1,  // 2: quorate.v1.Lock.votes:type_name -> quorate.v1.Vote
-	1,  // 3: quorate.v1.SkipCertificate.votes:type_name -> quorate.v1.Vote
-	21, // 4: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
-	2,  // 5: quorate.v1.Justification.lock:type_name -> quorate.v1.Lock
-	3,  // 6: quorate.v1.Justification.skips:type_name -> quorate.v1.SkipCertificate
-	0,  // 7: quorate.v1.Block.header:type_name -> quorate.v1.SignedHeader
-	4,  // 8: quorate.v1.Block.justification:type_name -> quorate.v1.Justification
-	6,  // 9: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
-	6,  // 10: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
-	21, // 11: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
-	21, // 12: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
-	0,  // 13: quorate.v1.StartupReply.proposal:type_name -> quorate.v1.SignedHeader
-	1,  // 14: quorate.v1.StartupReply.votes:type_name -> quorate.v1.Vote
-	10, // 15: quorate.v1.SnapshotOffer.manifest:type_name -> quorate.v1.SnapshotManifest
-	22, // 16: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
-	21, // 17: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
-	5,  // 18: quorate.v1.SyncEntry.block:type_name -> quorate.v1.Block
-	13, // 19: quorate.v1.SyncResponse.entries:type_name -> quorate.v1.SyncEntry
-	11, // 20: quorate.v1.SyncResponse.offers:type_name -> quorate.v1.SnapshotOffer
-	5,  // 21: quorate.v1.PeerMessage.block:type_name -> quorate.v1.Block
-	1,  // 22: quorate.v1.PeerMessage.vote:type_name -> quorate.v1.Vote
-	4,  // 23: quorate.v1.PeerMessage.justification:type_name -> quorate.v1.Justification
-	21, // 24: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
-	7,  // 25: quorate.v1.PeerMessage.evidence:type_name -> quorate.v1.Evidence
-	8,  // 26: quorate.v1.PeerMessage.ping:type_name -> quorate.v1.Ping
-	9,  // 27: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
-	12, // 28: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	14, // 29: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	20, // 30: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
-	16, // 31: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
-	0,  // 32: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
-	1,  // 33: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
-	4,  // 34: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
-	21, // 35: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
-	5,  // 36: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
-	18, // 37: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
-	17, // 38: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
-	7,  // 39: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 1: quorate.v1.Vote.commit:type_name -> quorate.v1.CommitCertificate
+	0,  // 2: quorate.v1.Lock.header:type_name -> quorate.v1.SignedHeader
+	1,  // 3: quorate.v1.Lock.votes:type_name -> quorate.v1.Vote
+	1,  // 4: quorate.v1.SkipCertificate.votes:type_name -> quorate.v1.Vote
+	21, // 5: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
+	2,  // 6: quorate.v1.Justification.lock:type_name -> quorate.v1.Lock
+	3,  // 7: quorate.v1.Justification.skips:type_name -> quorate.v1.SkipCertificate
+	1,  // 8: quorate.v1.Justification.closing_votes:type_name -> quorate.v1.Vote
+	0,  // 9: quorate.v1.Justification.commit_header:type_name -> quorate.v1.SignedHeader
+	0,  // 10: quorate.v1.Block.header:type_name -> quorate.v1.SignedHeader
+	4,  // 11: quorate.v1.Block.justification:type_name -> quorate.v1.Justification
+	6,  // 12: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
+	6,  // 13: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
+	21, // 14: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
+	21, // 15: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
+	0,  // 16: quorate.v1.StartupReply.proposal:type_name -> quorate.v1.SignedHeader
+	1,  // 17: quorate.v1.StartupReply.votes:type_name -> quorate.v1.Vote
+	10, // 18: quorate.v1.SnapshotOffer.manifest:type_name -> quorate.v1.SnapshotManifest
+	22, // 19: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
+	21, // 20: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
+	5,  // 21: quorate.v1.SyncEntry.block:type_name -> quorate.v1.Block
+	13, // 22: quorate.v1.SyncResponse.entries:type_name -> quorate.v1.SyncEntry
+	11, // 23: quorate.v1.SyncResponse.offers:type_name -> quorate.v1.SnapshotOffer
+	5,  // 24: quorate.v1.PeerMessage.block:type_name -> quorate.v1.Block
+	1,  // 25: quorate.v1.PeerMessage.vote:type_name -> quorate.v1.Vote
+	4,  // 26: quorate.v1.PeerMessage.justification:type_name -> quorate.v1.Justification
+	21, // 27: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
+	7,  // 28: quorate.v1.PeerMessage.evidence:type_name -> quorate.v1.Evidence
+	8,  // 29: quorate.v1.PeerMessage.ping:type_name -> quorate.v1.Ping
+	9,  // 30: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
+	12, // 31: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	14, // 32: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	1,  // 33: quorate.v1.PeerMessage.complaints:type_name -> quorate.v1.Vote
+	5,  // 34: quorate.v1.PeerMessage.fetched_blocks:type_name -> quorate.v1.Block
+	20, // 35: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
+	16, // 36: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
+	0,  // 37: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
+	1,  // 38: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
+	4,  // 39: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
+	21, // 40: quorate.v1.SigningRecord.commit:type_name -> quorate.v1.CommitCertificate
+	21, // 41: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
+	5,  // 42: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
+	18, // 43: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
+	17, // 44: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
+	7,  // 45: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }

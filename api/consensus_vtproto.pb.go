@@ -53,6 +53,8 @@ func (m *Vote) CloneVT() *Vote {
 	r.Signer = m.Signer
 	r.View = m.View
 	r.Header = m.Header.CloneVT()
+	r.IsComplaint = m.IsComplaint
+	r.Commit = m.Commit.CloneVT()
 	if rhs := m.Checkpoint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -62,6 +64,15 @@ func (m *Vote) CloneVT() *Vote {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Signature = tmpBytes
+	}
+	if rhs := m.Ancestors; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Ancestors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -129,12 +140,20 @@ func (m *Justification) CloneVT() *Justification {
 	r.View = m.View
 	r.Commit = m.Commit.CloneVT()
 	r.Lock = m.Lock.CloneVT()
+	r.CommitHeader = m.CommitHeader.CloneVT()
 	if rhs := m.Skips; rhs != nil {
 		tmpContainer := make([]*SkipCertificate, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Skips = tmpContainer
+	}
+	if rhs := m.ClosingVotes; rhs != nil {
+		tmpContainer := make([]*Vote, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ClosingVotes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -234,6 +253,11 @@ func (m *Ping) CloneVT() *Ping {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RejoinNonce = tmpBytes
+	}
+	if rhs := m.RoundTripsUs; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RoundTripsUs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -411,6 +435,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.StartupReply = m.StartupReply.CloneVT()
 	r.SyncRequest = m.SyncRequest.CloneVT()
 	r.SyncResponse = m.SyncResponse.CloneVT()
+	r.RequestedBlockCount = m.RequestedBlockCount
 	if rhs := m.BlockRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -420,6 +445,20 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Gossip = tmpBytes
+	}
+	if rhs := m.Complaints; rhs != nil {
+		tmpContainer := make([]*Vote, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Complaints = tmpContainer
+	}
+	if rhs := m.FetchedBlocks; rhs != nil {
+		tmpContainer := make([]*Block, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FetchedBlocks = tmpContainer
 	}
 	if rhs := m.OmittedCommands; rhs != nil {
 		tmpContainer := make([]*OmittedCommand, len(rhs))
@@ -450,6 +489,8 @@ func (m *SigningHistory) CloneVT() *SigningHistory {
 	r.LastBlockVoteView = m.LastBlockVoteView
 	r.LastSkipVoteView = m.LastSkipVoteView
 	r.LastEndingVoteView = m.LastEndingVoteView
+	r.LastBlockVoteHeight = m.LastBlockVoteHeight
+	r.LastEndingVoteHeight = m.LastEndingVoteHeight
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -472,6 +513,7 @@ func (m *SigningRecord) CloneVT() *SigningRecord {
 	r.Justification = m.Justification.CloneVT()
 	r.RejoinEpoch = m.RejoinEpoch
 	r.BaseHeight = m.BaseHeight
+	r.Commit = m.Commit.CloneVT()
 	if rhs := m.Proposals; rhs != nil {
 		tmpContainer := make([]*SignedHeader, len(rhs))
 		for k, v := range rhs {
@@ -613,6 +655,21 @@ func (this *Vote) EqualVT(that *Vote) bool {
 	if !this.Header.EqualVT(that.Header) {
 		return false
 	}
+	if this.IsComplaint != that.IsComplaint {
+		return false
+	}
+	if !this.Commit.EqualVT(that.Commit) {
+		return false
+	}
+	if len(this.Ancestors) != len(that.Ancestors) {
+		return false
+	}
+	for i, vx := range this.Ancestors {
+		vy := that.Ancestors[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -723,6 +780,26 @@ func (this *Justification) EqualVT(that *Justification) bool {
 				return false
 			}
 		}
+	}
+	if len(this.ClosingVotes) != len(that.ClosingVotes) {
+		return false
+	}
+	for i, vx := range this.ClosingVotes {
+		vy := that.ClosingVotes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Vote{}
+			}
+			if q == nil {
+				q = &Vote{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.CommitHeader.EqualVT(that.CommitHeader) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -844,6 +921,15 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	}
 	if string(this.RejoinNonce) != string(that.RejoinNonce) {
 		return false
+	}
+	if len(this.RoundTripsUs) != len(that.RoundTripsUs) {
+		return false
+	}
+	for i, vx := range this.RoundTripsUs {
+		vy := that.RoundTripsUs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1107,6 +1193,43 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 	if !this.SyncResponse.EqualVT(that.SyncResponse) {
 		return false
 	}
+	if len(this.Complaints) != len(that.Complaints) {
+		return false
+	}
+	for i, vx := range this.Complaints {
+		vy := that.Complaints[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Vote{}
+			}
+			if q == nil {
+				q = &Vote{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.RequestedBlockCount != that.RequestedBlockCount {
+		return false
+	}
+	if len(this.FetchedBlocks) != len(that.FetchedBlocks) {
+		return false
+	}
+	for i, vx := range this.FetchedBlocks {
+		vy := that.FetchedBlocks[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Block{}
+			}
+			if q == nil {
+				q = &Block{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if len(this.OmittedCommands) != len(that.OmittedCommands) {
 		return false
 	}
@@ -1156,6 +1279,12 @@ func (this *SigningHistory) EqualVT(that *SigningHistory) bool {
 		return false
 	}
 	if this.LastEndingVoteView != that.LastEndingVoteView {
+		return false
+	}
+	if this.LastBlockVoteHeight != that.LastBlockVoteHeight {
+		return false
+	}
+	if this.LastEndingVoteHeight != that.LastEndingVoteHeight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1227,6 +1356,9 @@ func (this *SigningRecord) EqualVT(that *SigningRecord) bool {
 		return false
 	}
 	if this.BaseHeight != that.BaseHeight {
+		return false
+	}
+	if !this.Commit.EqualVT(that.Commit) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1394,6 +1526,35 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Ancestors) > 0 {
+		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Ancestors[iNdEx])
+			copy(dAtA[i:], m.Ancestors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ancestors[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.Commit != nil {
+		size, err := m.Commit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.IsComplaint {
+		i--
+		if m.IsComplaint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Header != nil {
 		size, err := m.Header.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1560,6 +1721,28 @@ func (m *Justification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitHeader != nil {
+		size, err := m.CommitHeader.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.ClosingVotes) > 0 {
+		for iNdEx := len(m.ClosingVotes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ClosingVotes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.Skips) > 0 {
 		for iNdEx := len(m.Skips) - 1; iNdEx >= 0; iNdEx-- {
@@ -1812,6 +1995,26 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RoundTripsUs) > 0 {
+		var pksize2 int
+		for _, num := range m.RoundTripsUs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RoundTripsUs {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.RejoinNonce) > 0 {
 		i -= len(m.RejoinNonce)
@@ -2302,6 +2505,35 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if len(m.FetchedBlocks) > 0 {
+		for iNdEx := len(m.FetchedBlocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FetchedBlocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
+	if m.RequestedBlockCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedBlockCount))
+		i--
+		dAtA[i] = 0x70
+	}
+	if len(m.Complaints) > 0 {
+		for iNdEx := len(m.Complaints) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Complaints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
 	if m.SyncResponse != nil {
 		size, err := m.SyncResponse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2444,6 +2676,16 @@ func (m *SigningHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastEndingVoteHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEndingVoteHeight))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastBlockVoteHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBlockVoteHeight))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastEndingVoteView != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEndingVoteView))
 		i--
@@ -2506,6 +2748,16 @@ func (m *SigningRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Commit != nil {
+		size, err := m.Commit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.BaseHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseHeight))
@@ -2793,6 +3045,19 @@ func (m *Vote) SizeVT() (n int) {
 		l = m.Header.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsComplaint {
+		n += 2
+	}
+	if m.Commit != nil {
+		l = m.Commit.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Ancestors) > 0 {
+		for _, b := range m.Ancestors {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2855,6 +3120,16 @@ func (m *Justification) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.ClosingVotes) > 0 {
+		for _, e := range m.ClosingVotes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.CommitHeader != nil {
+		l = m.CommitHeader.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2962,6 +3237,13 @@ func (m *Ping) SizeVT() (n int) {
 	l = len(m.RejoinNonce)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RoundTripsUs) > 0 {
+		l = 0
+		for _, e := range m.RoundTripsUs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3170,6 +3452,21 @@ func (m *PeerMessage) SizeVT() (n int) {
 		l = m.SyncResponse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Complaints) > 0 {
+		for _, e := range m.Complaints {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RequestedBlockCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedBlockCount))
+	}
+	if len(m.FetchedBlocks) > 0 {
+		for _, e := range m.FetchedBlocks {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.OmittedCommands) > 0 {
 		for _, e := range m.OmittedCommands {
 			l = e.SizeVT()
@@ -3203,6 +3500,12 @@ func (m *SigningHistory) SizeVT() (n int) {
 	}
 	if m.LastEndingVoteView != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEndingVoteView))
+	}
+	if m.LastBlockVoteHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBlockVoteHeight))
+	}
+	if m.LastEndingVoteHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEndingVoteHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3249,6 +3552,10 @@ func (m *SigningRecord) SizeVT() (n int) {
 	}
 	if m.BaseHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseHeight))
+	}
+	if m.Commit != nil {
+		l = m.Commit.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3606,6 +3913,94 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			if err := m.Header.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplaint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplaint = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Commit == nil {
+				m.Commit = &CommitCertificate{}
+			}
+			if err := m.Commit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ancestors = append(m.Ancestors, make([]byte, postIndex-iNdEx))
+			copy(m.Ancestors[len(m.Ancestors)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3986,6 +4381,76 @@ func (m *Justification) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Skips = append(m.Skips, &SkipCertificate{})
 			if err := m.Skips[len(m.Skips)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosingVotes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClosingVotes = append(m.ClosingVotes, &Vote{})
+			if err := m.ClosingVotes[len(m.ClosingVotes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitHeader", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CommitHeader == nil {
+				m.CommitHeader = &SignedHeader{}
+			}
+			if err := m.CommitHeader.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4714,6 +5179,82 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				m.RejoinNonce = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RoundTripsUs = append(m.RoundTripsUs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RoundTripsUs) == 0 {
+					m.RoundTripsUs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RoundTripsUs = append(m.RoundTripsUs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripsUs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6132,6 +6673,93 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Complaints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Complaints = append(m.Complaints, &Vote{})
+			if err := m.Complaints[len(m.Complaints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedBlockCount", wireType)
+			}
+			m.RequestedBlockCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedBlockCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchedBlocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FetchedBlocks = append(m.FetchedBlocks, &Block{})
+			if err := m.FetchedBlocks[len(m.FetchedBlocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedCommands", wireType)
@@ -6327,6 +6955,44 @@ func (m *SigningHistory) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastEndingVoteView |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBlockVoteHeight", wireType)
+			}
+			m.LastBlockVoteHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBlockVoteHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEndingVoteHeight", wireType)
+			}
+			m.LastEndingVoteHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEndingVoteHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6632,6 +7298,42 @@ func (m *SigningRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Commit == nil {
+				m.Commit = &CommitCertificate{}
+			}
+			if err := m.Commit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,12 @@ import (
 const (
 	checkpointVersion = 1
 	checkpointSize    = 1 + 3*8 + 7*len(Hash{})
+
+	// The view and the index share 64 bits. A verifier that knows only views therefore sees a view of its own for each
+	// block, and cannot mistake two votes of an honest manager for evidence.
+	viewBits = 40
+	// MaxView and MaxIndex are the largest values of Checkpoint.View and Checkpoint.Index.
+	MaxView, MaxIndex = 1<<viewBits - 1, 1<<(64-viewBits) - 1
 )
 
 // Checkpoint is what a block vote signs: a block and the outcome of executing it.
@@ -15,6 +21,8 @@ type Checkpoint struct {
 	ClusterID Hash
 	Epoch     uint64
 	View      uint64
+	// Index is the number of earlier blocks of View in the chain.
+	Index uint32
 	// Height keeps rising across epochs.
 	Height    uint64
 	BlockHash Hash
@@ -37,7 +45,7 @@ func (c *Checkpoint) listHashFields() [7]*Hash {
 func (c *Checkpoint) Encode() []byte {
 	encoded := append(make([]byte, 0, checkpointSize), checkpointVersion)
 	encoded = binary.BigEndian.AppendUint64(encoded, c.Epoch)
-	encoded = binary.BigEndian.AppendUint64(encoded, c.View)
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(c.Index)<<viewBits|c.View)
 	encoded = binary.BigEndian.AppendUint64(encoded, c.Height)
 	for _, field := range c.listHashFields() {
 		encoded = append(encoded, field[:]...)
@@ -55,7 +63,8 @@ func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
 	}
 	checkpoint := Checkpoint{
 		Epoch:  binary.BigEndian.Uint64(encoded[1:]),
-		View:   binary.BigEndian.Uint64(encoded[9:]),
+		View:   binary.BigEndian.Uint64(encoded[9:]) & MaxView,
+		Index:  uint32(binary.BigEndian.Uint64(encoded[9:]) >> viewBits),
 		Height: binary.BigEndian.Uint64(encoded[17:]),
 	}
 	encoded = encoded[25:]

@@ -72,33 +72,49 @@ func decodeStatementView(statement *api.SignedStatement) (uint64, error) {
 		checkpoint, err := DecodeCheckpoint(message)
 		return checkpoint.View, err
 	case DomainSkipVote:
-		if len(message) != 8 {
-			return 0, fmt.Errorf("skip vote has %d bytes, expected 8", len(message))
-		}
-		return binary.BigEndian.Uint64(message), nil
+		return decodeLeadingView(message, 8)
+	case DomainViewChange:
+		return decodeLeadingView(message, 8+len(Hash{}))
 	default:
 		return 0, fmt.Errorf("domain %.64q is not that of a proposal or a vote", statement.GetDomain())
 	}
 }
 
-// describeConflict returns "" if an honest manager may sign both statements in one view.
+func decodeLeadingView(message []byte, expectedSize int) (uint64, error) {
+	if len(message) != expectedSize {
+		return 0, fmt.Errorf("vote has %d bytes, expected %d", len(message), expectedSize)
+	}
+	return binary.BigEndian.Uint64(message), nil
+}
+
+// describeConflict returns "" if an honest manager may sign both statements, which are well-formed and of one view.
 func describeConflict(first, second *api.SignedStatement) string {
-	if Domain(first.Domain) == DomainSkipVote {
+	if first.Domain > second.Domain {
 		first, second = second, first
 	}
-	isProposal := Domain(first.Domain) == DomainProposal
-	switch {
-	case first.Domain == second.Domain && bytes.Equal(first.Message, second.Message):
-		return ""
-	case first.Domain == second.Domain && isProposal:
-		return "two different proposals"
-	case first.Domain == second.Domain:
-		return "two different block votes"
-	case Domain(second.Domain) != DomainSkipVote:
-		return ""
-	case isProposal:
-		return "a proposal and a skip vote"
-	default:
+	isSame := bytes.Equal(first.Message, second.Message)
+	switch [...]Domain{Domain(first.Domain), Domain(second.Domain)} {
+	case [...]Domain{DomainProposal, DomainProposal}:
+		firstHeader, _ := DecodeHeader(first.Message)
+		if secondHeader, _ := DecodeHeader(second.Message); firstHeader.ConflictsWith(&secondHeader) {
+			return "two different proposals"
+		}
+	case [...]Domain{DomainBlockVote, DomainBlockVote}:
+		firstCheckpoint, _ := DecodeCheckpoint(first.Message)
+		secondCheckpoint, _ := DecodeCheckpoint(second.Message)
+		if !isSame && (firstCheckpoint.Index == secondCheckpoint.Index || firstCheckpoint.Height == secondCheckpoint.Height) {
+			return "two different block votes"
+		}
+	case [...]Domain{DomainProposal, DomainSkipVote}:
+		if header, _ := DecodeHeader(first.Message); header.IsSole() {
+			return "a proposal and a skip vote"
+		}
+	case [...]Domain{DomainBlockVote, DomainSkipVote}:
 		return "a block vote and a skip vote"
+	case [...]Domain{DomainViewChange, DomainViewChange}, [...]Domain{DomainSkipVote, DomainViewChange}:
+		if !isSame {
+			return "two different closing votes"
+		}
 	}
+	return ""
 }

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	headerVersion = 1
-	headerSize    = 1 + 5*8 + 4*len(Hash{})
+	// Version 1 encodes the only block of a view. Version 2 encodes any other, and adds one byte for IsOpen.
+	soleHeaderVersion, chainHeaderVersion = 1, 2
+	headerSize                            = 1 + 5*8 + 4*len(Hash{})
 )
 
 // Header is what the leader of a view signs to propose a block. Its hash identifies the block.
@@ -23,6 +24,25 @@ type Header struct {
 	PayloadHash Hash
 	// RejoinNonce is zero, or the nonce of a rejoining manager.
 	RejoinNonce Hash
+	// IsOpen means that the block may have a child in its view. Otherwise it is the view's last.
+	IsOpen bool
+}
+
+// IsFirst reports whether the block is the first of its view.
+func (h *Header) IsFirst() bool { return h.ParentView != h.View }
+
+// IsSole reports whether the block is both the first and the last of its view.
+func (h *Header) IsSole() bool { return h.IsFirst() && !h.IsOpen }
+
+// ConflictsWith reports whether h and other, two headers of one view, show by themselves that they are not on one chain.
+func (h *Header) ConflictsWith(other *Header) bool {
+	switch {
+	case h.Height > other.Height:
+		return other.ConflictsWith(h)
+	case h.Height == other.Height:
+		return *h != *other
+	}
+	return !h.IsOpen || other.IsFirst() || other.Height == h.Height+1 && other.ParentHash != HashHeader(h.Encode())
 }
 
 // GetLeader returns the index of the manager that leads view.
@@ -31,8 +51,13 @@ func GetLeader(view uint64) int { return int(view % ManagerCount) }
 // HashPayload returns the value by which a header names payload.
 func HashPayload(payload []byte) Hash { return HashTagged("quorate/payload/v1", payload) }
 
-// EncodeSkip returns the message that a skip vote for view signs.
+// EncodeSkip returns the message that a skip vote or a complaint for view signs.
 func EncodeSkip(view uint64) []byte { return binary.BigEndian.AppendUint64(nil, view) }
+
+// EncodeViewChange returns the message that a view-change vote signs. blockHash names the signer's last vote in view.
+func EncodeViewChange(view uint64, blockHash Hash) []byte {
+	return append(EncodeSkip(view), blockHash[:]...)
+}
 
 func (h *Header) listFields() ([5]*uint64, [4]*Hash) {
 	return [...]*uint64{&h.Epoch, &h.View, &h.Height, &h.ParentView, &h.PayloadSize},
@@ -41,7 +66,7 @@ func (h *Header) listFields() ([5]*uint64, [4]*Hash) {
 
 // Encode returns the only encoding of h: the version, the five big-endian integers, then the four hashes.
 func (h *Header) Encode() []byte {
-	encoded := append(make([]byte, 0, headerSize), headerVersion)
+	encoded := append(make([]byte, 0, headerSize+1), soleHeaderVersion)
 	integers, hashes := h.listFields()
 	for _, field := range integers {
 		encoded = binary.BigEndian.AppendUint64(encoded, *field)
@@ -49,16 +74,24 @@ func (h *Header) Encode() []byte {
 	for _, field := range hashes {
 		encoded = append(encoded, field[:]...)
 	}
-	return encoded
+	if h.IsSole() {
+		return encoded
+	}
+	encoded[0] = chainHeaderVersion
+	if h.IsOpen {
+		return append(encoded, 1)
+	}
+	return append(encoded, 0)
 }
 
 // DecodeHeader reverses Encode. It verifies no signature.
 func DecodeHeader(encoded []byte) (Header, error) {
-	if len(encoded) != headerSize {
-		return Header{}, fmt.Errorf("header has %d bytes, expected %d", len(encoded), headerSize)
+	if len(encoded) < headerSize {
+		return Header{}, fmt.Errorf("header has %d bytes, expected at least %d", len(encoded), headerSize)
 	}
-	if encoded[0] != headerVersion {
-		return Header{}, fmt.Errorf("header has format version %d, expected %d", encoded[0], headerVersion)
+	version := encoded[0]
+	if version != soleHeaderVersion && version != chainHeaderVersion {
+		return Header{}, fmt.Errorf("header has format version %d, expected %d or %d", version, soleHeaderVersion, chainHeaderVersion)
 	}
 	var header Header
 	encoded = encoded[1:]
@@ -69,7 +102,12 @@ func DecodeHeader(encoded []byte) (Header, error) {
 	for _, field := range hashes {
 		encoded = encoded[copy(field[:], encoded):]
 	}
-	return header, nil
+	header.IsOpen = len(encoded) == 1 && encoded[0] == 1
+	if version == soleHeaderVersion && len(encoded) == 0 && header.IsSole() ||
+		version == chainHeaderVersion && len(encoded) == 1 && encoded[0] <= 1 && !header.IsSole() {
+		return header, nil
+	}
+	return Header{}, fmt.Errorf("header of view %d is not in its canonical encoding", header.View)
 }
 
 // HashHeader returns the hash of the block with an encoded header.

@@ -19,14 +19,16 @@ type Domain string
 
 // The signing domains.
 const (
-	DomainProposal  Domain = "quorate/proposal/v1"
-	DomainBlockVote Domain = "quorate/block-vote/v1"
-	DomainSkipVote  Domain = "quorate/skip-vote/v1"
-	DomainRejoin    Domain = "quorate/rejoin/v1"
-	DomainReport    Domain = "quorate/report/v1"
-	DomainCommand   Domain = "quorate/command/v1"
-	DomainKeyOffer  Domain = "quorate/key-offer/v1"
-	DomainLogReply  Domain = "quorate/log-reply/v1"
+	DomainProposal   Domain = "quorate/proposal/v1"
+	DomainBlockVote  Domain = "quorate/block-vote/v1"
+	DomainSkipVote   Domain = "quorate/skip-vote/v1"
+	DomainViewChange Domain = "quorate/view-change/v1"
+	DomainComplaint  Domain = "quorate/complaint/v1"
+	DomainRejoin     Domain = "quorate/rejoin/v1"
+	DomainReport     Domain = "quorate/report/v1"
+	DomainCommand    Domain = "quorate/command/v1"
+	DomainKeyOffer   Domain = "quorate/key-offer/v1"
+	DomainLogReply   Domain = "quorate/log-reply/v1"
 )
 
 // Scope is what every signature covers besides the message.

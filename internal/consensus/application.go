@@ -35,6 +35,8 @@ type Committed struct {
 	Proof        *api.CheckpointProof
 	Execution    Execution
 	PayloadBytes int
+	// Block has the header and the payload.
+	Block *api.Block
 }
 
 // Application is the replicated state machine with its pool of pending work. All methods must be safe for
@@ -44,12 +46,12 @@ type Application interface {
 	BuildPayload(parent State) []byte
 	// HasWork reports whether a leader should propose on top of parent. It is called after most events.
 	HasWork(parent State) bool
-	// GetOldestPending returns the arrival time of the oldest work on top of parent that the leader must have too.
-	// The view timer starts then, so a future time postpones it. It is called after most events.
-	GetOldestPending(parent State) (arrival time.Time, found bool)
-	// GetOldestOmitted returns the arrival time of the oldest pending command that the block which led to after,
-	// with a payload of payloadBytes, could have included and did not.
-	GetOldestOmitted(after State, payloadBytes int) (arrival time.Time, found bool)
+	// ForwardWork returns gossip for the leader of view, with pending work on top of parent that it has not been sent
+	// yet, or nil. oldest is when the leader was sent the oldest work that parent still lacks, and zero for work that
+	// parent itself holds. The leader is timed from then, so a client cannot frame it by withholding a command.
+	ForwardWork(parent State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool)
+	// AllowsPipelining reports whether all managers understand views of several blocks after parent.
+	AllowsPipelining(parent State) bool
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error)
 	// EnterEpoch returns the state, with the same hashes, from which the epoch of managers starts.

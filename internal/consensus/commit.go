@@ -9,77 +9,77 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// acceptCommit records a verified commit certificate of this epoch. It starts to fetch the blocks if there are at most
-// maxBlocks to go.
-func (c *Core) acceptCommit(holders PeerSet, commit *api.CommitCertificate, checkpoint certificate.Checkpoint, maxBlocks uint64) {
-	if current := c.findRound(checkpoint.View); current != nil && current.committedAt.IsZero() {
-		current.committedAt = c.now
+// certified is a verified commit certificate.
+type certified struct {
+	reference
+	commit *api.CommitCertificate
+	// holders have signed or sent it.
+	holders PeerSet
+}
+
+// acceptCommit records a verified commit certificate of this epoch.
+func (c *Core) acceptCommit(holders PeerSet, commit *api.CommitCertificate, checkpoint *certificate.Checkpoint) {
+	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, holders}
+	if !c.highestCommit.Reaches(accepted.Position) {
+		c.highestCommit, c.horizon = accepted, max(c.horizon, accepted.View+1)
 	}
-	c.raiseHighestCommit(commit, checkpoint)
-	if checkpoint.View <= c.root.view || checkpoint.Height > c.tip.height+maxBlocks {
+	index, isKnown := c.searchCommits(accepted.Position)
+	if isKnown || c.root != nil && c.root.Reaches(accepted.Position) {
 		return
 	}
-	target := c.addBlock(checkpoint.BlockHash, checkpoint.View)
-	target.holders |= holders
-	if target.commit == nil {
-		target.commit, target.height = commit, checkpoint.Height
-		c.markFinal(target)
+	if c.commits = slices.Insert(c.commits, index, accepted); len(c.commits) > maxWaitingCommits {
+		c.commits = slices.Delete(c.commits, maxWaitingCommits-1, maxWaitingCommits)
 	}
 }
 
-func (c *Core) raiseHighestCommit(commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
-	if checkpoint.View > c.highestCheckpoint.View {
-		c.highestCommit, c.highestCheckpoint, c.horizon = commit, checkpoint, max(c.horizon, checkpoint.View+1)
-	}
+func (c *Core) searchCommits(position Position) (index int, found bool) {
+	return slices.BinarySearchFunc(c.commits, position, func(waiting certified, position Position) int { return waiting.Compare(position) })
 }
 
-// commitBlocks commits up to the oldest executed block that has a certificate, and reports whether it did anything.
+// commitBlocks commits up to the lowest certified block if that has been executed, and reports whether it did anything.
 func (c *Core) commitBlocks() bool {
-	if c.highestCheckpoint.View > c.root.view && c.blocks[c.highestCheckpoint.BlockHash] == nil {
-		c.acceptCommit(AllManagers, c.highestCommit, c.highestCheckpoint, maxHeightsAhead)
+	if len(c.commits) == 0 {
+		return false
 	}
-	for _, candidate := range c.pending {
-		switch {
-		case candidate.isFinal && candidate.status == blockInvalid:
-			c.output.Failure = fmt.Errorf("%w: the final block of view %d is invalid here", ErrDiverged, candidate.view)
-		case candidate.commit == nil || candidate.status != blockValid:
-			continue
-		case !bytes.Equal(candidate.commit.Checkpoint, candidate.checkpoint.Encode()):
-			c.output.Failure = fmt.Errorf("%w: execution at height %d gave state hash %s, and another checkpoint is certified",
-				ErrDiverged, candidate.height, candidate.checkpoint.StateHash)
-		default:
-			c.commitChain(candidate)
-		}
+	next := c.commits[0]
+	target := c.blocks[next.hash]
+	if !target.isValid() {
+		return false
+	}
+	if !bytes.Equal(next.commit.Checkpoint, target.checkpoint.Encode()) {
+		c.output.Failure = fmt.Errorf("%w: execution at height %d gave state hash %s, and another checkpoint is certified",
+			ErrDiverged, target.Height, target.checkpoint.StateHash)
 		return true
 	}
-	return false
-}
-
-func (c *Core) commitChain(certified *block) {
-	var chain []*block
-	for ancestor := certified; ancestor != c.root; ancestor = c.blocks[ancestor.header.ParentHash] {
-		if ancestor == nil || ancestor.view <= c.root.view {
-			c.output.Failure = fmt.Errorf("%w: the certified block of view %d does not extend that of view %d", ErrDiverged, certified.view, c.root.view)
-			return
-		}
-		chain = append(chain, ancestor)
-	}
-	slices.Reverse(chain)
+	target.commit = next.commit
+	chain := c.listChain(target)
 	ancestors := make([][]byte, len(chain)-1)
 	for index := range ancestors {
 		ancestors[index] = chain[index].checkpoint.Encode()
 	}
 	for index, final := range chain {
-		final.isFinal = true
 		c.output.Commits = append(c.output.Commits, Committed{
-			Checkpoint: final.checkpoint, Execution: final.execution, PayloadBytes: len(final.message.Payload),
-			Proof: &api.CheckpointProof{Ancestors: ancestors[index:], Certificate: certified.commit},
+			Checkpoint: final.checkpoint, Execution: final.execution, PayloadBytes: len(final.payload),
+			Block: &api.Block{Header: final.signed, Payload: final.payload},
+			Proof: &api.CheckpointProof{Ancestors: ancestors[index:], Certificate: next.commit},
 		})
 		c.settleRejoinNonce(final.header.RejoinNonce)
+		c.accuseFalseVoters(final)
+		c.measureCommit(final)
 	}
 	c.statistics.CommittedBlocks += uint64(len(chain))
-	c.recent = append(c.recent, chain...)
-	c.replaceRoot(certified)
+	c.replaceRoot(chain)
+	return true
+}
+
+// listChain returns the blocks above the root up to the valid block target, oldest first.
+func (c *Core) listChain(target *block) []*block {
+	var chain []*block
+	for ancestor := target; ancestor != c.root; ancestor = c.blocks[ancestor.header.ParentHash] {
+		chain = append(chain, ancestor)
+	}
+	slices.Reverse(chain)
+	return chain
 }
 
 func (c *Core) settleRejoinNonce(nonce certificate.Hash) {
@@ -94,40 +94,43 @@ func (c *Core) settleRejoinNonce(nonce certificate.Hash) {
 	}
 }
 
-// replaceRoot discards the blocks that root, the last element of c.recent, has made obsolete.
-func (c *Core) replaceRoot(root *block) {
-	c.root = root
-	if c.tip == nil || c.tip.view <= root.view {
-		c.tip = root
-	}
-	c.pending = slices.DeleteFunc(c.pending, func(candidate *block) bool {
-		if candidate.view > root.view {
-			return false
-		}
-		if !slices.Contains(c.recent, candidate) {
-			c.dropPayload(candidate)
-			c.forgetBlock(candidate)
-		}
-		return true
-	})
-	kept, keptBytes := 0, 0
-	for _, final := range slices.Backward(c.recent) {
-		if keptBytes += len(final.message.GetPayload()); final != root {
-			final.execution = Execution{}
-		}
-		if final == root || kept < maxRecentBlocks && keptBytes <= maxRecentBytes {
-			kept++
-		} else {
-			final.message = nil
-			c.forgetBlock(final)
+// replaceRoot makes the last block of chain the root, and discards what is then obsolete. Afterwards every valid block
+// extends the root.
+func (c *Core) replaceRoot(chain []*block) {
+	c.root = chain[len(chain)-1]
+	c.root.uncommittedBytes = 0
+	for _, candidate := range c.blocks {
+		if candidate != c.root && c.root.Reaches(candidate.Position) {
+			c.discardBlock(candidate)
+			candidate.execution = Execution{}
 		}
 	}
-	c.recent = slices.Delete(c.recent, 0, len(c.recent)-kept)
+	for _, candidate := range c.listUncommittedBlocks() {
+		if parent := c.blocks[candidate.header.ParentHash]; candidate.isValid() && parent.isValid() {
+			candidate.uncommittedBytes = parent.uncommittedBytes + len(candidate.payload)
+		} else if candidate.isValid() || candidate.header.ParentView < c.root.View {
+			c.discardBlock(candidate)
+		}
+	}
+	if c.base == nil || c.blocks[c.base.hash] != c.base {
+		if c.base = c.root; c.entry != nil && c.entry.hash != c.root.hash {
+			c.entry = nil
+		}
+	}
+	obsoleteCount, _ := c.searchCommits(Position{c.root.View, c.root.Height + 1})
+	c.commits = slices.Delete(c.commits, 0, obsoleteCount)
+	c.retainFinalBlocks(chain)
+	c.discardRounds()
 }
 
-func (c *Core) forgetBlock(obsolete *block) {
-	obsolete.execution = Execution{}
-	if c.blocks[obsolete.hash] == obsolete {
-		delete(c.blocks, obsolete.hash)
+func (c *Core) retainFinalBlocks(chain []*block) {
+	for _, final := range chain {
+		if final.signed != nil {
+			c.recent, c.recentBytes = append(c.recent, final), c.recentBytes+len(final.payload)
+		}
+	}
+	for len(c.recent) > maxRecentBlocks || c.recentBytes > maxRecentBytes {
+		c.recentBytes -= len(c.recent[0].payload)
+		c.recent[0], c.recent = nil, c.recent[1:]
 	}
 }

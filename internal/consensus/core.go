@@ -5,9 +5,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 )
 
-// FromLog is the sender of the messages that a manager replays from its own log.
+// FromLog is the sender of the messages that a manager replays from its own disk.
 const FromLog = certificate.ManagerCount
 
 // Root is the final block from which a Core starts.
@@ -25,7 +26,7 @@ type Config struct {
 	// Signer has Index -1 and no key if the manager cannot sign in the epoch of Signer.Managers.
 	Signer      Signer
 	Application Application
-	Policy      *LeaderPolicy
+	Policy      *leadership.Policy
 	Statistics  *Statistics
 	Root        Root
 }
@@ -36,56 +37,54 @@ type Core struct {
 	managers    *certificate.Managers
 	self        int
 	application Application
-	policy      *LeaderPolicy
+	policy      *leadership.Policy
 	statistics  *Statistics
 	now         time.Time
 	output      Output
 
 	isVoting bool
-	history  *api.SigningHistory
-	// firstUnsignedView is the value of SetFirstUnsignedView.
-	firstUnsignedView uint64
+	journal  journalState
 
-	// root is the last committed block, and tip the block that justifies the current view.
-	root, tip *block
-	// pending holds the blocks of the views after root, sorted by view. blocks indexes them and recent.
-	pending      []*block
-	recent       []*block
+	// root is the last committed block. blocks holds it and the later ones, and recent the last final ones, in order.
+	root         *block
 	blocks       map[certificate.Hash]*block
+	recent       []*block
+	recentBytes  int
 	pendingBytes [FromLog + 1]int
-	// highestCommit is the commit certificate with the highest view, applied or not.
-	highestCommit     *api.CommitCertificate
-	highestCheckpoint certificate.Checkpoint
+	// plan is the chain that is being executed.
+	plan executionPlan
+	// commits holds the certificates above root, in order. highestCommit is the highest one, applied or not.
+	commits       []certified
+	highestCommit certified
+	fetches       map[certificate.Hash]*fetch
 
-	view      uint64
-	enteredAt time.Time
+	// view is the current view, which entry has justified on top of base. entry is nil if a commit within the view has.
+	view  uint64
+	base  *block
+	entry *lock
 	// mustAnnounce is set until the justification of view has been sent.
 	mustAnnounce bool
-	// rounds is sorted by view. Nothing is recorded or signed for a view below lowestView.
-	rounds     []*round
-	lowestView uint64
-	// judgedView is the last view whose outcome the policy has been told.
-	judgedView uint64
+	// rounds is sorted by view.
+	rounds []*round
 	// horizon is the highest view that a certificate has justified.
 	horizon uint64
-	// lastBlockVoteView is the highest view of any manager's block vote.
-	lastBlockVoteView uint64
-	// unsettledSince is when a commit became necessary for a reason other than the application's work.
-	unsettledSince time.Time
+	timers  viewTimers
 
 	peers [FromLog + 1]peerProgress
 	// newestSigned holds, for each manager, what a start-up query returns.
 	newestSigned [certificate.ManagerCount]signedMessages
 
-	// idleUntil is the last WakeAt, busySince the start of the last execution or sync, and stalledAt the time of the
-	// first Step in this view that came late.
-	idleUntil, busySince, stalledAt time.Time
+	// idleUntil is the last WakeAt, executingSince the start of the last execution, and resumedAt the time of the last
+	// Step that came late.
+	idleUntil, executingSince, resumedAt time.Time
 }
 
-// peerProgress is what a peer has said about itself.
+// peerProgress is what a Core remembers of a peer's messages.
 type peerProgress struct {
 	view     uint64
 	resentAt time.Time
+	// expectedFinalHash names the block that continues the peer's catch-up entries.
+	expectedFinalHash certificate.Hash
 	// rejoinNonce waits for a block, and committedNonce is in one.
 	rejoinNonce, committedNonce certificate.Hash
 }
@@ -99,8 +98,9 @@ func New(config Config) *Core {
 		application: config.Application,
 		policy:      config.Policy,
 		statistics:  config.Statistics,
-		history:     &api.SigningHistory{Epoch: config.Signer.Managers.Epoch()},
+		journal:     journalState{history: &api.SigningHistory{Epoch: config.Signer.Managers.Epoch()}},
 		blocks:      map[certificate.Hash]*block{},
+		fetches:     map[certificate.Hash]*fetch{},
 	}
 	core.JumpTo(config.Root)
 	return core
@@ -109,32 +109,22 @@ func New(config Config) *Core {
 // JumpTo makes root, which comes from a snapshot of the Core's epoch, the last committed block.
 func (c *Core) JumpTo(root Root) {
 	next := newRootBlock(c.managers, root)
+	next.isLast = next.isLast || c.isSequential(next)
 	if next.commit != nil {
-		c.raiseHighestCommit(next.commit, next.checkpoint)
+		c.acceptCommit(0, next.commit, &next.checkpoint)
 	}
+	c.discardBlock(c.blocks[next.hash])
 	c.blocks[next.hash] = next
-	c.recent = append(c.recent, next)
-	c.replaceRoot(next)
-	c.lowestView = max(c.lowestView, next.view+1)
+	c.replaceRoot([]*block{next})
 }
 
 // SetVoting allows or forbids signing.
 func (c *Core) SetVoting(isVoting bool) {
 	if isVoting && !c.isVoting {
-		// The log holds no signatures for committed views, so they are closed for good.
-		c.lowestView = max(c.lowestView, c.root.view+1)
-		c.enteredAt = time.Time{}
+		c.timers = viewTimers{}
 	}
 	c.isVoting = isVoting && c.self >= 0
 }
-
-// SetFirstUnsignedView tells a Core that is not voting that the manager has signed nothing from view on. It may then
-// break a tie in those views. The value 0 forbids that.
-func (c *Core) SetFirstUnsignedView(view uint64) { c.firstUnsignedView = view }
-
-// SetFloor ends a rejoin. The manager then signs nothing up to the committed view, and only a skip vote in the next
-// one, which it may have cast early before it lost its log.
-func (c *Core) SetFloor() { c.history.Floor = c.root.view }
 
 // Step advances the Core by at most one commit, one batch of signatures or one execution. The result is valid until
 // the next call on the Core.
@@ -153,15 +143,20 @@ func (c *Core) Step(now time.Time) Output {
 
 // advanceProtocol does the most urgent thing that it can, and reports whether there may be more.
 func (c *Core) advanceProtocol() bool {
+	c.releaseSignatures()
 	if c.commitBlocks() {
 		return true
 	}
 	c.enterView()
-	c.judgeRounds()
-	c.signMessages()
-	c.announceView()
-	if c.output.Signed != nil {
-		c.busySince = c.now
+	hasProposed := false
+	if c.maySign() {
+		c.castBlockVotes()
+		c.complainEarly()
+		c.closeViews()
+		hasProposed = c.proposeBlock()
+		c.announceView()
+	}
+	if hasProposed || c.output.Signed != nil {
 		return true
 	}
 	if next := c.selectBlock(); next != nil {
@@ -172,7 +167,7 @@ func (c *Core) advanceProtocol() bool {
 		return true
 	}
 	c.requestBlocks()
-	return c.runViewTimer()
+	return c.maySign() && !c.IsFarBehind() && c.runTimers()
 }
 
 func (c *Core) scheduleWake(at time.Time) {
@@ -197,90 +192,25 @@ func (c *Core) sendMessage(to PeerSet, message *api.PeerMessage) {
 	}
 }
 
-// enterView moves to the highest view that a usable lock and consecutive skip certificates justify. Among the locks
-// that justify it, the oldest wins: a later one lies in a skipped view, and peers may lack its block.
-func (c *Core) enterView() {
-	tip, view := c.root, c.findNextView(c.root.view)
-	for _, candidate := range c.pending {
-		if candidate.status == blockValid && candidate.view >= view && c.findLock(candidate) != nil {
-			tip, view = candidate, c.findNextView(candidate.view)
-		}
-	}
-	if view >= c.view {
-		c.tip = tip
-	}
-	if view <= c.view {
-		if c.enteredAt.IsZero() {
-			c.enteredAt = c.now
-		}
-		return
-	}
-	for _, left := range c.listRoundsFrom(c.view) {
-		if left.view < view {
-			c.endRound(left)
-		}
-	}
-	c.view, c.horizon, c.enteredAt, c.mustAnnounce = view, max(c.horizon, view), c.now, true
-	c.stalledAt = time.Time{}
-	c.statistics.Views++
-}
-
-// findNextView returns the first view after view that has no skip certificate.
-func (c *Core) findNextView(view uint64) uint64 {
-	view++
-	for _, later := range c.listRoundsFrom(view) {
-		if later.view != view || later.skipCertificate == nil {
-			break
-		}
-		view++
-	}
-	return view
-}
-
-// announceView sends the justification to the peers that may lack it: the liar may have completed it only here.
-func (c *Core) announceView() {
-	if !c.mustAnnounce || !c.isVoting {
-		return
-	}
-	c.mustAnnounce = false
-	var behind PeerSet
-	for index := range certificate.ManagerCount {
-		if c.peers[index].view < c.view {
-			behind |= SelectPeer(index)
-		}
-	}
-	c.sendMessage(behind, &api.PeerMessage{Justification: c.buildJustification(c.tip, c.view)})
-}
-
 // Managers returns the manager set of the Core's epoch.
 func (c *Core) Managers() *certificate.Managers { return c.managers }
 
 // View returns the current view.
 func (c *Core) View() uint64 { return c.view }
 
-// CommittedView returns the view of the last committed block, or 0 at the start of the epoch.
-func (c *Core) CommittedView() uint64 { return c.root.view }
+func (c *Core) getLeader() int { return certificate.GetLeader(c.view) }
 
-// CommittedHeight returns the height of the last committed block.
-func (c *Core) CommittedHeight() uint64 { return c.root.height }
+// GetCommitted returns the position of the last committed block. Its view is 0 at the start of the epoch.
+func (c *Core) GetCommitted() Position { return c.root.Position }
 
 // HasCommitCertificate reports whether the last committed block has a certificate of its own in this epoch.
 func (c *Core) HasCommitCertificate() bool { return c.root.commit != nil }
 
 // HighestCommit returns the highest verified commit certificate, applied or not, and its checkpoint. It may be nil.
 func (c *Core) HighestCommit() (*api.CommitCertificate, certificate.Checkpoint) {
-	return c.highestCommit, c.highestCheckpoint
+	checkpoint, _ := certificate.DecodeCheckpoint(c.highestCommit.commit.GetCheckpoint())
+	return c.highestCommit.commit, checkpoint
 }
 
 // IsFarBehind reports whether the Core ignores proposals and votes until catch-up brings it closer.
-func (c *Core) IsFarBehind() bool { return c.highestCheckpoint.Height > c.tip.height+maxHeightsAhead }
-
-// History returns the summary of the manager's signatures, which the caller must not modify.
-func (c *Core) History() *api.SigningHistory { return c.history }
-
-// GetTimeout returns the timeout of the current view.
-func (c *Core) GetTimeout() time.Duration { return c.policy.getTimeout(c.countFailedRotations()) }
-
-func (c *Core) countFailedRotations() uint64 {
-	return (max(c.view, c.root.view+1) - c.root.view - 1) / certificate.ManagerCount
-}
+func (c *Core) IsFarBehind() bool { return c.highestCommit.Height > c.base.Height+maxHeightsAhead }

@@ -1,31 +1,87 @@
 package consensus
 
 import (
+	"bytes"
+	"fmt"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
-func describeProposal(header *api.SignedHeader) *api.SignedStatement {
-	return &api.SignedStatement{Domain: string(certificate.DomainProposal), Message: header.GetHeader(), Signature: header.GetSignature()}
-}
-
-func describeVote(vote *api.Vote) *api.SignedStatement {
-	if len(vote.GetCheckpoint()) == 0 {
-		return &api.SignedStatement{
-			Domain: string(certificate.DomainSkipVote), Message: certificate.EncodeSkip(vote.GetView()), Signature: vote.GetSignature(),
-		}
+func (c *Core) accusePeer(peer int, reason string) {
+	if c.policy.Accuse(c.now, peer, reason) {
+		c.statistics.Suspicions++
 	}
-	return &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote.Checkpoint, Signature: vote.Signature}
 }
 
-// accuseSigner reports two conflicting statements, once for each signer and view.
-func (c *Core) accuseSigner(current *round, signer int, first, second *api.SignedStatement) {
+// checkStatements reports two verified statements of signer if they conflict, once for each signer and view.
+func (c *Core) checkStatements(current *round, signer int, first, second *api.SignedStatement) {
 	if current.accused.Contains(signer) {
 		return
 	}
+	evidence := &api.Evidence{FormatVersion: certificate.EvidenceVersion, Epoch: c.managers.Epoch(), Signer: uint32(signer), First: first, Second: second}
+	if _, err := certificate.CheckEvidence(evidence, func(uint32, certificate.Domain, []byte, []byte) bool { return true }); err != nil {
+		return
+	}
 	current.accused |= SelectPeer(signer)
-	c.output.Evidence = append(c.output.Evidence, &api.Evidence{
-		FormatVersion: certificate.EvidenceVersion, Epoch: c.managers.Epoch(), Signer: uint32(signer), First: first, Second: second,
-	})
-	c.policy.SuspectPeer(c.now, signer, "signed conflicting messages")
+	current.hasFaultyLeader = current.hasFaultyLeader || signer == certificate.GetLeader(current.view)
+	c.output.Evidence = append(c.output.Evidence, evidence)
+	c.accusePeer(signer, "signed conflicting messages")
+}
+
+// checkVotes compares two votes of one signer.
+func (c *Core) checkVotes(current *round, first, second *api.Vote) {
+	if !bytes.Equal(first.Signature, second.Signature) {
+		c.checkStatements(current, int(first.Signer), describeVote(first), describeVote(second))
+	}
+}
+
+// checkHeader compares a new header with its neighbors by height, and with the leader's closing vote.
+func (c *Core) checkHeader(current *round, added verifiedHeader, neighbors []*slot) {
+	leader := certificate.GetLeader(current.view)
+	for _, neighbor := range neighbors {
+		isParent := added.header.ParentHash == neighbor.hash && neighbor.header.IsOpen && added.Height == neighbor.Height+1
+		if !isParent && neighbor.header.ConflictsWith(&added.header) {
+			c.checkStatements(current, leader, describeProposal(neighbor.signed), describeProposal(added.signed))
+		}
+	}
+	if closing := current.closingVotes[leader]; closing != nil {
+		c.checkStatements(current, leader, describeProposal(added.signed), describeVote(closing.vote))
+	}
+}
+
+// checkClosingVote compares a new closing vote with its signer's proposals and block votes.
+func (c *Core) checkClosingVote(current *round, vote *api.Vote) {
+	if classifyVote(vote) != kindSkip {
+		return
+	}
+	if signed := current.lastHeader.signed; signed != nil && int(vote.Signer) == certificate.GetLeader(current.view) {
+		c.checkStatements(current, int(vote.Signer), describeProposal(signed), describeVote(vote))
+	}
+	for _, voted := range current.slots {
+		if blockVote := voted.votes[vote.Signer]; blockVote != nil {
+			c.checkVotes(current, blockVote, vote)
+		}
+	}
+}
+
+// accuseFalseVoters accuses the managers that have voted for the block final with another outcome than the certified one.
+func (c *Core) accuseFalseVoters(final *block) {
+	if current := c.findRound(final.View); current != nil {
+		if voted := current.findSlot(final.Height); voted != nil {
+			for _, vote := range voted.votes {
+				c.checkOutcome(final, vote)
+			}
+		}
+	}
+}
+
+// checkOutcome compares a verified block vote, which may be nil, with the block final.
+func (c *Core) checkOutcome(final *block, vote *api.Vote) {
+	if vote == nil {
+		return
+	}
+	if checkpoint, err := certificate.DecodeCheckpoint(vote.Checkpoint); err == nil && checkpoint.BlockHash == final.hash && checkpoint != final.checkpoint {
+		c.accusePeer(int(vote.Signer), fmt.Sprintf("voted for a false outcome of the block at height %d", final.Height))
+	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -24,24 +25,25 @@ func SelectPeer(index int) PeerSet {
 // Contains reports whether index is in s.
 func (s PeerSet) Contains(index int) bool { return s&SelectPeer(index) != 0 }
 
+// Count returns the number of managers in s.
+func (s PeerSet) Count() int { return bits.OnesCount8(uint8(s)) }
+
 // Envelope is a message with its recipients.
 type Envelope struct {
 	To      PeerSet
 	Message *api.PeerMessage
 }
 
-// Output is what one Step asks of its caller, who must finish it before any other call on the Core.
-//
-// The caller appends Block and Signed to the log as one record: a proposal in the log without its block would leave
-// the view unresolvable, and a block without its signing record would leave the process unrecorded. If Signed is set,
-// the caller syncs the log and then stores the high-water mark. Only after that may it send Messages.
+// Output is what one Step asks of its caller, who must finish with it before any other call on the Core.
 type Output struct {
-	Block *api.Block
-	// SyncBlock asks to sync Block in the background, while the next Step executes it.
-	SyncBlock bool
-	Signed    *api.SigningRecord
-	Messages  []Envelope
-	// Commits are final blocks, oldest first. A Step that commits signs nothing, so they never wait for the disk.
+	// The caller appends Blocks and then Signed to the signing journal, so that a crash keeps Signed only with Blocks.
+	// It publishes the read barrier, syncs the journal in the background, and then calls ConfirmSynced. Until then,
+	// the Core neither sends nor counts the signatures.
+	Blocks []*api.Block
+	Signed *api.SigningRecord
+	// Messages are sent at once.
+	Messages []Envelope
+	// Commits are final blocks, oldest first.
 	Commits []Committed
 	// RejoinNonces are the nonces in the headers of Commits.
 	RejoinNonces []certificate.Hash

@@ -8,46 +8,61 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// Receive handles the block, vote, justification, commit certificate and block request in message, which arrived from
-// manager from at arrivedAt. The Core keeps parts of message. Its reaction comes with the next Step.
+// Receive handles the consensus fields of message, which arrived from manager from at arrivedAt. Messages may arrive
+// in any order, and repeatedly. The Core keeps parts of message. Its reaction comes with the next Step.
 func (c *Core) Receive(arrivedAt time.Time, from int, message *api.PeerMessage) {
 	if message.Epoch != c.managers.Epoch() {
 		return
 	}
 	c.now = arrivedAt
-	c.reportInvalid(from, c.receiveCommit(from, message.Commit, maxHeightsAhead))
-	if message.Block != nil {
-		c.reportInvalid(from, c.receiveBlock(from, message.Block))
+	c.reportInvalid(from, c.receiveCommit(from, message.Commit))
+	if len(message.BlockRequest) == len(certificate.Hash{}) {
+		c.serveBlocks(from, certificate.Hash(message.BlockRequest), message.RequestedBlockCount)
 	}
-	if message.Vote != nil && !c.IsFarBehind() {
+	if message.Block != nil {
+		c.reportInvalid(from, c.receiveChain(from, message.Block))
+	}
+	c.reportInvalid(from, c.receiveChain(from, message.FetchedBlocks[:min(len(message.FetchedBlocks), maxFetchedBlocks)]...))
+	if c.IsFarBehind() {
+		return
+	}
+	for _, complaint := range message.Complaints[:min(len(message.Complaints), certificate.ManagerCount)] {
+		c.reportInvalid(from, c.receiveVote(from, complaint))
+	}
+	if message.Vote != nil {
 		c.reportInvalid(from, c.receiveVote(from, message.Vote))
 	}
 	if message.Justification != nil {
-		c.reportInvalid(from, c.receiveJustification(from, message.Justification, true))
+		_, err := c.receiveJustification(from, message.Justification)
+		c.reportInvalid(from, err)
 		c.raisePeerView(from, message.Justification.View)
-	}
-	if len(message.BlockRequest) == len(certificate.Hash{}) {
-		c.serveBlock(from, certificate.Hash(message.BlockRequest))
 	}
 }
 
-// ReceiveFinal handles one entry of catch-up: a commit certificate, or a block that an earlier entry has shown to be
-// final. It ignores the certificates of other epochs.
+// ReceiveFinal handles one entry of catch-up: a commit certificate, or the next of the blocks that it covers, from the
+// newest down. It ignores the certificates of other epochs.
 func (c *Core) ReceiveFinal(now time.Time, from int, entry *api.SyncEntry) {
 	c.now = now
-	c.reportInvalid(from, c.receiveCommit(from, entry.GetCommit(), maxCatchUpBatch))
-	if entry.GetBlock() == nil {
-		return
+	expectedHash := &c.peers[from].expectedFinalHash
+	if commit := entry.GetCommit(); commit != nil {
+		*expectedHash = certificate.Hash{}
+		c.reportInvalid(from, c.receiveCommit(from, commit))
+		if checkpoint, err := certificate.DecodeCheckpoint(commit.Checkpoint); err == nil {
+			if index, found := c.searchCommits(locateCheckpoint(&checkpoint)); found {
+				*expectedHash = c.commits[index].hash
+			}
+		}
 	}
-	if target := c.blocks[certificate.HashHeader(entry.Block.Header.GetHeader())]; target != nil && target.isFinal {
-		c.reportInvalid(from, c.receiveBlock(from, entry.Block))
+	if decoded, err := decodeHeader(entry.GetBlock().GetHeader()); err == nil && decoded.hash == *expectedHash {
+		*expectedHash = decoded.header.ParentHash
+		c.reportInvalid(from, c.receiveBlock(from, entry.Block, demandFinal))
 	}
 }
 
 func (c *Core) reportInvalid(from int, err error) {
 	if err != nil {
 		c.statistics.InvalidMessages++
-		c.policy.SuspectPeer(c.now, from, "sent an invalid message: "+err.Error())
+		c.accusePeer(from, "sent an invalid message: "+err.Error())
 	}
 }
 
@@ -55,7 +70,7 @@ func (c *Core) raisePeerView(from int, view uint64) {
 	c.peers[from].view = max(c.peers[from].view, view)
 }
 
-func (c *Core) receiveCommit(from int, commit *api.CommitCertificate, maxBlocks uint64) error {
+func (c *Core) receiveCommit(from int, commit *api.CommitCertificate) error {
 	if commit == nil {
 		return nil
 	}
@@ -63,153 +78,228 @@ func (c *Core) receiveCommit(from int, commit *api.CommitCertificate, maxBlocks 
 	if err != nil || checkpoint.Epoch != c.managers.Epoch() {
 		return err
 	}
-	if checkpoint.View <= c.root.view {
-		if current := c.findRound(checkpoint.View); current == nil || !current.committedAt.IsZero() {
-			return nil
-		}
+	position := locateCheckpoint(&checkpoint)
+	if _, isKnown := c.searchCommits(position); isKnown || c.root.Reaches(position) && c.highestCommit.Reaches(position) {
+		return nil
 	}
-	if from == FromLog {
-		maxBlocks = max(maxBlocks, checkpoint.Height)
-	} else if commit, checkpoint, err = VerifyCommit(c.signer.Scheme, c.managers, commit); err != nil {
-		return err
+	if commit, _, err = c.verifyCommit(from, commit); err == nil {
+		c.acceptCommit(SelectPeer(from), commit, &checkpoint)
 	}
-	c.acceptCommit(SelectPeer(from), commit, checkpoint, maxBlocks)
-	return nil
+	return err
+}
+
+// isRelevant reports whether a single manager's message for view is worth keeping.
+func (c *Core) isRelevant(from int, view uint64) bool {
+	return from == FromLog || !c.isOver(view) && view >= c.getFirstRecentView() && view <= c.horizon+maxViewsAhead
 }
 
 func (c *Core) receiveVote(from int, vote *api.Vote) error {
-	if from != FromLog && vote.View > c.horizon+maxViewsAhead || vote.View <= c.root.view && c.findRound(vote.View) == nil {
+	if !c.isRelevant(from, vote.GetView()) {
 		return nil
 	}
-	verified, err := c.verifyVote(from, vote, vote.Header)
+	verified, err := c.verifyVote(from, vote, vote.GetHeader())
 	if err != nil {
 		return err
 	}
-	current := c.addRound(vote.View)
-	if verified.vote.Header != nil {
-		c.admitHeader(from, current, verified.header)
+	if verified.header.signed != nil {
 		c.raisePeerView(from, vote.View)
 	}
-	c.recordVotes(current, verified)
+	if classifyVote(vote) == kindBlock && c.root.Reaches(verified.header.Position) {
+		if final := c.findRecentBlock(verified.header.hash); final != nil {
+			c.checkOutcome(final, vote)
+		}
+	}
+	c.recordVote(from, c.addRound(vote.View), verified)
 	return nil
 }
 
-func (c *Core) recordVotes(current *round, votes ...verifiedVote) []*api.Vote {
+func (c *Core) recordVotes(from int, current *round, votes []verifiedVote) []*api.Vote {
 	recorded := make([]*api.Vote, len(votes))
 	for index, verified := range votes {
-		if recorded[index] = verified.vote; verified.vote.Header != nil {
-			c.recordHeader(current, verified.vote.Header)
-		}
-		c.recordVote(current, verified.vote, verified.header.hash)
+		recorded[index] = verified.vote
+		c.recordVote(from, current, verified)
 	}
+	c.horizon = max(c.horizon, current.view+1)
 	return recorded
 }
 
-// receiveJustification records the certificates in justification. Each contains an honest vote, so none can be far
-// ahead of the honest managers. The block of the lock counts against the sender's quota if isCharged.
-func (c *Core) receiveJustification(from int, justification *api.Justification, isCharged bool) error {
-	if err := c.receiveCommit(from, justification.GetCommit(), maxHeightsAhead); err != nil {
-		return err
+// receiveJustification records the certificates in justification, which may be nil, and returns its lock, if any. Each
+// certificate contains an honest vote, so none can be far ahead of the honest managers.
+func (c *Core) receiveJustification(from int, justification *api.Justification) (*lock, error) {
+	if err := c.receiveCommit(from, justification.GetCommit()); err != nil {
+		return nil, err
 	}
 	view, skipCount := justification.GetView(), uint64(len(justification.GetSkips()))
-	if view <= c.root.view || c.IsFarBehind() && from != FromLog {
-		return nil
+	if view <= c.root.View {
+		return nil, nil
 	}
 	if skipCount >= view {
-		return fmt.Errorf("justification of view %d has %d skip certificates", view, skipCount)
+		return nil, fmt.Errorf("justification of view %d has %d skip certificates", view, skipCount)
 	}
-	parentView := view - skipCount - 1
+	lockView := view - skipCount - 1
 	for index, skip := range justification.Skips {
-		if err := c.receiveSkipCertificate(from, skip, parentView+1+uint64(index)); err != nil {
-			return err
+		if err := c.receiveSkipCertificate(from, skip, lockView+1+uint64(index)); err != nil {
+			return nil, err
 		}
 	}
-	if justification.Lock == nil || parentView <= c.root.view {
-		return nil
+	if c.isOver(lockView) && c.findRootLock() != nil || lockView < c.root.View {
+		return nil, nil
 	}
-	header, votes, err := c.verifyLock(from, justification.Lock)
+	received, err := c.receiveLock(from, justification, lockView)
+	if received == nil {
+		return nil, err
+	}
+	received.holders = SelectPeer(from)
+	// An honest peer sends only locks whose blocks are valid.
+	if known := &c.addRound(lockView).receivedLocks[from]; *known == nil || !(*known).isInvalid && (*known).hash != received.hash {
+		*known = received
+	}
+	return received, nil
+}
+
+func (c *Core) receiveLock(from int, justification *api.Justification, view uint64) (*lock, error) {
+	switch {
+	case justification.Commit != nil:
+		return c.receiveCommitLock(from, justification, view)
+	case justification.Lock != nil:
+		last, votes, err := c.verifyHeaderLock(from, justification.Lock, view)
+		if err != nil {
+			return nil, err
+		}
+		c.recordHeader(from, c.addRound(view), last)
+		recorded := c.recordVotes(from, c.addRound(view), votes)
+		proof := &api.Lock{Header: last.signed, Votes: []*api.Vote{stripVote(recorded[0]), stripVote(recorded[1])}}
+		return &lock{reference: last.reference, proof: &api.Justification{Lock: proof}}, nil
+	case justification.ClosingVotes != nil:
+		base, votes, err := c.verifyClosingVotes(from, justification.ClosingVotes, view)
+		if err != nil {
+			return nil, err
+		}
+		if base.hash.IsZero() {
+			return nil, fmt.Errorf("the closing votes for view %d select no block", view)
+		}
+		return &lock{reference: base, proof: &api.Justification{ClosingVotes: c.recordVotes(from, c.addRound(view), votes)}}, nil
+	}
+	return nil, nil
+}
+
+// receiveCommitLock returns nil unless the committed block is known to be the last of view.
+func (c *Core) receiveCommitLock(from int, justification *api.Justification, view uint64) (*lock, error) {
+	commit, checkpoint, err := c.verifyCommit(from, justification.Commit)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if header.header.View != parentView {
-		return fmt.Errorf("justification of view %d has a lock of view %d, expected %d", view, header.header.View, parentView)
+	signed := justification.CommitHeader
+	if held := c.blocks[checkpoint.BlockHash]; signed == nil && held != nil {
+		signed = held.signed
 	}
-	c.horizon = max(c.horizon, view)
-	var referrer *round
-	if isCharged {
-		referrer = c.addRound(view)
+	if signed == nil {
+		return nil, nil
 	}
-	locked, current := c.admitHeader(from, referrer, header), c.addRound(parentView)
-	c.recordHeader(current, header.signed)
-	if recorded := c.recordVotes(current, votes...); locked != nil && locked.lock == nil {
-		locked.lock = buildLock(header.signed, recorded)
+	last, err := c.verifyHeader(from, signed)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if last.hash != checkpoint.BlockHash || last.View != view || last.header.IsOpen {
+		return nil, fmt.Errorf("the committed block in a justification is not the last of view %d", view)
+	}
+	c.recordHeader(from, c.addRound(view), last)
+	return &lock{reference: last.reference, proof: &api.Justification{Commit: commit, CommitHeader: last.signed}}, nil
 }
 
 func (c *Core) receiveSkipCertificate(from int, skip *api.SkipCertificate, view uint64) error {
-	if current := c.findRound(view); view <= c.root.view || current != nil && current.skipCertificate != nil {
+	if current := c.findRound(view); view <= c.root.View || current != nil && current.skipCertificate != nil {
 		return nil
 	}
-	votes, err := c.verifySkipCertificate(from, skip, view)
+	base, votes, err := c.verifyClosingVotes(from, skip.GetVotes(), view)
 	if err != nil {
 		return err
 	}
+	if !base.hash.IsZero() {
+		return fmt.Errorf("the skip certificate for view %d selects a block", view)
+	}
 	current := c.addRound(view)
-	current.skipCertificate = &api.SkipCertificate{Votes: c.recordVotes(current, votes...)}
-	c.horizon = max(c.horizon, view+1)
+	current.skipCertificate = &api.SkipCertificate{Votes: c.recordVotes(from, current, votes)}
 	return nil
 }
 
-// receiveBlock keeps a block that is final or justified. The signature of the leader does not cover the
-// justification, so a missing one says nothing about the block: a relay may have removed it.
-func (c *Core) receiveBlock(from int, message *api.Block) error {
+// demand says why a Core would keep a block.
+type demand uint8
+
+const (
+	// demandNone keeps only the first block seen for a slot.
+	demandNone demand = iota
+	// demandJustified keeps a block that a lock or a votable block extends.
+	demandJustified
+	// demandFinal keeps a block that a commit certificate covers. It needs no justification.
+	demandFinal
+)
+
+// receiveChain handles blocks of which each is the parent of the one before.
+func (c *Core) receiveChain(from int, messages ...*api.Block) error {
+	need, expectedHash := demandNone, certificate.Hash{}
+	for index, message := range messages {
+		decoded, err := decodeHeader(message.GetHeader())
+		if err != nil {
+			return err
+		}
+		if index > 0 && decoded.hash != expectedHash {
+			return fmt.Errorf("fetched block %d is not the parent of the one before", index)
+		}
+		if missing := c.fetches[decoded.hash]; missing != nil {
+			need = max(need, missing.demand)
+		}
+		if err := c.receiveBlock(from, message, need); err != nil {
+			return err
+		}
+		expectedHash = decoded.header.ParentHash
+	}
+	return nil
+}
+
+// receiveBlock keeps a block if there is a use for it. The signature of the leader does not cover the justification,
+// so a missing one says nothing about the block: a relay may have removed it.
+func (c *Core) receiveBlock(from int, message *api.Block, need demand) error {
 	verified, err := c.verifyHeader(from, message.Header)
 	if err != nil {
 		return err
 	}
-	header, known := &verified.header, c.blocks[verified.hash]
-	if header.View <= c.root.view || known != nil && (known.message != nil || known.status != blockPending) {
+	header := &verified.header
+	if c.root.Reaches(verified.Position) || c.blocks[verified.hash] != nil || need != demandFinal && from != FromLog && c.IsFarBehind() {
 		return nil
 	}
-	// A block that this manager has requested may bring its parent along outside the quota.
-	if err := c.receiveJustification(from, message.Justification, known == nil || known.requestedAt.IsZero()); err != nil {
-		return err
+	added := &block{verifiedHeader: verified, payload: message.Payload, source: from}
+	if header.IsFirst() {
+		if added.parentLock, err = c.findParentLock(from, header, message.Justification); err != nil {
+			return err
+		}
 	}
-	stored := &api.Block{Header: verified.signed, Payload: message.Payload}
-	if parent := c.findJustifiedParent(header); parent != nil && (!c.IsFarBehind() || from == FromLog) {
-		stored.Justification = c.buildJustification(parent, header.View)
-	} else if known == nil || !known.isFinal {
+	isFirstInSlot := false
+	if need != demandFinal && c.isRelevant(from, header.View) {
+		c.raisePeerView(from, header.View)
+		occupied := c.recordHeader(from, c.addRound(header.View), verified)
+		isFirstInSlot = occupied != nil && occupied.hash == verified.hash
+	}
+	isJustified := need == demandFinal || !header.IsFirst() || added.parentLock != nil || from == FromLog
+	isAnnouncement := len(message.Payload) == 0 && header.PayloadSize != 0
+	if !isJustified || isAnnouncement || need == demandNone && !isFirstInSlot {
 		return nil
 	}
 	if uint64(len(message.Payload)) != header.PayloadSize || from != FromLog && certificate.HashPayload(message.Payload) != header.PayloadHash {
 		return fmt.Errorf("payload does not match the header of view %d", header.View)
 	}
-	current := c.addRound(header.View)
-	c.recordHeader(current, verified.signed)
-	target := c.admitHeader(from, current, verified)
-	if target == nil {
-		return nil
-	}
-	c.storePayload(from, target, stored)
-	target.isLogged = from == FromLog
-	if target.isFinal {
-		c.markFinal(target)
-	} else if current.proposalAt.IsZero() && from != FromLog {
-		current.proposalAt = c.now
-	}
-	c.raisePeerView(from, header.View)
+	c.storeBlock(added, need != demandNone)
 	return nil
 }
 
-// findJustifiedParent returns the parent of header if it has a lock and every view since has a skip certificate.
-func (c *Core) findJustifiedParent(header *certificate.Header) *block {
-	parent := c.blocks[header.ParentHash]
-	if parent == nil || parent.view != header.ParentView || parent.view < c.root.view || c.findNextView(parent.view) < header.View {
-		return nil
+// findParentLock returns a lock on the parent of a first header if every view since has a skip certificate.
+func (c *Core) findParentLock(from int, header *certificate.Header, justification *api.Justification) (*lock, error) {
+	found, err := c.receiveJustification(from, justification)
+	if err != nil || header.ParentView < c.root.View || c.findNextView(header.ParentView) < header.View {
+		return nil, err
 	}
-	if parent != c.root && parent.commit == nil && c.findLock(parent) == nil {
-		return nil
+	if found != nil && found.View == header.ParentView && found.hash == header.ParentHash {
+		return found, nil
 	}
-	return parent
+	return c.findLock(header.ParentView, header.ParentHash), nil
 }

@@ -1,7 +1,8 @@
 package consensus
 
 import (
-	"time"
+	"cmp"
+	"math"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -9,9 +10,10 @@ import (
 
 // signedMessages holds the newest message of each kind that one manager has signed.
 type signedMessages struct {
-	proposalView        uint64
-	proposal            *api.SignedHeader
-	blockVote, skipVote *api.Vote
+	proposalView           uint64
+	proposal               *api.SignedHeader
+	blockVotePosition      Position
+	blockVote, closingVote *api.Vote
 }
 
 func (s *signedMessages) raiseProposal(view uint64, header *api.SignedHeader) {
@@ -20,21 +22,21 @@ func (s *signedMessages) raiseProposal(view uint64, header *api.SignedHeader) {
 	}
 }
 
-func (s *signedMessages) raiseVote(vote *api.Vote) {
-	newest := &s.blockVote
-	if len(vote.Checkpoint) == 0 {
-		newest = &s.skipVote
-	}
-	if vote.View > (*newest).GetView() {
-		*newest = vote
+func (s *signedMessages) raiseVote(verified verifiedVote) {
+	if classifyVote(verified.vote) != kindBlock {
+		if verified.vote.View > s.closingVote.GetView() {
+			s.closingVote = verified.vote
+		}
+	} else if !s.blockVotePosition.Reaches(verified.header.Position) {
+		s.blockVotePosition, s.blockVote = verified.header.Position, verified.vote
 	}
 }
 
 // BuildStartupReply returns what this manager knows about the starting manager asker.
 func (c *Core) BuildStartupReply(asker int) *api.StartupReply {
 	newest := &c.newestSigned[asker]
-	reply := &api.StartupReply{Commit: c.highestCommit, Proposal: newest.proposal}
-	for _, vote := range [...]*api.Vote{newest.blockVote, newest.skipVote} {
+	reply := &api.StartupReply{Commit: c.highestCommit.commit, Proposal: newest.proposal}
+	for _, vote := range [...]*api.Vote{newest.blockVote, newest.closingVote} {
 		if vote != nil {
 			reply.Votes = append(reply.Votes, vote)
 		}
@@ -43,7 +45,8 @@ func (c *Core) BuildStartupReply(asker int) *api.StartupReply {
 }
 
 // ProvesStaleLog reports whether reply holds a proposal or vote of signer that is beyond history, which is nil if the
-// log has no signature of signer's epoch. Nothing else counts, so a liar cannot turn a clean restart into a rejoin.
+// journal has no signature of signer's epoch. Nothing else counts, so a faulty peer cannot turn a clean restart into
+// a rejoin. Proposals compare by view, because only the first of a view is journaled.
 func ProvesStaleLog(signer *Signer, history *api.SigningHistory, reply *api.StartupReply) bool {
 	isOwn := func(statement *api.SignedStatement) bool {
 		return signer.Scheme.Verify(signer.Managers, uint32(signer.Index), certificate.Domain(statement.Domain), statement.Message, statement.Signature)
@@ -54,50 +57,25 @@ func ProvesStaleLog(signer *Signer, history *api.SigningHistory, reply *api.Star
 		return true
 	}
 	for _, vote := range reply.Votes[:min(len(reply.Votes), 2)] {
-		view, lastView := vote.GetView(), history.GetLastSkipVoteView()
-		if len(vote.GetCheckpoint()) != 0 {
-			// The signature covers the view in the checkpoint, and not the field. A malformed one gives view 0.
-			checkpoint, _ := certificate.DecodeCheckpoint(vote.Checkpoint)
-			view, lastView = checkpoint.View, history.GetLastBlockVoteView()
-		} else if floor != 0 {
-			lastView = max(lastView, floor+1)
-		}
-		if view > max(floor, lastView) && isOwn(describeVote(vote)) {
+		if !isCovered(history, vote) && isOwn(describeVote(vote)) {
 			return true
 		}
 	}
 	return false
 }
 
-// RestoreSignatures replays a record of the manager's own log. The records of an epoch come in order.
-func (c *Core) RestoreSignatures(now time.Time, record *api.SigningRecord) {
-	if record.History.GetEpoch() != c.managers.Epoch() {
-		return
+// isCovered reports whether history allows for vote.
+func isCovered(history *api.SigningHistory, vote *api.Vote) bool {
+	floor := history.GetFloor()
+	switch classifyVote(vote) {
+	case kindComplaint:
+		return true
+	case kindBlock:
+		// The signature covers the view in the checkpoint, and not the field. A malformed one gives view 0.
+		checkpoint, _ := certificate.DecodeCheckpoint(vote.Checkpoint)
+		last := Position{history.GetLastBlockVoteView(), cmp.Or(history.GetLastBlockVoteHeight(), math.MaxUint64)}
+		return checkpoint.View <= floor || last.Reaches(locateCheckpoint(&checkpoint))
+	default:
+		return vote.GetView() <= history.GetLastSkipVoteView() || floor != 0 && vote.GetView() <= floor+MaxEarlySkips
 	}
-	c.now, c.history = now, record.History.CloneVT()
-	if record.Justification != nil {
-		c.reportInvalid(FromLog, c.receiveJustification(FromLog, record.Justification, false))
-	}
-	for _, signed := range record.Proposals {
-		if header, err := certificate.DecodeHeader(signed.GetHeader()); err == nil && header.View > c.root.view {
-			c.recordHeader(c.addRound(header.View), signed)
-		}
-	}
-	for _, vote := range record.Votes {
-		c.reportInvalid(FromLog, c.receiveVote(FromLog, vote))
-	}
-}
-
-// SummarizeSignatures returns one record that replaces all earlier ones, given the committed blocks.
-func (c *Core) SummarizeSignatures() *api.SigningRecord {
-	record := &api.SigningRecord{
-		History: c.history, Votes: c.listOwnVotes(c.root.view + 1),
-		Justification: c.buildJustification(c.tip, c.findNextView(c.tip.view)),
-	}
-	for _, current := range c.listRoundsFrom(c.root.view + 1) {
-		if c.hasProposed(current.view) {
-			record.Proposals = append(record.Proposals, current.header)
-		}
-	}
-	return record
 }

@@ -4,52 +4,108 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
-// round holds the verified messages of one view. It keeps the first header, and each manager's first vote of each
-// kind. Later ones are evidence, and count only inside a complete certificate.
+// round holds the verified messages of one view. It keeps the first header for each height, and each manager's first
+// vote of each kind. Later ones are evidence, and count only inside a complete certificate.
 type round struct {
-	view        uint64
-	header      *api.SignedHeader
-	skipVotes   [certificate.ManagerCount]*api.Vote
-	blockVotes  [certificate.ManagerCount]*api.Vote
-	votedBlocks [certificate.ManagerCount]certificate.Hash
+	view uint64
+	// slots is sorted by height.
+	slots []*slot
+	// lastHeader is the first header seen that ends the view. Its signed field is nil if there is none.
+	lastHeader verifiedHeader
+	// complaints holds complaints and skip votes.
+	complaints   [certificate.ManagerCount]*api.Vote
+	closingVotes [certificate.ManagerCount]*closingVote
 
-	skipCertificate  *api.SkipCertificate
-	validBlock       *block
-	hasInvalidBlock  bool
-	introducedBlocks [certificate.ManagerCount]uint8
-	accused          PeerSet
+	// formedLocks follow from closingVotes. receivedLocks has the last lock that each peer has sent, so the number of
+	// locks is bounded although a faulty leader can form any number.
+	formedLocks     []*lock
+	receivedLocks   [FromLog + 1]*lock
+	skipCertificate *api.SkipCertificate
 
-	// startedAt is when this manager was in the view and had work that the leader must have too.
-	startedAt, proposalAt, votedAt, leaderVoteAt, committedAt, endedAt time.Time
-	hasTimedOut                                                        bool
-	// isDistorted means that this manager stalled during the view.
-	isDistorted bool
+	hasFaultyLeader bool
+	isSkippedEarly  bool
+	accused         PeerSet
+
+	own ownSignatures
 }
 
-func (r *round) hasVoted(index int) bool {
-	return r.skipVotes[index] != nil || r.blockVotes[index] != nil
+// ownSignatures is what this manager has signed in one view, synced or not.
+type ownSignatures struct {
+	// blockVotes holds the uncommitted block votes, and always the last one.
+	blockVotes  []verifiedVote
+	closingVote *api.Vote
+	// firstProposal is in the journal. lastProposal is lost in a restart, after which the manager proposes no more.
+	firstProposal, lastProposal verifiedHeader
 }
 
-func (r *round) listSkipVotes() []*api.Vote {
-	var votes []*api.Vote
-	for _, vote := range r.skipVotes {
+func (o *ownSignatures) getLastVote() *verifiedVote {
+	if len(o.blockVotes) == 0 {
+		return nil
+	}
+	return &o.blockVotes[len(o.blockVotes)-1]
+}
+
+// slot is one height of one view.
+type slot struct {
+	verifiedHeader
+	// holders have referred to the header.
+	holders PeerSet
+	votes   [certificate.ManagerCount]*api.Vote
+}
+
+func (r *round) searchSlots(height uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(r.slots, height, func(s *slot, height uint64) int { return cmp.Compare(s.Height, height) })
+}
+
+func (r *round) findSlot(height uint64) *slot {
+	if index, found := r.searchSlots(height); found {
+		return r.slots[index]
+	}
+	return nil
+}
+
+func (r *round) listComplaints() []*api.Vote {
+	return slices.DeleteFunc(slices.Clone(r.complaints[:]), func(vote *api.Vote) bool { return vote == nil })
+}
+
+// hasEnoughComplaints reports whether an honest manager or the leader itself has asked to end the view.
+func (r *round) hasEnoughComplaints() bool {
+	count := 0
+	for _, vote := range r.complaints {
 		if vote != nil {
-			votes = append(votes, vote)
+			count++
 		}
 	}
-	return votes
+	return count >= certificate.Witnesses || r.complaints[certificate.GetLeader(r.view)] != nil
+}
+
+// listLocks iterates over the locks that are not known to be invalid.
+func (r *round) listLocks(yield func(*lock) bool) {
+	for _, locks := range [...][]*lock{r.formedLocks, r.receivedLocks[:]} {
+		for _, candidate := range locks {
+			if candidate != nil && !candidate.isInvalid && !yield(candidate) {
+				return
+			}
+		}
+	}
 }
 
 func (c *Core) listRoundsFrom(view uint64) []*round {
 	index, _ := slices.BinarySearchFunc(c.rounds, view, func(r *round, view uint64) int { return cmp.Compare(r.view, view) })
 	return c.rounds[index:]
 }
+
+// getFirstRecentView returns the oldest view in which the manager may still sign.
+func (c *Core) getFirstRecentView() uint64 {
+	return max(c.root.View, max(c.view, lateVoteViews)-lateVoteViews)
+}
+
+func (c *Core) listRecentRounds() []*round { return c.listRoundsFrom(c.getFirstRecentView()) }
 
 func (c *Core) findRound(view uint64) *round {
 	if later := c.listRoundsFrom(view); len(later) > 0 && later[0].view == view {
@@ -58,147 +114,117 @@ func (c *Core) findRound(view uint64) *round {
 	return nil
 }
 
-// addRound returns the round of view, which it creates unless the view is committed. It may return nil.
+// addRound returns the round of view, which it creates if necessary.
 func (c *Core) addRound(view uint64) *round {
 	later := c.listRoundsFrom(view)
 	if len(later) > 0 && later[0].view == view {
 		return later[0]
-	}
-	if view <= c.root.view {
-		return nil
 	}
 	added := &round{view: view}
 	c.rounds = slices.Insert(c.rounds, len(c.rounds)-len(later), added)
 	return added
 }
 
-func (c *Core) recordHeader(current *round, header *api.SignedHeader) {
+// isOver reports whether the root shows that view has ended.
+func (c *Core) isOver(view uint64) bool {
+	return view < c.root.View || view == c.root.View && c.root.isLast
+}
+
+// discardRounds forgets the messages that the root has made obsolete. The journal replaces the manager's own by the
+// highest certificate, so they stay until that covers them too.
+func (c *Core) discardRounds() {
+	covered := c.root.Position
+	if !c.highestCommit.Reaches(covered) {
+		covered = c.highestCommit.Position
+	}
+	c.rounds = slices.Delete(c.rounds, 0, len(c.rounds)-len(c.listRoundsFrom(covered.View)))
+	if current := c.findRound(covered.View); current != nil {
+		obsoleteCount, _ := current.searchSlots(covered.Height + 1)
+		current.slots = slices.Delete(current.slots, 0, obsoleteCount)
+		for own := &current.own; len(own.blockVotes) > 1 && own.blockVotes[0].header.Height <= covered.Height; {
+			own.blockVotes = own.blockVotes[1:]
+		}
+	}
+}
+
+// recordHeader returns the slot at the height of a header that peer from has referred to, which may hold another
+// header. It returns nil if the height is out of range.
+func (c *Core) recordHeader(from int, current *round, verified verifiedHeader) *slot {
 	leader := certificate.GetLeader(current.view)
-	switch {
-	case current.header == nil:
-		current.header = header
-		c.newestSigned[leader].raiseProposal(current.view, header)
-		if skip := current.skipVotes[leader]; skip != nil {
-			c.accuseSigner(current, leader, describeProposal(header), describeVote(skip))
-		}
-	case !bytes.Equal(current.header.Header, header.Header):
-		c.accuseSigner(current, leader, describeProposal(current.header), describeProposal(header))
+	if verified.hash == c.root.hash && c.root.signed == nil {
+		c.root.verifiedHeader, c.root.isLast = verified, !verified.header.IsOpen
 	}
-}
-
-// recordVote counts a verified vote, and forms the certificates that it completes. Locks form in findLock.
-func (c *Core) recordVote(current *round, vote *api.Vote, blockHash certificate.Hash) {
-	signer, isSkip := int(vote.Signer), len(vote.Checkpoint) == 0
-	sameKind, otherKind := &current.blockVotes[signer], current.skipVotes[signer]
-	if isSkip {
-		sameKind, otherKind = &current.skipVotes[signer], current.blockVotes[signer]
+	index, found := current.searchSlots(verified.Height)
+	if found && current.slots[index].hash == verified.hash {
+		current.slots[index].holders |= SelectPeer(from)
+		return current.slots[index]
 	}
-	if first := *sameKind; first != nil {
-		if !bytes.Equal(first.Checkpoint, vote.Checkpoint) {
-			c.accuseSigner(current, signer, describeVote(first), describeVote(vote))
-		}
-		return
+	c.newestSigned[leader].raiseProposal(current.view, verified.signed)
+	c.checkHeader(current, verified, current.slots[max(index, 1)-1:min(index+1, len(current.slots))])
+	if !verified.header.IsOpen && current.lastHeader.signed == nil {
+		current.lastHeader = verified
+		c.formCertificates(current)
 	}
-	*sameKind = vote
-	c.newestSigned[signer].raiseVote(vote)
-	isLeader := signer == certificate.GetLeader(current.view)
-	switch {
-	case otherKind != nil:
-		c.accuseSigner(current, signer, describeVote(otherKind), describeVote(vote))
-	case isSkip && isLeader && current.header != nil:
-		c.accuseSigner(current, signer, describeProposal(current.header), describeVote(vote))
+	if found {
+		return current.slots[index]
 	}
-	if !isSkip {
-		current.votedBlocks[signer] = blockHash
-		c.lastBlockVoteView = max(c.lastBlockVoteView, current.view)
-		if isLeader {
-			current.leaderVoteAt = c.now
-		}
-		c.formCommit(current, vote.Checkpoint)
-	}
-	if current.skipCertificate == nil {
-		current.skipCertificate = formSkipCertificate(current)
-	}
-}
-
-func (c *Core) formCommit(current *round, encoded []byte) {
-	var voters PeerSet
-	var signatures []*api.Signature
-	for signer, vote := range current.blockVotes {
-		if vote != nil && bytes.Equal(vote.Checkpoint, encoded) {
-			voters |= SelectPeer(signer)
-			signatures = append(signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
-		}
-	}
-	if checkpoint, err := certificate.DecodeCheckpoint(encoded); err == nil && len(signatures) == certificate.Quorum {
-		c.acceptCommit(voters, &api.CommitCertificate{Checkpoint: encoded, Signatures: signatures}, checkpoint, maxHeightsAhead)
-	}
-}
-
-func formSkipCertificate(current *round) *api.SkipCertificate {
-	if votes := current.listSkipVotes(); len(votes) >= certificate.Quorum {
-		return &api.SkipCertificate{Votes: votes[:certificate.Quorum]}
-	}
-	var votes []*api.Vote
-	for signer, vote := range current.blockVotes {
-		if signer == certificate.GetLeader(current.view) {
-			continue
-		}
-		isSame := func(other *api.Vote) bool { return current.votedBlocks[other.Signer] == current.votedBlocks[signer] }
-		if vote == nil || slices.ContainsFunc(votes, isSame) {
-			return nil
-		}
-		votes = append(votes, vote)
-	}
-	return &api.SkipCertificate{Votes: votes}
-}
-
-// findLock returns a lock on target, received or formed from single votes, or nil. The leader's vote never counts.
-func (c *Core) findLock(target *block) *api.Lock {
-	if target.lock != nil || target.signedHeader == nil {
-		return target.lock
-	}
-	current := c.findRound(target.view)
-	if current == nil {
+	isInRange := verified.Height >= c.root.Height && current.view >= c.getFirstRecentView() &&
+		verified.Height <= max(c.base.Height, c.highestCommit.Height)+maxSlotsAhead
+	if c.root.Reaches(verified.Position) || !isInRange && from != FromLog {
 		return nil
 	}
-	votes := make([]*api.Vote, 0, certificate.ManagerCount)
-	for signer, vote := range current.blockVotes {
-		if vote == nil || current.votedBlocks[signer] != target.hash {
-			vote = current.skipVotes[signer]
-		}
-		if vote != nil && signer != certificate.GetLeader(target.view) {
-			votes = append(votes, vote)
-		}
-	}
-	if len(votes) >= lockVoteCount {
-		target.lock = buildLock(target.signedHeader, votes[:lockVoteCount])
-	}
-	return target.lock
+	current.slots = slices.Insert(current.slots, index, &slot{verifiedHeader: verified, holders: SelectPeer(from)})
+	return current.slots[index]
 }
 
-// lockVoteCount is the number of non-leaders whose votes make a lock.
-const lockVoteCount = 2
-
-func buildLock(header *api.SignedHeader, votes []*api.Vote) *api.Lock {
-	lock := &api.Lock{Header: header}
-	for _, vote := range votes {
-		lock.Votes = append(lock.Votes, &api.Vote{Signer: vote.Signer, View: vote.View, Checkpoint: vote.Checkpoint, Signature: vote.Signature})
+// recordVote counts a verified vote that peer from has sent, and forms the certificates that it completes.
+func (c *Core) recordVote(from int, current *round, verified verifiedVote) {
+	vote, kind := verified.vote, classifyVote(verified.vote)
+	if kind != kindComplaint {
+		c.newestSigned[vote.Signer].raiseVote(verified)
 	}
-	return lock
+	if kind == kindComplaint || kind == kindSkip {
+		current.complaints[vote.Signer] = cmp.Or(current.complaints[vote.Signer], vote)
+	} else if target := c.recordHeader(from, current, verified.header); target != nil && kind == kindBlock {
+		c.recordBlockVote(current, target, vote)
+	}
+	if verified.closing == nil {
+		return
+	}
+	if known := current.closingVotes[vote.Signer]; known != nil {
+		c.checkVotes(current, known.vote, vote)
+		return
+	}
+	current.closingVotes[vote.Signer] = verified.closing
+	c.checkClosingVote(current, vote)
+	c.formCertificates(current)
 }
 
-// buildJustification returns the certificates that lead from parent to view. The caller has checked that they exist.
-func (c *Core) buildJustification(parent *block, view uint64) *api.Justification {
-	justification := &api.Justification{View: view, Commit: parent.commit}
-	if parent.commit == nil {
-		justification.Lock = c.findLock(parent)
+func (c *Core) recordBlockVote(current *round, target *slot, vote *api.Vote) {
+	if known := target.votes[vote.Signer]; known != nil {
+		c.checkVotes(current, known, vote)
+		return
 	}
-	for _, skipped := range c.listRoundsFrom(parent.view + 1) {
-		if skipped.view >= view {
-			break
+	target.votes[vote.Signer] = vote
+	if closing := current.closingVotes[vote.Signer]; closing != nil {
+		c.checkVotes(current, closing.vote, vote)
+	}
+	var voters PeerSet
+	for signer, other := range target.votes {
+		if other != nil && bytes.Equal(other.Checkpoint, vote.Checkpoint) {
+			voters |= SelectPeer(signer)
 		}
-		justification.Skips = append(justification.Skips, skipped.skipCertificate)
 	}
-	return justification
+	if voters.Count() != certificate.Quorum {
+		return
+	}
+	commit := &api.CommitCertificate{Checkpoint: vote.Checkpoint}
+	for signer, other := range target.votes {
+		if voters.Contains(signer) {
+			commit.Signatures = append(commit.Signatures, &api.Signature{Signer: other.Signer, Signature: other.Signature})
+		}
+	}
+	if checkpoint, err := certificate.DecodeCheckpoint(vote.Checkpoint); err == nil {
+		c.acceptCommit(voters, commit, &checkpoint)
+	}
 }

@@ -65,6 +65,22 @@ func (s *Signer) SignBlockVote(checkpoint certificate.Checkpoint, header *api.Si
 	}
 }
 
+// SignViewChange returns the vote that closes view after a last block vote for header.
+func (s *Signer) SignViewChange(view uint64, header *api.SignedHeader) *api.Vote {
+	return &api.Vote{
+		Signer: uint32(s.Index), View: view, Header: header,
+		Signature: s.signMessage(certificate.DomainViewChange, certificate.EncodeViewChange(view, certificate.HashHeader(header.Header))),
+	}
+}
+
+// SignComplaint returns a complaint about view.
+func (s *Signer) SignComplaint(view uint64) *api.Vote {
+	return &api.Vote{
+		Signer: uint32(s.Index), View: view, IsComplaint: true,
+		Signature: s.signMessage(certificate.DomainComplaint, certificate.EncodeSkip(view)),
+	}
+}
+
 // SignSkipVote returns a skip vote for view.
 func (s *Signer) SignSkipVote(view uint64) *api.Vote {
 	return &api.Vote{

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,20 +9,71 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// The functions of this file return rebuilt messages, which hold nothing that a signature does not cover. An honest
-// manager stores and forwards only those, so a liar can neither pad them nor make it send anything invalid.
+// The functions of this file return rebuilt messages, which hold nothing that a signature or a hash does not cover. An
+// honest manager stores and forwards only those, so a faulty one can neither pad them nor make it send anything invalid.
 
 // verifiedHeader is a header that the leader of its view has signed.
 type verifiedHeader struct {
+	reference
 	signed *api.SignedHeader
 	header certificate.Header
-	hash   certificate.Hash
 }
 
-// verifiedVote is a vote that its signer has signed. header is zero for a skip vote.
+// getParent returns the parent's reference. Its height is an upper bound if the block is the first of its view.
+func (h *verifiedHeader) getParent() reference {
+	parent := reference{Position{h.header.ParentView, h.Height}, h.header.ParentHash}
+	if !h.header.IsFirst() {
+		parent.Height--
+	}
+	return parent
+}
+
+// verifiedVote is a vote that its signer has signed.
 type verifiedVote struct {
-	vote   *api.Vote
+	vote *api.Vote
+	// header is zero for a skip vote and a complaint.
 	header verifiedHeader
+	// closing is set if the vote closes its view and shows the chain that it names.
+	closing *closingVote
+}
+
+type voteKind uint8
+
+const (
+	kindBlock voteKind = iota
+	kindViewChange
+	kindSkip
+	kindComplaint
+)
+
+func classifyVote(vote *api.Vote) voteKind {
+	switch {
+	case len(vote.GetCheckpoint()) != 0:
+		return kindBlock
+	case vote.GetIsComplaint():
+		return kindComplaint
+	case vote.GetHeader() != nil:
+		return kindViewChange
+	}
+	return kindSkip
+}
+
+func describeProposal(header *api.SignedHeader) *api.SignedStatement {
+	return &api.SignedStatement{Domain: string(certificate.DomainProposal), Message: header.GetHeader(), Signature: header.GetSignature()}
+}
+
+func describeVote(vote *api.Vote) *api.SignedStatement {
+	domain, message := certificate.DomainBlockVote, vote.GetCheckpoint()
+	switch classifyVote(vote) {
+	case kindViewChange:
+		domain, message = certificate.DomainViewChange, certificate.EncodeViewChange(vote.View, certificate.HashHeader(vote.Header.Header))
+	case kindSkip:
+		domain, message = certificate.DomainSkipVote, certificate.EncodeSkip(vote.GetView())
+	case kindComplaint:
+		domain, message = certificate.DomainComplaint, certificate.EncodeSkip(vote.View)
+	case kindBlock:
+	}
+	return &api.SignedStatement{Domain: string(domain), Message: message, Signature: vote.GetSignature()}
 }
 
 func (c *Core) verifySignature(from int, signer uint32, statement *api.SignedStatement) bool {
@@ -31,64 +81,112 @@ func (c *Core) verifySignature(from int, signer uint32, statement *api.SignedSta
 		c.signer.Scheme.Verify(c.managers, signer, certificate.Domain(statement.Domain), statement.Message, statement.Signature))
 }
 
-func (c *Core) verifyHeader(from int, signed *api.SignedHeader) (verifiedHeader, error) {
+// decodeHeader verifies nothing.
+func decodeHeader(signed *api.SignedHeader) (verifiedHeader, error) {
 	header, err := certificate.DecodeHeader(signed.GetHeader())
 	if err != nil {
 		return verifiedHeader{}, err
 	}
-	hash := certificate.HashHeader(signed.Header)
-	if known := c.blocks[hash]; known != nil && known.signedHeader != nil {
-		return verifiedHeader{known.signedHeader, header, hash}, nil
-	}
-	switch {
+	return verifiedHeader{
+		reference{Position{header.View, header.Height}, certificate.HashHeader(signed.Header)},
+		&api.SignedHeader{Header: signed.Header, Signature: signed.Signature}, header,
+	}, nil
+}
+
+func (c *Core) verifyHeader(from int, signed *api.SignedHeader) (verifiedHeader, error) {
+	decoded, err := decodeHeader(signed)
+	switch header := &decoded.header; {
+	case err != nil:
+		return verifiedHeader{}, err
 	case header.ClusterID != c.managers.ClusterID() || header.Epoch != c.managers.Epoch():
 		return verifiedHeader{}, fmt.Errorf("header is for epoch %d of cluster %s", header.Epoch, header.ClusterID)
-	case header.ParentView >= header.View || header.PayloadSize > api.MaxPayloadBytes:
-		return verifiedHeader{}, fmt.Errorf("header of view %d has parent view %d and payload size %d", header.View, header.ParentView, header.PayloadSize)
+	case header.View == 0 || header.Height == 0 || header.ParentView > header.View || header.PayloadSize > api.MaxPayloadBytes:
+		return verifiedHeader{}, fmt.Errorf("header of view %d has height %d, parent view %d and payload size %d",
+			header.View, header.Height, header.ParentView, header.PayloadSize)
 	case !c.verifySignature(from, uint32(certificate.GetLeader(header.View)), describeProposal(signed)):
 		return verifiedHeader{}, fmt.Errorf("header of view %d is not signed by its leader", header.View)
 	}
-	return verifiedHeader{&api.SignedHeader{Header: signed.Header, Signature: signed.Signature}, header, hash}, nil
+	return decoded, nil
 }
 
 // verifyVote checks vote. signedHeader is the header that a block vote must name.
-func (c *Core) verifyVote(from int, vote *api.Vote, signedHeader *api.SignedHeader) (verifiedVote, error) {
-	if vote == nil || vote.Signer >= certificate.ManagerCount {
-		return verifiedVote{}, fmt.Errorf("vote is missing or has signer %d", vote.GetSigner())
+func (c *Core) verifyVote(from int, vote *api.Vote, signedHeader *api.SignedHeader) (verified verifiedVote, err error) {
+	if vote == nil || !c.verifySignature(from, vote.Signer, describeVote(vote)) {
+		return verifiedVote{}, fmt.Errorf("vote for view %d is not signed by manager %d", vote.GetView(), vote.GetSigner())
 	}
-	var header verifiedHeader
-	if len(vote.Checkpoint) != 0 {
+	kind := classifyVote(vote)
+	verified.vote = stripVote(vote)
+	switch kind {
+	case kindComplaint:
+		verified.vote.IsComplaint = true
+		return verified, nil
+	case kindSkip:
+		verified.closing = &closingVote{vote: verified.vote}
+		return verified, nil
+	case kindViewChange:
+		signedHeader = vote.Header
+	case kindBlock:
+	}
+	if verified.header, err = c.verifyHeader(from, signedHeader); err != nil {
+		return verifiedVote{}, err
+	}
+	named := &verified.header
+	isMatching := named.header.IsOpen
+	if kind == kindBlock {
 		checkpoint, err := certificate.DecodeCheckpoint(vote.Checkpoint)
-		if err != nil {
-			return verifiedVote{}, err
+		isMatching = err == nil && isOfEpoch(checkpoint, c.managers) && named.reference == reference{locateCheckpoint(&checkpoint), checkpoint.BlockHash}
+	}
+	if !isMatching || named.View != vote.View {
+		return verifiedVote{}, fmt.Errorf("vote for view %d does not match its header", vote.View)
+	}
+	verified.vote.Header = named.signed
+	showsChain := named.header.IsFirst() || vote.Commit != nil || len(vote.Ancestors) > 0
+	if kind == kindViewChange || !named.header.IsOpen && showsChain {
+		verified.closing, err = c.verifyChain(from, verified, vote)
+	}
+	return verified, err
+}
+
+// verifyChain checks the chain that received shows below the header of verified, and attaches it to verified.vote.
+func (c *Core) verifyChain(from int, verified verifiedVote, received *api.Vote) (*closingVote, error) {
+	closing := &closingVote{vote: verified.vote}
+	if received.Commit != nil {
+		commit, checkpoint, err := c.verifyCommit(from, received.Commit)
+		if err != nil || checkpoint.View != received.View {
+			return nil, errors.Join(fmt.Errorf("closing vote for view %d has no valid commit certificate of that view", received.View), err)
 		}
-		if header, err = c.verifyHeader(from, signedHeader); err != nil {
-			return verifiedVote{}, err
-		}
-		if !isOfEpoch(checkpoint, c.managers) || checkpoint.View != vote.View || header.header.View != vote.View || checkpoint.BlockHash != header.hash {
-			return verifiedVote{}, fmt.Errorf("block vote for view %d does not match its header", vote.View)
+		c.acceptCommit(SelectPeer(from), commit, &checkpoint)
+		closing.vote.Commit, closing.anchor = commit, reference{locateCheckpoint(&checkpoint), checkpoint.BlockHash}
+		if closing.anchor.Reaches(verified.header.Position) {
+			return closing, nil
 		}
 	}
-	if current := c.findRound(vote.View); current != nil {
-		for _, known := range [...]*api.Vote{current.blockVotes[vote.Signer], current.skipVotes[vote.Signer]} {
-			if known != nil && bytes.Equal(known.Checkpoint, vote.Checkpoint) {
-				return verifiedVote{known, header}, nil
-			}
+	if len(received.Ancestors) > WindowBlocks {
+		return nil, fmt.Errorf("closing vote for view %d has %d ancestors, limit %d", received.View, len(received.Ancestors), WindowBlocks)
+	}
+	lowest := verified.header
+	closing.chain = append(closing.chain, lowest.reference)
+	for _, encoded := range slices.Backward(received.Ancestors) {
+		parent, err := decodeHeader(&api.SignedHeader{Header: encoded})
+		if err != nil || lowest.header.IsFirst() || parent.reference != lowest.getParent() {
+			return nil, fmt.Errorf("the ancestors in a closing vote for view %d are not a chain", received.View)
 		}
+		closing.chain, lowest = append(closing.chain, parent.reference), parent
 	}
-	if !c.verifySignature(from, vote.Signer, describeVote(vote)) {
-		return verifiedVote{}, fmt.Errorf("vote for view %d is not signed by manager %d", vote.View, vote.Signer)
+	if !lowest.header.IsFirst() && (received.Commit == nil || lowest.Height != closing.anchor.Height+1) {
+		return nil, fmt.Errorf("the ancestors in a closing vote for view %d end at height %d, short of a commit or a first block", received.View, lowest.Height)
 	}
-	rebuilt := &api.Vote{Signer: vote.Signer, View: vote.View, Checkpoint: vote.Checkpoint, Signature: vote.Signature, Header: header.signed}
-	return verifiedVote{rebuilt, header}, nil
+	slices.Reverse(closing.chain)
+	closing.vote.Ancestors, closing.parentHash = received.Ancestors, lowest.header.ParentHash
+	return closing, nil
 }
 
 func isOfEpoch(checkpoint certificate.Checkpoint, managers *certificate.Managers) bool {
 	return checkpoint.ClusterID == managers.ClusterID() && checkpoint.Epoch == managers.Epoch()
 }
 
-// verifyVotes checks that votes are count votes for view by distinct managers. Block votes must be by non-leaders.
-// sharedHeader replaces their own headers unless it is nil.
+// verifyVotes checks that votes are count votes for view by distinct managers. sharedHeader replaces the headers of
+// block votes unless it is nil.
 func (c *Core) verifyVotes(from int, votes []*api.Vote, count int, view uint64, sharedHeader *api.SignedHeader) ([]verifiedVote, error) {
 	if len(votes) != count {
 		return nil, fmt.Errorf("certificate has %d votes, expected %d", len(votes), count)
@@ -112,35 +210,47 @@ func (c *Core) verifyVotes(from int, votes []*api.Vote, count int, view uint64, 
 	return verified, nil
 }
 
-func includesLeader(votes []verifiedVote) bool {
-	return slices.ContainsFunc(votes, func(v verifiedVote) bool { return int(v.vote.Signer) == certificate.GetLeader(v.vote.View) })
-}
-
-func (c *Core) verifyLock(from int, lock *api.Lock) (verifiedHeader, []verifiedVote, error) {
-	header, err := c.verifyHeader(from, lock.Header)
+// verifyHeaderLock checks a lock of view by two non-leaders on a last header.
+func (c *Core) verifyHeaderLock(from int, received *api.Lock, view uint64) (verifiedHeader, []verifiedVote, error) {
+	last, err := c.verifyHeader(from, received.Header)
 	if err != nil {
 		return verifiedHeader{}, nil, err
 	}
-	votes, err := c.verifyVotes(from, lock.Votes, lockVoteCount, header.header.View, header.signed)
-	if err == nil && includesLeader(votes) {
-		err = fmt.Errorf("lock of view %d counts the leader", header.header.View)
+	if last.View != view || last.header.IsOpen {
+		return verifiedHeader{}, nil, fmt.Errorf("the header of a lock is not the last of view %d", view)
 	}
-	return header, votes, err
+	votes, err := c.verifyVotes(from, received.Votes, lockVoteCount, view, last.signed)
+	for _, verified := range votes {
+		if kind := classifyVote(verified.vote); kind != kindBlock && kind != kindSkip || int(verified.vote.Signer) == certificate.GetLeader(view) {
+			return verifiedHeader{}, nil, fmt.Errorf("lock of view %d counts the leader, or a vote that is neither for its block nor skip", view)
+		}
+	}
+	return last, votes, err
 }
 
-func (c *Core) verifySkipCertificate(from int, skip *api.SkipCertificate, view uint64) ([]verifiedVote, error) {
-	votes, err := c.verifyVotes(from, skip.GetVotes(), certificate.Quorum, view, nil)
+// verifyClosingVotes checks three closing votes for view, and returns the base that they select.
+func (c *Core) verifyClosingVotes(from int, received []*api.Vote, view uint64) (reference, []verifiedVote, error) {
+	votes, err := c.verifyVotes(from, received, certificate.Quorum, view, nil)
 	if err != nil {
-		return nil, err
+		return reference{}, nil, err
 	}
-	first, second, third := votes[0].header.hash, votes[1].header.hash, votes[2].header.hash
-	if first.IsZero() && second.IsZero() && third.IsZero() {
-		return votes, nil
+	three := [...]*closingVote{votes[0].closing, votes[1].closing, votes[2].closing}
+	if slices.Contains(three[:], nil) {
+		return reference{}, nil, fmt.Errorf("certificate for view %d has a vote that does not close it", view)
 	}
-	if first.IsZero() || second.IsZero() || third.IsZero() || first == second || second == third || first == third || includesLeader(votes) {
-		return nil, fmt.Errorf("the votes for view %d are neither three skips nor three different blocks of non-leaders", view)
+	base, isDecided := selectBase(three)
+	if !isDecided {
+		return reference{}, nil, fmt.Errorf("certificate for view %d counts the leader of a fork", view)
 	}
-	return votes, nil
+	return base, votes, nil
+}
+
+func (c *Core) verifyCommit(from int, commit *api.CommitCertificate) (*api.CommitCertificate, certificate.Checkpoint, error) {
+	if from != FromLog {
+		return VerifyCommit(c.signer.Scheme, c.managers, commit)
+	}
+	checkpoint, err := certificate.DecodeCheckpoint(commit.Checkpoint)
+	return commit, checkpoint, err
 }
 
 // VerifyCommit is certificate.Managers.VerifyCommit under scheme. It also returns commit with only the three
@@ -167,69 +277,4 @@ func VerifyCommit(scheme Scheme, managers *certificate.Managers, commit *api.Com
 		}
 	}
 	return nil, certificate.Checkpoint{}, errors.New("commit certificate lacks the valid signatures of three managers")
-}
-
-// VisitSignatures calls visit for the signatures that Receive, ReceiveFinal or a check of evidence may verify for message,
-// so that the caller can fill a cache on another goroutine. It stops when visit returns false.
-func VisitSignatures(message *api.PeerMessage, visit func(signer uint32, statement *api.SignedStatement) bool) {
-	visitor := signatureVisitor{visit: visit}
-	visitor.visitVote(message.Vote)
-	visitor.visitCommit(message.Commit)
-	visitor.visitCommit(message.Ping.GetCommit())
-	visitor.visitJustification(message.Justification)
-	visitor.visitHeader(message.Block.GetHeader())
-	visitor.visitJustification(message.Block.GetJustification())
-	for _, statement := range [...]*api.SignedStatement{message.Evidence.GetFirst(), message.Evidence.GetSecond()} {
-		if statement != nil {
-			visitor.visitStatement(message.Evidence.Signer, statement)
-		}
-	}
-	for _, entry := range message.SyncResponse.GetEntries() {
-		visitor.visitCommit(entry.GetCommit())
-		visitor.visitHeader(entry.GetBlock().GetHeader())
-	}
-}
-
-type signatureVisitor struct {
-	visit     func(signer uint32, statement *api.SignedStatement) bool
-	isStopped bool
-}
-
-func (v *signatureVisitor) visitStatement(signer uint32, statement *api.SignedStatement) {
-	v.isStopped = v.isStopped || !v.visit(signer, statement)
-}
-
-func (v *signatureVisitor) visitHeader(signed *api.SignedHeader) {
-	if signed == nil {
-		return
-	}
-	if header, err := certificate.DecodeHeader(signed.Header); err == nil {
-		v.visitStatement(uint32(certificate.GetLeader(header.View)), describeProposal(signed))
-	}
-}
-
-func (v *signatureVisitor) visitVote(vote *api.Vote) {
-	if vote != nil {
-		v.visitHeader(vote.Header)
-		v.visitStatement(vote.Signer, describeVote(vote))
-	}
-}
-
-func (v *signatureVisitor) visitCommit(commit *api.CommitCertificate) {
-	for _, vote := range commit.GetSignatures() {
-		v.visitStatement(vote.GetSigner(), describeVote(&api.Vote{Checkpoint: commit.Checkpoint, Signature: vote.GetSignature()}))
-	}
-}
-
-func (v *signatureVisitor) visitJustification(justification *api.Justification) {
-	v.visitCommit(justification.GetCommit())
-	v.visitHeader(justification.GetLock().GetHeader())
-	for _, vote := range justification.GetLock().GetVotes() {
-		v.visitVote(vote)
-	}
-	for _, skip := range justification.GetSkips() {
-		for _, vote := range skip.GetVotes() {
-			v.visitVote(vote)
-		}
-	}
 }

@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// closingVote is a verified vote after which its signer casts no block vote in the view, with the chain that it names.
+// Every block of the view that the signer has helped to commit is on that chain, or at or below anchor.
+type closingVote struct {
+	vote *api.Vote
+	// anchor is a committed block of the view, or zero.
+	anchor reference
+	// chain has consecutive heights. It starts right above anchor or else with a first block, whose parent is
+	// parentHash. It is empty for a skip vote, and if anchor is at least as high as the named block.
+	chain      []reference
+	parentHash certificate.Hash
+}
+
+// listBlocksAbove returns the part of the chain that extends anchor, which is at least as high as v.anchor. A chain
+// that conflicts with a committed block cannot commit, and counts as empty.
+func (v *closingVote) listBlocksAbove(anchor reference) []reference {
+	if anchor.hash.IsZero() || anchor.hash == v.parentHash {
+		return v.chain
+	}
+	for index, candidate := range v.chain {
+		if candidate.hash == anchor.hash {
+			return v.chain[index+1:]
+		}
+	}
+	return nil
+}
+
+// selectBase returns a block that extends every block that can commit in the view that three managers have closed with
+// votes. A zero base means that none can. isDecided is false if the leader is among the three and has signed a fork.
+func selectBase(votes [certificate.Quorum]*closingVote) (base reference, isDecided bool) {
+	includesLeader := false
+	for _, closing := range votes {
+		includesLeader = includesLeader || int(closing.vote.Signer) == certificate.GetLeader(closing.vote.View)
+		if !base.Reaches(closing.anchor.Position) {
+			base = closing.anchor
+		}
+	}
+	var longest, longestShared []reference
+	isFork := false
+	for index, closing := range votes {
+		chain, other := closing.listBlocksAbove(base), votes[(index+1)%len(votes)].listBlocksAbove(base)
+		sharedCount := 0
+		for sharedCount < min(len(chain), len(other)) && chain[sharedCount] == other[sharedCount] {
+			sharedCount++
+		}
+		isFork = isFork || sharedCount < min(len(chain), len(other))
+		if len(chain) > len(longest) {
+			longest = chain
+		}
+		if sharedCount > len(longestShared) {
+			longestShared = chain[:sharedCount]
+		}
+	}
+	// Any three managers include an honest signer of each commit. After a fork all non-leaders are honest, so they
+	// include two.
+	selected := longest
+	if isFork {
+		selected = longestShared
+	}
+	if len(selected) > 0 {
+		base = selected[len(selected)-1]
+	}
+	return base, !isFork || !includesLeader
+}

@@ -1,0 +1,127 @@
+package leadership
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+)
+
+// windowedExtreme holds the extreme of the current time window and of the previous one.
+type windowedExtreme struct {
+	current, previous time.Duration
+	startedAt         time.Time
+}
+
+// advance starts a new window with the value initial if the current one is older than length.
+func (w *windowedExtreme) advance(now time.Time, length, initial time.Duration) {
+	if age := now.Sub(w.startedAt); age > 2*length {
+		*w = windowedExtreme{initial, initial, now}
+	} else if age > length {
+		*w = windowedExtreme{initial, w.current, now}
+	}
+}
+
+// linkRecord is what pings say about a peer.
+type linkRecord struct {
+	isConnected, isVoting bool
+	lastSeenAt            time.Time
+	// Zero means unknown in all round trips.
+	smoothedRoundTrip time.Duration
+	minRoundTrip      windowedExtreme
+	// reportedRoundTrips are the peer's own claims.
+	reportedRoundTrips [certificate.ManagerCount]time.Duration
+}
+
+func (l *linkRecord) getMinRoundTrip() time.Duration {
+	return min(l.minRoundTrip.current, l.minRoundTrip.previous)
+}
+
+// SetConnected records whether a stream to peer is open.
+func (p *Policy) SetConnected(peer int, isConnected bool) { p.peers[peer].isConnected = isConnected }
+
+// RecordPing records a ping of peer. roundTrip is 0 if the ping did not measure one.
+func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip time.Duration) {
+	record := &p.peers[peer]
+	record.lastSeenAt, record.isVoting = now, isVoting
+	if roundTrip <= 0 {
+		return
+	}
+	if roundTrip = min(roundTrip, p.maxTimeout); record.smoothedRoundTrip == 0 {
+		record.smoothedRoundTrip = roundTrip
+	}
+	record.smoothedRoundTrip += (roundTrip - record.smoothedRoundTrip) / 8
+	record.minRoundTrip.advance(now, roundTripWindow, roundTrip)
+	record.minRoundTrip.current = min(record.minRoundTrip.current, roundTrip)
+}
+
+// ListRoundTrips returns this manager's round trip to each manager in microseconds, for a ping.
+func (p *Policy) ListRoundTrips() []uint32 {
+	roundTrips := make([]uint32, len(p.peers))
+	for index := range p.peers {
+		roundTrips[index] = uint32(p.peers[index].getMinRoundTrip().Microseconds())
+	}
+	return roundTrips
+}
+
+// RecordReportedRoundTrips records the result of ListRoundTrips at peer.
+func (p *Policy) RecordReportedRoundTrips(peer int, roundTripsUs []uint32) {
+	for index, roundTrip := range roundTripsUs[:min(len(roundTripsUs), certificate.ManagerCount)] {
+		p.peers[peer].reportedRoundTrips[index] = min(time.Duration(roundTrip)*time.Microsecond, p.maxTimeout)
+	}
+}
+
+// findRoundTrip returns the longer of the measurements at both ends of a link, or 0.
+func (p *Policy) findRoundTrip(first, second int) time.Duration {
+	getMeasurement := func(from, to int) time.Duration {
+		if from == p.self {
+			return p.peers[to].getMinRoundTrip()
+		}
+		return p.peers[from].reportedRoundTrips[to]
+	}
+	return max(getMeasurement(first, second), getMeasurement(second, first))
+}
+
+func (p *Policy) getRoundTrip(first, second int) time.Duration {
+	if first == second {
+		return 0
+	}
+	if roundTrip := p.findRoundTrip(first, second); roundTrip != 0 {
+		return roundTrip
+	}
+	return unknownRoundTrip
+}
+
+// measureTriangleWithout returns how long the network delays a commit among the other three than omitted: from a
+// follower to the leader, on to the third manager, and back. Nothing that omitted says or does enters it.
+func (p *Policy) measureTriangleWithout(omitted int) time.Duration {
+	var sum, longest time.Duration
+	for first := range p.peers {
+		for second := range first {
+			if first != omitted && second != omitted {
+				roundTrip := p.getRoundTrip(first, second)
+				sum, longest = sum+roundTrip, max(longest, roundTrip)
+			}
+		}
+	}
+	return max(sum/2, longest)
+}
+
+// IsAvailable reports whether peer is this manager, or is connected, responds and says that it votes.
+func (p *Policy) IsAvailable(now time.Time, peer int) bool {
+	record := &p.peers[peer]
+	return peer == p.self || record.isConnected && record.isVoting && now.Sub(record.lastSeenAt) < pingTimeout+2*p.getLocalCost()
+}
+
+// FindOnlyUnavailablePeer returns NoPeer unless exactly one is unavailable. With more, the fault may be local.
+func (p *Policy) FindOnlyUnavailablePeer(now time.Time) int {
+	found := NoPeer
+	for index := range p.peers {
+		if !p.IsAvailable(now, index) {
+			if found != NoPeer {
+				return NoPeer
+			}
+			found = index
+		}
+	}
+	return found
+}

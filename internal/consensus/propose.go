@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// proposeBlock proposes a block if this manager leads and one is due, and reports whether it did. Only the first block
+// of a view waits for the journal: after a restart, that record keeps the manager from proposing in the view again.
+func (c *Core) proposeBlock() bool {
+	if c.getLeader() != c.self {
+		return false
+	}
+	current := c.addRound(c.view)
+	parent := c.findProposalParent(current)
+	if parent == nil || !c.isProposalDue(parent) {
+		return false
+	}
+	var payload []byte
+	if c.hasWindowSpace(parent, 1) {
+		payload = c.application.BuildPayload(parent.execution.State)
+	}
+	header := certificate.Header{
+		View: c.view, Height: getChildHeight(parent), ParentView: parent.View, ParentHash: parent.hash,
+		IsOpen: !c.isSequential(parent) && !c.isTermOver(),
+	}
+	if !header.IsOpen {
+		header.RejoinNonce = c.selectRejoinNonce()
+	}
+	message := c.signer.SignProposal(header, payload, nil)
+	current.own.lastProposal, _ = decodeHeader(message.Header)
+	c.timers.nextProposalAt = c.now.Add(c.getBlockInterval(parent))
+	if !header.IsFirst() {
+		c.sendProposal(message)
+		return true
+	}
+	message.Justification = c.buildEntryJustification()
+	current.own.firstProposal, c.journal.history.LastProposalView, c.mustAnnounce = current.own.lastProposal, c.view, false
+	c.journalChain(parent)
+	c.output.Blocks = append(c.output.Blocks, message)
+	record := c.addSigningRecord()
+	record.Proposals = append(record.Proposals, message.Header)
+	c.journal.unsynced[len(c.journal.unsynced)-1].proposal = message
+	return true
+}
+
+// getBlockInterval returns the pause after a proposal on parent. When commits take longer than the policy expects, it
+// spreads the rest of the window over that time.
+func (c *Core) getBlockInterval(parent *block) time.Duration {
+	interval := c.policy.GetBlockInterval()
+	if excess := int(parent.Height-c.root.Height) - proposalWindowBlocks/3; excess > 0 {
+		interval += time.Duration(excess) * backpressurePause
+	}
+	return interval
+}
+
+// findProposalParent returns the valid block that the leader's next proposal would extend, or nil.
+func (c *Core) findProposalParent(current *round) *block {
+	if !c.maySignIn(current) || c.isSkipForced(c.view) {
+		return nil
+	}
+	if c.journal.history.LastProposalView < c.view && c.entry != nil {
+		return c.base
+	}
+	if parent := c.blocks[current.own.lastProposal.hash]; parent.isValid() && acceptsChildInView(parent) && c.hasWindowSpace(parent, 1) {
+		return parent
+	}
+	return nil
+}
+
+// hasWindowSpace reports whether the chain up to the valid block parent fills less than 1/divisor of a leader's window.
+func (c *Core) hasWindowSpace(parent *block, divisor int) bool {
+	return !parent.endsEpoch() && int(parent.Height-c.root.Height) < proposalWindowBlocks/divisor && parent.uncommittedBytes < proposalWindowBytes/divisor
+}
+
+func (c *Core) isProposalDue(parent *block) bool {
+	hasWork := func() bool { return c.hasWindowSpace(parent, 1) && c.application.HasWork(parent.execution.State) }
+	if parent.View < c.view {
+		owedAt, isOwed := c.getFirstBlockTime()
+		return hasWork() || isOwed && c.isDue(owedAt)
+	}
+	return c.isDue(c.timers.nextProposalAt) && (hasWork() || !c.selectRejoinNonce().IsZero() && c.isTermOver())
+}
+
+// getFirstBlockTime returns from when the leader owes the first block of the current view, even without work. Its
+// commit settles all earlier votes, for which reads wait.
+func (c *Core) getFirstBlockTime() (at time.Time, isOwed bool) {
+	if c.isSequential(c.base) {
+		return c.getSettlementTime()
+	}
+	return c.timers.enteredAt, true
+}
+
+// isTermOver reports whether this manager has led the current view for long enough. A term starts with the view's first
+// commit, so views do not rotate, and the uncommitted chain does not grow, while nothing commits.
+func (c *Core) isTermOver() bool {
+	return !c.timers.termStartedAt.IsZero() && c.isDue(c.timers.termStartedAt.Add(c.policy.GetOwnTerm(c.now)))
+}
+
+// selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot crowd out
+// a peer.
+func (c *Core) selectRejoinNonce() certificate.Hash {
+	for offset := range uint64(certificate.ManagerCount) {
+		if nonce := c.peers[(c.view/certificate.ManagerCount+offset)%certificate.ManagerCount].rejoinNonce; !nonce.IsZero() {
+			return nonce
+		}
+	}
+	return certificate.Hash{}
+}
+
+// sendProposal sends the leader's block before it executes it, so that all four execute in parallel.
+func (c *Core) sendProposal(message *api.Block) {
+	// Only a payload above the limit is refused here. The peers refuse it too, and end the view.
+	c.reportInvalid(FromLog, c.receiveBlock(FromLog, message, demandJustified))
+	if proposed := c.blocks[certificate.HashHeader(message.Header.Header)]; proposed != nil {
+		proposed.isJournaled, proposed.workSentAt = proposed.header.IsFirst(), c.now
+	}
+	c.sendMessage(AllManagers, &api.PeerMessage{Block: &api.Block{
+		Header: message.Header, Payload: message.Payload, Justification: c.sendLaterPages(AllManagers, message.Justification),
+	}})
+}

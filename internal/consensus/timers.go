@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus/leadership"
+)
+
+// viewTimers holds the times that matter within the current view.
+type viewTimers struct {
+	// termStartedAt is the time of the view's first commit.
+	enteredAt, termStartedAt time.Time
+	// nextProposalAt paces the leader.
+	nextProposalAt time.Time
+	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
+	// after it.
+	votedAt, uncommittedSince time.Time
+	// isBlocked is set while the leader cannot propose, and blockedAt is when that last ended.
+	isBlocked bool
+	blockedAt time.Time
+	// polledAt is the time of the last ForwardWork, on the block polledHash, and hasWork and workSentAt are its result.
+	polledAt, workSentAt time.Time
+	polledHash           certificate.Hash
+	hasWork              bool
+	// hasOmittedWork means that the leader has let forwarded work time out.
+	hasOmittedWork bool
+}
+
+func getLatest(first time.Time, others ...time.Time) time.Time {
+	for _, other := range others {
+		if other.After(first) {
+			first = other
+		}
+	}
+	return first
+}
+
+// measureLocalDelay notes how long the last execution took, and whether this manager was not scheduled.
+func (c *Core) measureLocalDelay() {
+	if !c.executingSince.IsZero() {
+		cost := c.now.Sub(c.executingSince)
+		c.policy.RecordLocalCost(c.now, cost)
+		// The pause lets slower followers keep up, and the next block share its fixed costs among more commands.
+		c.timers.nextProposalAt, c.executingSince = getLatest(c.timers.nextProposalAt, c.now.Add(min(cost/2, maxBatchingPause))), time.Time{}
+	}
+	if !c.idleUntil.IsZero() && c.now.Sub(c.idleUntil) > stallThreshold && c.now.Sub(c.resumedAt) > max(stallInterval, 2*c.GetTimeout()) {
+		c.resumedAt = c.now
+	}
+}
+
+func (c *Core) measureVote(current *round, target *block) {
+	if current.view != c.view {
+		return
+	}
+	if c.timers.votedAt = c.now; !c.hasUncommittedVote(current) {
+		c.timers.uncommittedSince = c.now
+	}
+	if c.timers.hasWork && c.timers.polledHash == target.header.ParentHash {
+		target.workSentAt = c.timers.workSentAt
+	}
+}
+
+// measureCommit tells the policy how long work took under the current leader, and complains if that is too long.
+func (c *Core) measureCommit(final *block) {
+	if final.View != c.view {
+		return
+	}
+	c.timers.uncommittedSince = c.now
+	isMeasurable := c.maySign() && !c.timers.termStartedAt.IsZero() && final.workSentAt.After(getLatest(c.timers.termStartedAt, c.resumedAt))
+	if isMeasurable && c.policy.RecordLatency(c.now, c.getLeader(), c.now.Sub(final.workSentAt)) {
+		c.complain(c.addRound(c.view))
+	}
+}
+
+func (c *Core) hasUncommittedVote(current *round) bool {
+	last := current.own.getLastVote()
+	return last != nil && !c.root.Reaches(last.header.Position)
+}
+
+// countFailedViews returns by how many views the last commit is older than early skips explain.
+func (c *Core) countFailedViews() uint64 {
+	return max(c.view, c.root.View+MaxEarlySkips) - c.root.View - MaxEarlySkips
+}
+
+// GetTimeout returns how long the leader of the current view may take to propose.
+func (c *Core) GetTimeout() time.Duration {
+	return c.policy.GetProposalTimeout(c.now, c.getLeader(), c.countFailedViews())
+}
+
+// runTimers complains if the current view has failed, and reports whether it did.
+func (c *Core) runTimers() bool {
+	current := c.addRound(c.view)
+	owedSince, isOwed := c.getOwedProposal(current)
+	isStalled := c.hasUncommittedVote(current) || current.complaints[c.self] != nil
+	if isStalled && c.isDue(getLatest(c.timers.enteredAt, c.timers.uncommittedSince).Add(resendInterval)) {
+		c.resendPeriodically(AllManagers)
+	}
+	if current.complaints[c.self] != nil {
+		return false
+	}
+	switch {
+	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.GetTimeout())):
+		c.timers.hasOmittedWork = true
+	case c.hasUncommittedVote(current) && c.isDue(getLatest(c.timers.uncommittedSince, c.timers.enteredAt, c.resumedAt).Add(c.getCommitTimeout())):
+	case c.hasOverstayed():
+	default:
+		return false
+	}
+	c.statistics.Timeouts++
+	c.complain(current)
+	return true
+}
+
+// getCommitTimeout doubles the timeout for the leader, whose complaint ends the view by itself.
+func (c *Core) getCommitTimeout() time.Duration {
+	timeout := c.policy.GetCommitTimeout(c.now, c.getLeader(), c.countFailedViews())
+	if c.getLeader() == c.self {
+		return 2 * timeout
+	}
+	return timeout
+}
+
+// hasOverstayed reports whether the leader has gone on proposing, or kept a rejoin waiting, after the longest term.
+func (c *Core) hasOverstayed() bool {
+	if c.timers.termStartedAt.IsZero() || c.getLeader() == c.self {
+		return false
+	}
+	end, current := c.timers.termStartedAt.Add(leadership.MaxTerm), c.addRound(c.view)
+	return c.timers.votedAt.After(end) && current.own.closingVote == nil || !c.selectRejoinNonce().IsZero() && c.isDue(end)
+}
+
+// findHead returns the valid block that the next proposal of the current view should extend, or nil.
+func (c *Core) findHead(current *round) *block {
+	if !c.hasUncommittedVote(current) {
+		return c.base
+	}
+	if head := c.blocks[current.own.getLastVote().header.hash]; head.isValid() {
+		return head
+	}
+	return nil
+}
+
+// getOwedProposal forwards work to the leader, and returns since when the leader has owed this manager a block.
+func (c *Core) getOwedProposal(current *round) (since time.Time, isOwed bool) {
+	head := c.findHead(current)
+	if c.getLeader() == c.self || head == nil {
+		return time.Time{}, false
+	}
+	if head.View < c.view {
+		since, isOwed = c.getFirstBlockTime()
+	}
+	if head.View == c.view && !acceptsChildInView(head) || !c.hasWindowSpace(head, 2) {
+		c.timers.isBlocked, c.timers.hasWork = true, false
+		return since, isOwed
+	}
+	if c.timers.isBlocked {
+		c.timers.isBlocked, c.timers.blockedAt = false, c.now
+	}
+	if c.isDue(c.timers.polledAt.Add(forwardInterval)) {
+		var gossip []byte
+		gossip, c.timers.workSentAt, c.timers.hasWork = c.application.ForwardWork(head.execution.State, c.view, c.now)
+		if c.timers.polledAt, c.timers.polledHash = c.now, head.hash; gossip != nil {
+			c.sendMessage(SelectPeer(c.getLeader()), &api.PeerMessage{Gossip: gossip})
+			c.scheduleWake(c.now.Add(forwardInterval))
+		}
+	}
+	if !c.timers.hasWork || c.timers.polledHash != head.hash {
+		return since, isOwed
+	}
+	workSince := getLatest(c.timers.workSentAt, c.timers.blockedAt)
+	if c.timers.workSentAt.IsZero() {
+		workSince = getLatest(workSince, c.timers.votedAt, c.timers.uncommittedSince)
+	}
+	if isOwed && since.Before(workSince) {
+		return since, true
+	}
+	return workSince, true
+}

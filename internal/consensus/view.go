@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// enterView moves to the highest view that a usable lock and consecutive skip certificates justify. Among the locks
+// that justify it, the oldest wins: a later one lies in a skipped view, and peers may lack its block.
+func (c *Core) enterView() {
+	base, entry, view := c.base, c.entry, c.view
+	if base == c.root && view <= base.View {
+		entry, view = c.findRootLock(), base.View
+	}
+	if entry != nil {
+		view = max(view, c.findNextView(max(base.View, max(view, 1)-1)))
+	}
+	for _, later := range c.listRoundsFrom(view) {
+		for candidate := range later.listLocks {
+			if locked := c.blocks[candidate.hash]; later.view >= view && locked.isValid() && locked.Reaches(c.root.Position) {
+				base, entry, view = locked, candidate, c.findNextView(later.view)
+			}
+		}
+	}
+	c.base, c.entry = base, entry
+	if view > c.view {
+		c.leaveViewsBefore(view)
+	}
+	if c.timers.enteredAt.IsZero() {
+		c.timers.enteredAt = c.now
+	}
+	if c.root.View == c.view && c.timers.termStartedAt.IsZero() {
+		c.timers.termStartedAt = c.now
+		c.policy.StartTerm(c.now, c.getLeader())
+	}
+}
+
+func (c *Core) leaveViewsBefore(view uint64) {
+	for _, left := range c.listRoundsFrom(c.view) {
+		if left.view >= view {
+			break
+		}
+		if left.skipCertificate != nil {
+			c.statistics.SkippedViews++
+		}
+		wasServed := left.view == c.view && !left.isSkippedEarly && !c.timers.enteredAt.IsZero() && c.now.Sub(c.timers.enteredAt) >= minServedDuration
+		if c.isVoting && wasServed && left.hasEnoughComplaints() {
+			if reason := c.policy.RecordDeposition(c.now, c.getLeader(), c.timers.hasOmittedWork); reason != "" {
+				c.accusePeer(c.getLeader(), reason)
+			}
+		}
+	}
+	c.view, c.horizon, c.mustAnnounce, c.timers = view, max(c.horizon, view), true, viewTimers{}
+	c.statistics.Views++
+}
+
+// findNextView returns the first view after view that has no skip certificate.
+func (c *Core) findNextView(view uint64) uint64 {
+	view++
+	for _, later := range c.listRoundsFrom(view) {
+		if later.view != view || later.skipCertificate == nil {
+			break
+		}
+		view++
+	}
+	return view
+}
+
+// announceView sends the justification to the peers that may lack it: the faulty manager may have completed it only
+// here.
+func (c *Core) announceView() {
+	if !c.mustAnnounce {
+		return
+	}
+	c.mustAnnounce = false
+	var behind PeerSet
+	for index := range certificate.ManagerCount {
+		if c.peers[index].view < c.view {
+			behind |= SelectPeer(index)
+		}
+	}
+	if c.entry == nil {
+		c.sendMessage(behind, &api.PeerMessage{Commit: c.highestCommit.commit})
+	} else {
+		pages := paginateJustification(c.buildJustification(c.entry, c.view))
+		c.sendMessage(behind, &api.PeerMessage{Justification: pages[len(pages)-1]})
+	}
+}
