@@ -10,10 +10,10 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 )
 
-// In these tests manager 1, the leader of view 1, is the liar unless they say otherwise.
+// In these tests manager 1, the leader of view 1, is the faulty manager unless they say otherwise.
 
 func TestBlockCommitsInTwoMessageDelays(t *testing.T) {
-	c := newCluster(t)
+	c := newSequentialCluster(t)
 	for range 8 {
 		c.requireCommit(2*latency+tick, 0, 1, 2, 3)
 	}
@@ -50,7 +50,7 @@ func TestWhichVotesEndAView(t *testing.T) {
 		{"three different blocks with the leader's do not", []vote{{1, 'X'}, {2, 'Y'}, {3, 'Z'}}, false, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			c := newCluster(t)
+			c := newSequentialCluster(t)
 			observer := c.members[0]
 			observer.SetVoting(false)
 			blocks := map[byte]proposal{'X': c.proposeFirst(0), 'Y': c.proposeFirst(1), 'Z': c.proposeFirst(2)}
@@ -107,7 +107,7 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
+			c := newSequentialCluster(t)
 			c.members[0].SetVoting(false)
 			x := c.proposeFirst(0)
 			lock, skip := build(c, x, c.proposeFirst(1), c.proposeFirst(2))
@@ -124,7 +124,7 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 }
 
 func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
-	c := newCluster(t)
+	c := newSequentialCluster(t)
 	x := c.proposeFirst(0)
 	c.deliverNow(1, 0, &api.PeerMessage{Block: x.Block})
 	for _, managers := range []*certificate.Managers{buildManagers(t, certificate.Hash{2}, 1), buildManagers(t, certificate.Hash{1}, 2)} {
@@ -145,7 +145,7 @@ func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
 }
 
 func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
-	c := newCluster(t)
+	c := newSequentialCluster(t)
 	x := c.proposeFirst(0)
 	c.deliverNow(2, 0, &api.PeerMessage{Block: x.Block, Vote: c.signVote(2, x)})
 	header, _ := certificate.DecodeHeader(x.Header.Header)
@@ -157,7 +157,7 @@ func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
 }
 
 func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
-	c := newCluster(t)
+	c := newSequentialCluster(t)
 	x := c.proposeFirst(0)
 	c.members[0].Receive(c.now, 2, &api.PeerMessage{Epoch: 1, Vote: c.signVote(2, x)})
 	c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, x), Block: x.Block})
@@ -167,7 +167,7 @@ func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
 }
 
 func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
-	c := newCluster(t)
+	c := newSequentialCluster(t)
 	for variant, to := range []int{0, 2, 3} {
 		c.sendMessage(1, &api.PeerMessage{Block: c.proposeFirst(uint32(variant)).Block}, 0, to)
 	}
@@ -185,8 +185,8 @@ func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
 
 func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 	t.Run("skip", func(t *testing.T) {
-		c := newCluster(t)
-		c.silenceLiar()
+		c := newSequentialCluster(t)
+		c.muteFaultyManager()
 		c.members[3].SetVoting(false)
 		c.submitCommand()
 		c.runUntil("two managers have skipped", time.Second, func() bool {
@@ -198,7 +198,7 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 		c.requireCommit(4*latency, 0, 2, 3)
 	})
 	t.Run("commit", func(t *testing.T) {
-		c := newCluster(t)
+		c := newSequentialCluster(t)
 		x := c.proposeFirst(0)
 		c.sendMessage(1, &api.PeerMessage{Block: x.Block}, 0, 0, 3)
 		c.sendMessage(1, &api.PeerMessage{Vote: c.signVote(1, x)}, 0, 3)
@@ -210,11 +210,11 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 	})
 }
 
-// Manager 0 skips view 1 and, early, view 2, which the liar completes. Its leader, manager 2, is still in view 1.
+// Manager 0 skips view 1 and, early, view 2, which the faulty manager completes. Its leader, manager 2, is still in view 1.
 func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
-	c := newCluster(t)
-	c.silenceLiar()
-	c.members[0].policy.SuspectPeer(c.now, 2, "test")
+	c := newSequentialCluster(t)
+	c.muteFaultyManager()
+	c.members[0].policy.Accuse(c.now, 2, "test")
 	c.sendMessage(1, &api.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
 	c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })
 	for range 3 * latency / tick {
@@ -227,13 +227,13 @@ func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
 }
 
 func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
-	c := newCluster(t)
+	c := newSequentialCluster(t)
 	first := c.proposeFirst(0)
 	header, _ := certificate.DecodeHeader(first.Header.Header)
-	victim, liar := c.members[0], c.members[1].signer
+	target, faulty := c.members[0], c.members[1].signer
 	message, largePayload := &api.PeerMessage{Epoch: 1}, make([]byte, api.MaxPayloadBytes)
 	for view := range uint64(1_000_000) {
-		message.Vote, message.Block = liar.SignSkipVote(view), nil
+		message.Vote, message.Block = faulty.SignSkipVote(view), nil
 		if view%20 == 0 {
 			header.RejoinNonce = certificate.Hash{byte(view), byte(view >> 8), byte(view >> 16)}
 			header.View = 1 + 4*(view/20%2)*view
@@ -241,11 +241,11 @@ func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
 			if view < 400 {
 				payload = largePayload
 			}
-			message.Block = liar.SignProposal(header, payload, first.Justification)
+			message.Block = faulty.SignProposal(header, payload, first.Justification)
 		}
-		victim.Receive(c.now, 1, message)
+		target.Receive(c.now, 1, message)
 	}
-	if rounds, blocks, pendingBytes := victim.CountHeld(); rounds > 20 || blocks > 5 || pendingBytes > 32<<20 {
+	if rounds, blocks, pendingBytes := target.CountHeld(); rounds > 20 || blocks > 5 || pendingBytes > 32<<20 {
 		t.Fatalf("the manager holds %d rounds, %d blocks and %d payload bytes", rounds, blocks, pendingBytes)
 	}
 	c.requireCommit(time.Second, 0, 2, 3)

@@ -11,13 +11,26 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/simulation/ledger"
 )
 
 const (
 	tick    = time.Millisecond
 	latency = 10 * time.Millisecond
+	// faulty is the leader of view 1.
+	faulty = 1
 )
+
+var honest = []int{0, 2, 3}
+
+// application selects between views of one block and of many.
+type application struct {
+	*ledger.Ledger
+	isPipelined bool
+}
+
+func (a application) AllowsPipelining(consensus.State) bool { return a.isPipelined }
 
 // hashScheme lets tests sign a million messages.
 type hashScheme struct{ seed maphash.Seed }
@@ -38,12 +51,17 @@ func (s hashScheme) Verify(managers *certificate.Managers, signer uint32, domain
 type member struct {
 	*consensus.Core
 	signer   *consensus.Signer
-	policy   *consensus.LeaderPolicy
+	policy   *leadership.Policy
 	ledger   *ledger.Ledger
 	commits  []consensus.Committed
 	evidence []*api.Evidence
 	// sent holds every message, delivered or not.
 	sent []*api.PeerMessage
+	// journal has the outputs with signatures. The first syncedCount survive a restart.
+	journal     []consensus.Output
+	syncedCount int
+	// isDown stops the manager, and isDiskStalled its syncs.
+	isDown, isDiskStalled bool
 }
 
 type delivery struct {
@@ -52,13 +70,14 @@ type delivery struct {
 	message  *api.PeerMessage
 }
 
-// cluster is four cores on a network with a fixed latency, without disks.
+// cluster is four cores on a network with a fixed latency, with journals in memory.
 type cluster struct {
-	t         *testing.T
-	now       time.Time
-	members   [certificate.ManagerCount]*member
-	inFlight  []delivery
-	submitted uint64
+	t           *testing.T
+	now         time.Time
+	members     [certificate.ManagerCount]*member
+	inFlight    []delivery
+	submitted   uint64
+	isPipelined bool
 	// intercept is optional. It sees each message, and reports whether to deliver it.
 	intercept func(from, to int, message *api.PeerMessage) bool
 }
@@ -76,23 +95,58 @@ func buildManagers(t *testing.T, clusterID certificate.Hash, epoch uint64) *cert
 	return managers
 }
 
-func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, now: time.Unix(1e9, 0)}
+func newCluster(t *testing.T) *cluster { return startCluster(t, true) }
+
+func newSequentialCluster(t *testing.T) *cluster { return startCluster(t, false) }
+
+func startCluster(t *testing.T, isPipelined bool) *cluster {
+	c := &cluster{t: t, now: time.Unix(1e9, 0), isPipelined: isPipelined}
 	managers, scheme := buildManagers(t, certificate.Hash{1}, 1), hashScheme{maphash.MakeSeed()}
 	for index := range c.members {
-		statistics := &consensus.Statistics{}
-		added := &member{
-			signer: &consensus.Signer{Scheme: scheme, Managers: managers, Index: index},
-			policy: consensus.NewLeaderPolicy(index, consensus.DefaultMaxTimeout, statistics), ledger: &ledger.Ledger{},
-		}
-		added.ledger.Install(&ledger.State{}, nil, certificate.Checkpoint{})
-		added.Core = consensus.New(consensus.Config{
-			Signer: *added.signer, Application: added.ledger, Policy: added.policy, Statistics: statistics, Root: consensus.Root{State: &ledger.State{}},
-		})
-		added.SetVoting(true)
-		c.members[index] = added
+		c.members[index] = &member{signer: &consensus.Signer{Scheme: scheme, Managers: managers, Index: index}, ledger: &ledger.Ledger{}}
+		c.members[index].ledger.Install(&ledger.State{}, nil, certificate.Checkpoint{})
+		c.restartMember(index)
 	}
+	c.exchangePings()
+	c.exchangePings()
 	return c
+}
+
+// restartMember replaces a core with one that has only the commits and the synced part of the journal.
+func (c *cluster) restartMember(index int) {
+	restarted, root := c.members[index], consensus.Root{State: &ledger.State{}}
+	if count := len(restarted.commits); count > 0 {
+		last := restarted.commits[count-1]
+		root = consensus.Root{Checkpoint: last.Checkpoint, Commit: last.Proof.Certificate, State: last.Execution.State}
+	}
+	restarted.policy = leadership.New(index, leadership.DefaultMaxTimeout)
+	restarted.Core = consensus.New(consensus.Config{
+		Signer: *restarted.signer, Application: application{restarted.ledger, c.isPipelined}, Policy: restarted.policy,
+		Statistics: &consensus.Statistics{}, Root: root,
+	})
+	restarted.journal, restarted.isDown, restarted.isDiskStalled = restarted.journal[:restarted.syncedCount], false, false
+	var blocks []*api.Block
+	var records []*api.SigningRecord
+	for _, output := range restarted.journal {
+		blocks, records = append(blocks, output.Blocks...), append(records, output.Signed)
+	}
+	restarted.Restore(c.now, blocks, records)
+	restarted.SetVoting(true)
+}
+
+// exchangePings bypasses intercept, so that a faulty manager stays available.
+func (c *cluster) exchangePings() {
+	for from, sender := range c.members {
+		ping := &api.Ping{}
+		sender.FillPing(ping)
+		ping.Commit = nil
+		for to, receiver := range c.members {
+			if receiver.policy.SetConnected(from, !sender.isDown); from != to && !sender.isDown && !receiver.isDown {
+				receiver.policy.RecordPing(c.now, from, true, 2*latency)
+				receiver.ReceivePing(c.now, from, ping)
+			}
+		}
+	}
 }
 
 func (c *cluster) sendMessage(from int, message *api.PeerMessage, delay time.Duration, recipients ...int) {
@@ -104,12 +158,15 @@ func (c *cluster) sendMessage(from int, message *api.PeerMessage, delay time.Dur
 
 func (c *cluster) stepMember(index int) {
 	stepped := c.members[index]
-	for peer := range c.members {
-		stepped.policy.SetConnected(peer, true)
-		stepped.policy.RecordPing(c.now, peer, true, 2*latency)
-	}
-	for hasMore := true; hasMore; {
+	for hasMore := !stepped.isDown; hasMore; {
+		if !stepped.isDiskStalled {
+			stepped.ConfirmSynced(len(stepped.journal) - stepped.syncedCount)
+			stepped.syncedCount = len(stepped.journal)
+		}
 		output := stepped.Step(c.now)
+		if output.Signed != nil {
+			stepped.journal = append(stepped.journal, consensus.Output{Blocks: output.Blocks, Signed: output.Signed})
+		}
 		if hasMore = output.WakeAt.Equal(c.now); output.Failure != nil {
 			c.t.Fatalf("manager %d: %v", index, output.Failure)
 		}
@@ -141,9 +198,14 @@ func (c *cluster) runTick() {
 		if next.at.After(c.now) {
 			return false
 		}
-		c.members[next.to].Receive(c.now, next.from, next.message)
+		if !c.members[next.to].isDown {
+			c.members[next.to].Receive(c.now, next.from, next.message)
+		}
 		return true
 	})
+	if c.now.UnixMilli()%100 == 0 {
+		c.exchangePings()
+	}
 	for index := range c.members {
 		c.stepMember(index)
 	}
@@ -184,8 +246,8 @@ func (c *cluster) requireCommit(limit time.Duration, indexes ...int) {
 	})
 }
 
-func (c *cluster) silenceLiar() {
-	c.intercept = func(from, _ int, _ *api.PeerMessage) bool { return from != liar }
+func (c *cluster) muteFaultyManager() {
+	c.intercept = func(from, _ int, _ *api.PeerMessage) bool { return from != faulty }
 }
 
 // findSuspect returns the peer that manager index suspects, or -1.
@@ -208,11 +270,11 @@ type proposal struct {
 func (c *cluster) proposeFirst(variant uint32) proposal {
 	if c.members[1].View() == 0 {
 		// The leader's own core supplies the epoch's first header, and is not heard.
-		c.silenceLiar()
+		c.muteFaultyManager()
 		c.members[1].ledger.Submit(c.now, ledger.Command{Number: 1})
 		c.stepMember(1)
 	}
-	header, err := certificate.DecodeHeader(c.members[1].sent[0].Block.Header.Header)
+	header, err := certificate.DecodeHeader(c.members[1].journal[0].Blocks[0].Header.Header)
 	if err != nil {
 		c.t.Fatal(err)
 	}

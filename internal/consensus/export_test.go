@@ -1,9 +1,19 @@
 package consensus
 
+import "github.com/quorate/quorate/certificate"
+
 // CountHeld returns the number of rounds and blocks that c holds, and the bytes of the payloads that wait for execution.
 func (c *Core) CountHeld() (rounds, blocks, pendingBytes int) {
 	for _, count := range c.pendingBytes {
 		pendingBytes += count
 	}
-	return len(c.rounds), len(c.blocks), pendingBytes
+	return len(c.rounds), len(c.blocks) + len(c.fetches), pendingBytes
+}
+
+// ListLockedBlocks returns the hashes of the blocks that have a lock in view, usable or not.
+func (c *Core) ListLockedBlocks(view uint64) (hashes []certificate.Hash) {
+	for candidate := range c.addRound(view).listLocks {
+		hashes = append(hashes, candidate.hash)
+	}
+	return hashes
 }

@@ -3,6 +3,7 @@ package manager
 import (
 	"bytes"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -63,36 +64,28 @@ func (a application) ReadSnapshot(reader io.Reader) (replica.Execution, error) {
 	return newExecution(&blockState{state: restored}), nil
 }
 
-func (a application) HasWork(parent replica.State) bool {
-	if a.reports.hasWork(getState(parent), time.Now()) {
-		return true
-	}
-	_, found := a.GetOldestPending(parent)
-	return found
-}
-
-// GetOldestPending leaves out the reports of peers: a liar could withhold its report from the leader alone, and
-// so make it look idle.
-func (a application) GetOldestPending(opaque replica.State) (time.Time, bool) {
+func (a application) HasWork(opaque replica.State) bool {
 	parent := getState(opaque)
-	if parent.HasWork() {
-		// Queued reconciliation is as old as parent, so it predates the view.
-		return time.Time{}, true
-	}
-	oldest, found := a.pool.GetOldestArrival(parent, nil)
-	if arrival, isPending := a.reports.getOwnArrival(parent); isPending && (!found || arrival.Before(oldest)) {
-		return arrival, true
-	}
-	return oldest, found
+	return parent.HasWork() || a.pool.HasRunnable(parent) || a.reports.hasWork(parent, time.Now())
 }
 
-func (a application) GetOldestOmitted(opaque replica.State, payloadBytes int) (time.Time, bool) {
-	after := opaque.(*blockState)
-	if after.isFull || payloadBytes > api.MaxPayloadBytes-api.MaxCommandBytes {
-		return time.Time{}, false
+// ForwardWork leaves out the reports of peers: a faulty one could withhold its report from the leader alone, and so
+// make it look idle. This manager's own report has gone to all peers.
+func (a application) ForwardWork(opaque replica.State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool) {
+	parent := opaque.(*blockState)
+	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, func(signer certificate.PublicKey) bool {
+		return parent.isFull || slices.Contains(parent.saturatedSigners, signer)
+	})
+	if len(commands) > 0 {
+		gossip = api.Encode(&api.Gossip{Commands: commands})
 	}
-	return a.pool.GetOldestArrival(after.state, after.saturatedSigners)
+	if signedAt, isPending := a.reports.getOwnArrival(parent.state); isPending && (oldest.IsZero() || signedAt.Before(oldest)) {
+		oldest = signedAt
+	}
+	return gossip, oldest, !oldest.IsZero() || parent.state.HasWork()
 }
+
+func (a application) AllowsPipelining(parent replica.State) bool { return !getState(parent).IsLevel1() }
 
 func (a application) IsObserver(key certificate.PublicKey) bool {
 	committed := a.history.getLatest()

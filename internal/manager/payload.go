@@ -40,7 +40,8 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
 	a.history.recordExecution(height, after)
 
-	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isBlockFull(block.Commands)})
+	isFull := isBlockFull(block.Commands) || len(payload) > api.MaxPayloadBytes-api.MaxCommandBytes
+	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.Effects = &blockEffects{block, effects}
 	return execution, nil

@@ -176,13 +176,16 @@ func (r *reportInbox) hasWork(parent *state.State, now time.Time) bool {
 	return len(r.listPending(parent, func(arrival time.Time) bool { return now.Sub(arrival) < oversizedReportWorkDuration })) > 0
 }
 
-// getOwnArrival returns when this manager signed the oldest remembered report that parent lacks.
+// getOwnArrival returns when this manager signed the oldest remembered report that parent lacks. It finds none
+// while the newest is large, because an honest leader may leave that out.
 func (r *reportInbox) getOwnArrival(parent *state.State) (time.Time, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if parent.Managers().Epoch == r.epoch && r.ownIndex >= 0 {
-		for _, report := range r.recent[r.ownIndex] {
-			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) {
+		own := r.recent[r.ownIndex]
+		isSmall := len(own[len(own)-1].signed.Report) <= witness.GetSmallReportBytes(parent.Fleet().CountWorkers())
+		for _, report := range own {
+			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) && isSmall {
 				return report.arrival, true
 			}
 		}

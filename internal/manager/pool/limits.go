@@ -35,6 +35,10 @@ const (
 	maxForwardDelay   = 2 * time.Second
 	// maxForwardBytes bounds one call of ListStalled, apart from its last command.
 	maxForwardBytes = 1 << 20
+	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands. At one call a
+	// millisecond, that stays within the rate of gossip that the leader accepts.
+	maxSampledSessions = 256
+	maxLeaderCopies    = 3
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 

@@ -25,6 +25,7 @@ type entry struct {
 	// isBlocked is set while the command is next in its session and the state does not yet accept it.
 	isBlocked   bool
 	subscribers []Subscriber
+	leaderCopy  leaderCopy
 	// large is nil unless IsLarge holds for the command.
 	large *largeCommand
 }

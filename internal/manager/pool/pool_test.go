@@ -61,7 +61,7 @@ func TestSelectStopsAtAGapAndContinuesFromTheParent(t *testing.T) {
 	}
 	// The block is not committed, so the pool still holds its commands.
 	chain.Execute(state.Block{Commands: commands[:2]})
-	if _, found := pool.GetOldestArrival(chain.State, nil); found {
+	if pool.HasRunnable(chain.State) {
 		t.Error("a command behind a gap counts as pending work")
 	}
 	pool.Add(commands[2:3], nil, time.Now())
@@ -81,9 +81,6 @@ func TestLargeBacklogDisplacesOnlyItself(t *testing.T) {
 	}
 	if selected := pool.Select(chain.State, 1000); !slices.Contains(selected, late[0].Signed) {
 		t.Errorf("a block of %d commands lacks the other signer's only command", len(selected))
-	}
-	if arrival, _ := pool.GetOldestArrival(chain.State, []certificate.PublicKey{chain.Keys[0].Public()}); !arrival.Equal(start.Add(time.Second)) {
-		t.Errorf("oldest arrival without the first signer is %v after the start, expected 1s", arrival.Sub(start))
 	}
 }
 
@@ -163,7 +160,7 @@ func TestSweepDropsOnlySessionsThatCannotProgress(t *testing.T) {
 	start := time.Now()
 	pool.Add(slices.Concat(signCommands(chain, 0, 1), signCommands(chain, 1, 2)), nil, start)
 	pool.Sweep(start.Add(2 * gapTimeout))
-	if _, found := pool.GetOldestArrival(chain.State, nil); !found || pool.Size() != 1 {
+	if !pool.HasRunnable(chain.State) || pool.Size() != 1 {
 		t.Errorf("the pool holds %d commands, expected only the executable one", pool.Size())
 	}
 }
@@ -210,11 +207,14 @@ func TestCommandAgesOnlyFromWhenTheStateAcceptsIt(t *testing.T) {
 	pool.Install(genesis)
 	start := time.Now()
 	pool.Add(signCommands(chain, 0, 1), nil, start.Add(-time.Hour))
-	if _, found := pool.GetOldestArrival(genesis, nil); found {
+	if pool.HasRunnable(genesis) {
 		t.Fatal("a command that is too early counts as pending work")
 	}
-	if arrival, found := pool.GetOldestArrival(chain.State, nil); !found || arrival.Before(start) {
-		t.Errorf("the command is %v old (found %t), expected it to be new", time.Since(arrival), found)
+	if commands, oldest := pool.ForwardToLeader(genesis, 1, start, isNeverThrottled); len(commands) != 0 || !oldest.IsZero() {
+		t.Fatal("a command that is too early is held against the leader")
+	}
+	if _, oldest := pool.ForwardToLeader(chain.State, 1, start.Add(time.Second), isNeverThrottled); !oldest.Equal(start.Add(time.Second)) {
+		t.Errorf("the command is timed from %v after the start, expected 1s", oldest.Sub(start))
 	}
 }
 

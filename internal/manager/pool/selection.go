@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -81,24 +80,6 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 		queues = remaining
 	}
 	return selected
-}
-
-// GetOldestArrival returns when the oldest command that is executable on parent arrived. It ignores the signers
-// in excluded.
-func (p *Pool) GetOldestArrival(parent *state.State, excluded []certificate.PublicKey) (oldest time.Time, found bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for signerKey, signer := range p.backlogs {
-		if slices.Contains(excluded, signerKey) {
-			continue
-		}
-		for key, pending := range signer.sessions {
-			if head := p.findHead(parent, key, pending); head != nil && !p.isHeldBack(head) && (!found || head.arrival.Before(oldest)) {
-				oldest, found = head.arrival, true
-			}
-		}
-	}
-	return oldest, found
 }
 
 // ListStalled returns executable commands of sessions that have made no progress for the forwarding delay, which

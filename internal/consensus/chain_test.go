@@ -1,0 +1,323 @@
+package consensus_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/simulation/ledger"
+)
+
+// A path names a block of view 1: "ab" is child b of the first block a. A final period makes it the last of the view.
+
+func (c *cluster) buildBlock(path string) proposal {
+	name := strings.TrimSuffix(path, ".")
+	parent := c.proposeFirst(uint32(name[0]))
+	if len(name) == 1 {
+		return parent
+	}
+	parent = c.buildBlock(name[:len(name)-1])
+	payload := []byte{12: 1, 13: name[len(name)-1]}
+	block := c.members[faulty].signer.SignProposal(certificate.Header{
+		View: 1, Height: uint64(len(name)), ParentView: 1, ParentHash: parent.checkpoint.BlockHash, IsOpen: name == path,
+	}, payload, nil)
+	execution, err := (&ledger.Ledger{}).Execute(&ledger.State{Hash: parent.checkpoint.StateHash}, nil, uint64(len(name)), payload)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	checkpoint := parent.checkpoint
+	checkpoint.Index, checkpoint.Height, checkpoint.StateHash = checkpoint.Index+1, checkpoint.Height+1, execution.StateHash
+	checkpoint.BlockHash, checkpoint.ParentHash = certificate.HashHeader(block.Header.Header), parent.checkpoint.Hash()
+	return proposal{block, checkpoint}
+}
+
+func (c *cluster) buildCommit(path string) *api.CommitCertificate {
+	commit := &api.CommitCertificate{}
+	for signer := 1; signer <= certificate.Quorum; signer++ {
+		vote := c.signVote(signer, c.buildBlock(path))
+		commit.Checkpoint, commit.Signatures = vote.Checkpoint, append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
+	}
+	return commit
+}
+
+// signClosingVote takes "" for no block, and "abc@a" for block abc with the commit certificate of a.
+func (c *cluster) signClosingVote(signer int, description string) *api.Vote {
+	path, committed, _ := strings.Cut(description, "@")
+	if path == "" {
+		return c.signSkip(signer, 1)
+	}
+	vote := c.members[signer].signer.SignViewChange(1, c.buildBlock(path).Header)
+	name, isLast := strings.CutSuffix(path, ".")
+	if isLast {
+		vote = c.signVote(signer, c.buildBlock(path))
+	}
+	if committed != "" {
+		vote.Commit = c.buildCommit(committed)
+	}
+	for length := len(committed) + 1; length < len(name); length++ {
+		vote.Ancestors = append(vote.Ancestors, c.buildBlock(name[:length]).Header.Header)
+	}
+	return vote
+}
+
+func (c *cluster) deliverBlocks(to int, paths ...string) {
+	for _, path := range paths {
+		c.deliverNow(faulty, to, &api.PeerMessage{Block: c.buildBlock(path).Block})
+	}
+}
+
+func (c *cluster) listVotedHeights(index int) (heights []uint64) {
+	for _, sent := range c.members[index].sent {
+		if checkpoint, err := certificate.DecodeCheckpoint(sent.Vote.GetCheckpoint()); err == nil {
+			heights = append(heights, checkpoint.Height)
+		}
+	}
+	return heights
+}
+
+func TestThreeClosingVotesSelectTheBase(t *testing.T) {
+	const undecided, skipped = "undecided", "skipped"
+	for _, test := range []struct {
+		name     string
+		votes    map[int]string
+		expected string
+	}{
+		{"the highest of one chain", map[int]string{1: "a", 2: "abc", 3: ""}, "abc"},
+		{"no block", map[int]string{1: "", 2: "", 3: ""}, skipped},
+		{"a vote for a last block", map[int]string{1: "a", 2: "abc.", 3: "ab"}, "abc."},
+		{"a fork gives what two extend", map[int]string{0: "abcd", 2: "abce", 3: "ax"}, "abc"},
+		{"a fork of first blocks", map[int]string{0: "ab", 2: "xy", 3: ""}, skipped},
+		{"a fork with the leader", map[int]string{1: "axyz", 2: "ab", 3: ""}, undecided},
+		{"different commits are no fork", map[int]string{1: "abcd@abc", 2: "ab", 3: "abcde@a"}, "abcde"},
+		{"the commit is the highest", map[int]string{0: "a", 2: "ab@abcd", 3: ""}, "abcd"},
+		{"a chain beside the commit does not count", map[int]string{1: "axyz", 2: "abc@ab", 3: "axy@a"}, "abc"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t)
+			c.members[0].SetVoting(false)
+			for signer, description := range test.votes {
+				c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signClosingVote(signer, description)})
+			}
+			var expected []certificate.Hash
+			if test.expected != undecided && test.expected != skipped {
+				expected = append(expected, c.buildBlock(test.expected).checkpoint.BlockHash)
+			}
+			if locked, view := c.members[0].ListLockedBlocks(1), c.members[0].View(); !slices.Equal(locked, expected) || (view == 2) != (test.expected == skipped) {
+				t.Fatalf("the manager is in view %d with locks on %v, expected %s %v", view, locked, test.expected, expected)
+			}
+		})
+	}
+}
+
+// The chain of a closing vote is unsigned. If a gap in it counted as a fork, a relay could select a base below a commit.
+func TestClosingVoteWithABrokenChainIsInvalid(t *testing.T) {
+	for name, alter := range map[string]func(c *cluster, vote *api.Vote){
+		"no ancestors":     func(_ *cluster, vote *api.Vote) { vote.Ancestors = nil },
+		"a gap at the end": func(_ *cluster, vote *api.Vote) { vote.Ancestors = vote.Ancestors[1:] },
+		"no commit":        func(_ *cluster, vote *api.Vote) { vote.Commit = nil },
+		"a rival ancestor": func(c *cluster, vote *api.Vote) { vote.Ancestors[0] = c.buildBlock("ax").Header.Header },
+		"a forged commit":  func(_ *cluster, vote *api.Vote) { vote.Commit.Signatures = vote.Commit.Signatures[1:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.members[0].SetVoting(false)
+			votes := []*api.Vote{c.signClosingVote(0, "a"), c.signClosingVote(2, "abcd@a"), c.signClosingVote(3, "a")}
+			alter(c, votes[1])
+			c.deliverNow(faulty, 0, &api.PeerMessage{Justification: &api.Justification{View: 2, ClosingVotes: votes}})
+			if locked := c.members[0].ListLockedBlocks(1); len(locked) != 0 || c.findSuspect(0) != faulty {
+				t.Fatalf("the manager has locks on %v and accuses %d", locked, c.findSuspect(0))
+			}
+		})
+	}
+}
+
+func TestOpenHeaderEndsNoView(t *testing.T) {
+	c := newCluster(t)
+	open := c.buildBlock("a")
+	c.deliverBlocks(0, "a")
+	for _, justification := range []*api.Justification{
+		{View: 2, Lock: &api.Lock{Header: open.Header, Votes: []*api.Vote{c.signVote(2, open), c.signVote(3, open)}}},
+		{View: 2, Commit: c.buildCommit("a"), CommitHeader: open.Header},
+		{View: 2, Commit: c.buildCommit("a")},
+	} {
+		if c.deliverNow(faulty, 0, &api.PeerMessage{Justification: justification}); c.members[0].View() != 1 {
+			t.Fatalf("%v ended the view", justification)
+		}
+	}
+}
+
+func TestVotesOfOneViewFormOneChain(t *testing.T) {
+	c := newCluster(t)
+	c.deliverBlocks(0, "abc", "ab", "a", "x", "axyz", "axy", "ax")
+	if heights := c.listVotedHeights(0); !slices.Equal(heights, []uint64{1, 2, 3}) {
+		t.Fatalf("the manager voted at heights %v, expected 1 to 3", heights)
+	}
+}
+
+func TestVotesStopAtTheWindow(t *testing.T) {
+	c := newCluster(t)
+	for length := range consensus.WindowBlocks + 2 {
+		c.deliverBlocks(0, strings.Repeat("a", length+1))
+	}
+	countBefore := len(c.listVotedHeights(0))
+	c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit("a")})
+	if countAfter := len(c.listVotedHeights(0)); countBefore != consensus.WindowBlocks || countAfter != countBefore+1 {
+		t.Fatalf("%d votes before the first commit and %d after, with a window of %d", countBefore, countAfter, consensus.WindowBlocks)
+	}
+}
+
+func TestOneComplaintBindsNobodyAndTwoCloseTheView(t *testing.T) {
+	c := newCluster(t)
+	c.deliverBlocks(0, "a")
+	c.now = c.now.Add(10 * time.Second)
+	c.stepMember(0)
+	c.now = c.now.Add(10 * time.Second)
+	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[0].signer.SignComplaint(1)}})
+	c.deliverBlocks(0, "ab")
+	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[2].signer.SignComplaint(1)}})
+	closing := c.members[0].sent[len(c.members[0].sent)-1]
+	if !closing.Vote.GetHeader().EqualVT(c.buildBlock("ab").Header) || len(closing.Vote.Checkpoint) != 0 || len(closing.Complaints) != 2 {
+		t.Fatalf("the last message is %v, expected a view-change vote for the second block with both complaints", closing)
+	}
+	c.restartMember(0)
+	c.deliverBlocks(0, "abc")
+	if heights := c.listVotedHeights(0); slices.Max(heights) != 2 {
+		t.Fatalf("the manager voted at heights %v, expected none after its closing vote", heights)
+	}
+}
+
+func TestNoSignatureLeavesBeforeItsSync(t *testing.T) {
+	c := newCluster(t)
+	c.members[0].isDiskStalled = true
+	c.deliverBlocks(0, "a")
+	c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
+	c.members[0].ResendState(2)
+	c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, c.buildBlock("a"))})
+	if heights := c.listVotedHeights(0); len(heights) != 0 || len(c.members[0].commits) != 0 {
+		t.Fatalf("before the sync, votes for heights %v were sent and %d blocks committed", heights, len(c.members[0].commits))
+	}
+	c.members[0].isDiskStalled = false
+	if c.stepMember(0); len(c.members[0].commits) != 1 {
+		t.Fatal("the synced vote did not complete the certificate")
+	}
+}
+
+func TestReadBarrierIsTheHighestVote(t *testing.T) {
+	c := newCluster(t)
+	c.deliverBlocks(0, "a", "ab")
+	for _, committed := range []string{"a", "ab"} {
+		c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit(committed)})
+		if isReleased := c.members[0].GetCommitted().Reaches(c.members[0].GetReadBarrier()); isReleased != (committed == "ab") {
+			t.Errorf("the commit of %s releases reads: %t", committed, isReleased)
+		}
+	}
+}
+
+func TestRestartedLeaderResignsWithoutARejoin(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(100 * time.Millisecond)
+	leader := c.members[1]
+	leader.isDiskStalled = true
+	c.runLoad(15 * time.Millisecond)
+	c.restartMember(1)
+	c.exchangePings()
+	leader.sent = nil
+	if consensus.ProvesStaleLog(leader.signer, leader.History(), c.members[0].BuildStartupReply(1)) {
+		t.Error("a proposal that was never journaled proves the journal stale")
+	}
+	c.requireCommit(6*latency, 0, 1, 2, 3)
+	if slices.ContainsFunc(leader.sent, func(sent *api.PeerMessage) bool { return sent.Block != nil }) {
+		t.Error("the leader proposed again after its restart")
+	}
+	leader.syncedCount -= 12
+	if c.restartMember(1); !consensus.ProvesStaleLog(leader.signer, leader.History(), c.members[0].BuildStartupReply(1)) {
+		t.Error("lost votes do not prove the journal stale")
+	}
+}
+
+func TestManagerWithLostDataSignsNothingBelowItsJournal(t *testing.T) {
+	c := newCluster(t)
+	c.deliverBlocks(0, "a", "ab")
+	c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit("ab")})
+	target := c.members[0]
+	blocks, summary := target.Summarize()
+	target.journal, target.syncedCount, target.commits, target.sent = []consensus.Output{{Blocks: blocks, Signed: summary}}, 1, nil, nil
+	c.restartMember(0)
+	c.deliverBlocks(0, "x")
+	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[faulty].signer.SignComplaint(1)}})
+	if !target.IsRecovering() || len(target.journal) != 1 {
+		t.Fatalf("the manager signed %v before it had caught up", target.journal[1:])
+	}
+}
+
+func TestRejoinedManagerOnlySkipsTheViewsThatItMayHaveSkipped(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(100 * time.Millisecond)
+	rejoined := c.members[0]
+	rejoined.syncedCount = 0
+	c.restartMember(0)
+	rejoined.SetFloor()
+	c.runLoad(10 * time.Second)
+	c.members[3].isDown = true
+	c.requireCommit(3*time.Second, 0, 1, 2)
+	for _, output := range rejoined.journal {
+		for _, vote := range output.Signed.Votes {
+			if vote.Signer == 0 && !vote.IsComplaint && (vote.View == 1 || vote.View <= 1+consensus.MaxEarlySkips && vote.Header != nil) {
+				t.Fatalf("with floor 1, the manager signed %v", vote)
+			}
+		}
+	}
+}
+
+func TestVoteWithAFalseOutcomeCountsForNothingAndIsAccused(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		c := newCluster(t)
+		falsified := c.buildBlock("a")
+		falsified.checkpoint.StateHash[0]++
+		c.deliverBlocks(0, "a")
+		c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
+		votes := []*api.Vote{c.signVote(faulty, falsified), c.signVote(3, c.buildBlock("a"))}
+		if isLate {
+			slices.Reverse(votes)
+		}
+		if c.deliverNow(2, 0, &api.PeerMessage{Vote: votes[0]}); (len(c.members[0].commits) == 1) != isLate {
+			t.Fatalf("the vote of manager %d led to %d commits", votes[0].Signer, len(c.members[0].commits))
+		}
+		if c.deliverNow(2, 0, &api.PeerMessage{Vote: votes[1]}); c.findSuspect(0) != faulty {
+			t.Errorf("the manager accuses %d, expected the false voter", c.findSuspect(0))
+		}
+	}
+}
+
+func TestAttachedLocksAreBounded(t *testing.T) {
+	c := newSequentialCluster(t)
+	requested, skipVotes := c.proposeFirst(0), []*api.Vote{c.signSkip(0, 1), c.signSkip(2, 1)}
+	c.deliverNow(faulty, 0, &api.PeerMessage{Vote: c.signVote(faulty, requested)})
+	for variant := range uint32(5000) {
+		justification := &api.Justification{View: 2, Lock: &api.Lock{Header: c.proposeFirst(variant + 1).Header, Votes: skipVotes}}
+		c.deliverNow(faulty, 0, &api.PeerMessage{Block: &api.Block{Header: requested.Header, Justification: justification}})
+	}
+	if _, blockCount, _ := c.members[0].CountHeld(); blockCount > 8 || len(c.members[0].ListLockedBlocks(1)) > 8 {
+		t.Errorf("the manager holds %d blocks and %d locks, expected at most 8 of each", blockCount, len(c.members[0].ListLockedBlocks(1)))
+	}
+}
+
+func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
+	c := newCluster(t)
+	c.deliverBlocks(0, "a", "ab")
+	hash, servedCount := c.buildBlock("ab").checkpoint.BlockHash, 0
+	for range 10_000 {
+		c.now = c.now.Add(tick)
+		c.deliverNow(faulty, 0, &api.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 100})
+	}
+	for _, sent := range c.members[0].sent {
+		servedCount += len(sent.FetchedBlocks)
+	}
+	if servedCount < 2 || servedCount > 16 {
+		t.Errorf("10,000 requests in 10 s were answered with %d blocks, expected 2 to 16", servedCount)
+	}
+}

@@ -1,0 +1,237 @@
+package consensus_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// requireFullSpeed checks that for a second each command commits within two message delays and the block interval.
+func (c *cluster) requireFullSpeed() {
+	c.t.Helper()
+	for range 40 {
+		c.runLoad(3 * tick)
+		c.requireCommit(2*latency+3*tick, honest...)
+	}
+}
+
+func (c *cluster) requireNoHonestSuspect() {
+	c.t.Helper()
+	for _, index := range honest {
+		if suspect := c.findSuspect(index); suspect != -1 && suspect != faulty {
+			c.t.Fatalf("manager %d accuses honest manager %d", index, suspect)
+		}
+	}
+}
+
+func (c *cluster) getLeader() int { return certificate.GetLeader(c.members[0].View()) }
+
+func TestCommandsDoNotWaitForEarlierBlocks(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(time.Second)
+	if count := len(c.members[0].commits); count < 300 || c.members[0].View() != 1 {
+		t.Errorf("333 commands led to %d blocks and view %d, expected a block for each in view 1", count, c.members[0].View())
+	}
+	c.requireFullSpeed()
+}
+
+func TestLeadersRotateUnderLoad(t *testing.T) {
+	c := newCluster(t)
+	for range 3 {
+		view, leader := c.members[0].View(), c.getLeader()
+		for start := c.now; c.members[0].View() == view; c.runLoad(3 * tick) {
+			if c.now.Sub(start) > 10*time.Second {
+				t.Fatalf("view %d has lasted more than 10 s", view)
+			}
+		}
+		if c.requireCommit(2*latency+3*tick, honest...); c.getLeader() == leader {
+			t.Fatalf("manager %d leads two successive views", leader)
+		}
+	}
+}
+
+func TestFaultyLeaderIsReplacedAndThenCostsNothing(t *testing.T) {
+	delayBy := func(delay time.Duration) func(*cluster, int, *api.PeerMessage) {
+		return func(c *cluster, to int, message *api.PeerMessage) { c.sendMessage(faulty, message, delay, to) }
+	}
+	for name, attack := range map[string]func(c *cluster, to int, message *api.PeerMessage){
+		"unresponsive":  func(*cluster, int, *api.PeerMessage) {},
+		"slow":          delayBy(80 * time.Millisecond),
+		"slightly slow": delayBy(25 * time.Millisecond),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.runLoad(300 * time.Millisecond)
+			c.intercept = func(from, to int, message *api.PeerMessage) bool {
+				if from == faulty {
+					attack(c, to, message)
+				}
+				return from != faulty
+			}
+			c.runLoad(700 * time.Millisecond)
+			c.requireFullSpeed()
+			for range 2500 {
+				if c.runLoad(9 * tick); c.getLeader() == faulty {
+					t.Fatalf("the deposed leader leads view %d", c.members[0].View())
+				}
+			}
+			c.requireNoHonestSuspect()
+		})
+	}
+}
+
+func TestLeaderThatOmitsACommandIsReplaced(t *testing.T) {
+	c := newCluster(t)
+	path := "a"
+	c.buildBlock(path)
+	c.submitCommand()
+	for start := c.now; c.members[0].ledger.GetCommitted().Applied == 0; path += "a" {
+		if c.now.Sub(start) > 150*time.Millisecond {
+			t.Fatal("blocks without the command have kept the leader in place for 150 ms")
+		}
+		c.sendMessage(faulty, &api.PeerMessage{Block: c.buildBlock(path).Block}, 0, honest...)
+		for range 5 {
+			c.runTick()
+		}
+	}
+}
+
+func TestFollowerFetchesWithheldBlocks(t *testing.T) {
+	c := newCluster(t)
+	c.intercept = func(from, to int, _ *api.PeerMessage) bool { return from != faulty || to != 2 }
+	for range 20 {
+		c.runLoad(100 * time.Millisecond)
+		c.requireCommit(4*latency+6*tick, 2)
+	}
+	c.requireNoHonestSuspect()
+}
+
+// complainAboutAllViews makes the faulty manager demand the end of every honest view as soon as that may count.
+func (c *cluster) complainAboutAllViews() {
+	for view := c.members[0].View(); view <= c.members[0].View()+consensus.MaxEarlySkips; view++ {
+		if certificate.GetLeader(view) != faulty {
+			c.sendMessage(faulty, &api.PeerMessage{Vote: c.signSkip(faulty, view)}, -latency, honest...)
+		}
+	}
+}
+
+func TestOneManagerCannotForceAViewChange(t *testing.T) {
+	c := newCluster(t)
+	c.muteFaultyManager()
+	c.runLoad(time.Second)
+	view := c.members[0].View()
+	for range 1000 {
+		c.complainAboutAllViews()
+		c.runLoad(3 * tick)
+	}
+	if c.requireFullSpeed(); c.members[0].View() != view {
+		t.Fatalf("the demands of one manager led from view %d to view %d", view, c.members[0].View())
+	}
+}
+
+func TestHonestManagersThatExcludeEachOtherKeepCommitting(t *testing.T) {
+	c := newCluster(t)
+	c.muteFaultyManager()
+	for position, index := range honest {
+		c.members[index].policy.Accuse(c.now, honest[(position+1)%len(honest)], "test")
+	}
+	for range 20 {
+		applied := c.members[0].ledger.GetCommitted().Applied
+		for range 100 {
+			c.complainAboutAllViews()
+			c.runLoad(3 * tick)
+		}
+		if c.members[0].ledger.GetCommitted().Applied == applied {
+			t.Fatalf("nothing committed for 300 ms, up to view %d", c.members[0].View())
+		}
+	}
+}
+
+// With one honest manager down, nothing commits without the faulty one, which ends every view that it can.
+func TestUncommittedChainStaysShortWhileAManagerIsDown(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(100 * time.Millisecond)
+	c.members[3].isDown = true
+	c.intercept = func(_, _ int, message *api.PeerMessage) bool {
+		return len(message.Vote.GetCheckpoint()) == 0
+	}
+	c.runLoad(2 * time.Second)
+	for range 3600 {
+		c.complainAboutAllViews()
+		c.runLoad(40 * tick)
+		c.now = c.now.Add(960 * tick)
+		c.exchangePings()
+	}
+	if depth := c.members[0].GetReadBarrier().Height - c.members[0].GetCommitted().Height; depth < 10 || depth > 2*consensus.WindowBlocks {
+		t.Errorf("after an hour, %d blocks are uncommitted", depth)
+	}
+	c.muteFaultyManager()
+	c.restartMember(3)
+	c.requireCommit(10*time.Second, honest...)
+}
+
+// stallProfile makes each manager hold all its messages for a random time of up to maxDuration, once in meanInterval.
+type stallProfile struct{ meanInterval, maxDuration time.Duration }
+
+var stallProfiles = []stallProfile{
+	{2 * time.Second, 150 * time.Millisecond},
+	{5 * time.Second, 400 * time.Millisecond},
+	{20 * time.Second, 200 * time.Millisecond},
+}
+
+// runWithStalls runs two minutes of load, in which the faulty manager also delays every message by extraDelay. It
+// returns the fraction of the time for which each manager led.
+func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration) (shares [certificate.ManagerCount]float64) {
+	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
+	var stalledUntil [certificate.ManagerCount]time.Time
+	c.intercept = func(from, to int, message *api.PeerMessage) bool {
+		delay := max(0, stalledUntil[from].Sub(c.now))
+		if from == faulty {
+			delay += extraDelay
+		}
+		c.sendMessage(from, message, delay, to)
+		return false
+	}
+	const step = 6 * tick
+	const stepCount = 2 * time.Minute / step
+	for range stepCount {
+		for index := range stalledUntil {
+			if random.Int64N(int64(profile.meanInterval/step)) == 0 && c.now.After(stalledUntil[index]) {
+				stalledUntil[index] = c.now.Add(time.Duration(random.Int64N(int64(profile.maxDuration))))
+			}
+		}
+		c.runLoad(step)
+		shares[c.getLeader()] += 1 / float64(stepCount)
+	}
+	c.requireNoHonestSuspect()
+	t.Logf("%d views, shares of the time %.3f", c.members[0].View(), shares)
+	return shares
+}
+
+func TestHonestLeadersThatAllStallAreNotAccusedAndStillRotate(t *testing.T) {
+	for _, profile := range stallProfiles {
+		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
+			t.Parallel()
+			if shares := runWithStalls(t, profile, 0); slices.Max(shares[:]) > 0.6 {
+				t.Errorf("the shares of the time are %.2f, expected none above 0.6", shares)
+			}
+		})
+	}
+}
+
+func TestSlowLeaderLeadsLittleAmongLeadersThatStall(t *testing.T) {
+	for _, profile := range stallProfiles {
+		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
+			t.Parallel()
+			if share := runWithStalls(t, profile, 70*time.Millisecond)[faulty]; share > 0.15/certificate.ManagerCount {
+				t.Errorf("the slow manager led for %.1f%% of the time, expected at most 15%% of its quarter", 100*share)
+			}
+		})
+	}
+}

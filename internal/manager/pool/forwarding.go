@@ -1,0 +1,80 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// leaderCopy says when a command was sent to the leader of a view.
+type leaderCopy struct {
+	epoch, view uint64
+	sentAt      time.Time
+}
+
+// HasRunnable reports whether Select would return a command.
+func (p *Pool) HasRunnable(parent *state.State) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, signer := range p.backlogs {
+		for key, pending := range signer.sessions {
+			if head := p.findHead(parent, key, pending); head != nil && !p.isHeldBack(head) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ForwardToLeader returns the oldest small commands that are executable on parent and that the leader of view has not
+// been sent yet. oldest is when it was sent the first of those that parent still lacks, or zero. That time restarts for
+// a signer if isThrottled says that an honest leader could not have included more of its commands.
+func (p *Pool) ForwardToLeader(
+	parent *state.State, view uint64, now time.Time, isThrottled func(certificate.PublicKey) bool,
+) (commands []*api.SignedCommand, oldest time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var unsent []*entry
+	epoch := parent.Managers().Epoch
+	for key, pending := range p.sampleSessions {
+		next := p.findHead(parent, key, pending)
+		for ; next != nil && next.leaderCopy.view == view && next.leaderCopy.epoch == epoch; next = pending.entries[next.command.Body.Sequence+1] {
+			if isThrottled(next.command.Signer) {
+				next.leaderCopy.sentAt = now
+			}
+			if oldest.IsZero() || next.leaderCopy.sentAt.Before(oldest) {
+				oldest = next.leaderCopy.sentAt
+			}
+		}
+		if next != nil && next.large == nil {
+			unsent = append(unsent, next)
+		}
+	}
+	slices.SortFunc(unsent, compareArrival)
+	for _, selected := range unsent[:min(len(unsent), maxLeaderCopies)] {
+		selected.leaderCopy, commands = leaderCopy{epoch, view, now}, append(commands, selected.command.Signed)
+		if oldest.IsZero() {
+			oldest = now
+		}
+	}
+	return commands, oldest
+}
+
+// sampleSessions iterates over at most maxSampledSessions sessions, which the order of maps chooses at random.
+func (p *Pool) sampleSessions(yield func(state.SessionKey, *session) bool) {
+	remaining := maxSampledSessions
+	for _, signer := range p.backlogs {
+		share := max(1, maxSampledSessions/len(p.backlogs))
+		for key, pending := range signer.sessions {
+			if remaining--; remaining < 0 || !yield(key, pending) {
+				return
+			}
+			if share--; share == 0 {
+				break
+			}
+		}
+	}
+}
