@@ -1,5 +1,4 @@
-// Package keystore manages a manager's key directory: its private keys for each epoch, the trust chain, and the path
-// of the high-water mark.
+// Package keystore manages a manager's key directory: its private keys for each epoch, and the trust chain.
 package keystore
 
 import (
@@ -23,7 +22,6 @@ import (
 const (
 	keyFileName    = "keys.json"
 	trustFileName  = "trust"
-	markFileName   = "mark"
 	keyFileVersion = 1
 )
 
@@ -131,8 +129,8 @@ func (s *Store) saveKeys(all []*Keys) error {
 
 func (s *Store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
 
-// MarkPath returns the path of the high-water mark, for storage.OpenMark.
-func (s *Store) MarkPath() string { return s.getPath(markFileName) }
+// Directory returns the path of the key directory, in which the replica keeps its signing journal.
+func (s *Store) Directory() string { return s.directory }
 
 // LoadTrust reads and verifies the trust chain. Before the first SaveTrust, the error matches os.ErrNotExist.
 func (s *Store) LoadTrust() (*certificate.Trust, error) {

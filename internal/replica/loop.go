@@ -15,14 +15,14 @@ import (
 
 // Run runs the replica until ctx ends. It fails only if the data directory cannot be opened at first. After a later
 // disk failure the replica stops voting and reports why; it then reopens its files periodically, as a restart would.
-// After a divergence it sets its data aside and rejoins.
+// That also repairs a divergence of the state in memory. After a second one in a row it copies its peers' state, once.
 func (r *Replica) Run(ctx context.Context) error {
 	statistics := &consensus.Statistics{}
-	var failure error
+	divergenceCount, isReplacingState := 0, false
 	for delay, isFirst := time.Duration(0), true; ; isFirst = false {
 		startedAt := time.Now()
 		loop := &eventLoop{replica: r, ctx: ctx, statistics: statistics}
-		failure = loop.openNode(errors.Is(failure, consensus.ErrDiverged))
+		failure := loop.openNode(isReplacingState)
 		if failure == nil {
 			failure = loop.runNode()
 		} else if isFirst {
@@ -33,7 +33,11 @@ func (r *Replica) Run(ctx context.Context) error {
 			return nil
 		}
 		if time.Since(startedAt) > maxExecutionRetryDelay {
-			delay = 0
+			delay, divergenceCount = 0, 0
+		}
+		if isReplacingState = false; errors.Is(failure, consensus.ErrDiverged) {
+			divergenceCount++
+			isReplacingState = divergenceCount == 2
 		}
 		delay = computeReopenDelay(delay, failure)
 		r.config.Logger.Error("the replica has stopped voting", "error", failure, "retry_after", delay)
@@ -77,12 +81,12 @@ type eventLoop struct {
 	calls []func()
 }
 
-func (l *eventLoop) openNode(discardData bool) (err error) {
+func (l *eventLoop) openNode(isReplacingState bool) (err error) {
 	config := &l.replica.config
 	l.node, err = node.Open(node.Config{
 		FS: config.FS, DataDirectory: config.DataDirectory, Keys: keyDirectory{config.Keys}, Application: config.Application,
 		Environment: l, Scheme: l.replica.signatures, Random: rand.Reader, Logger: config.Logger, Statistics: l.statistics,
-		Tuning: config.Tuning, DiscardData: discardData,
+		Tuning: config.Tuning, ReplaceState: isReplacingState,
 	}, time.Now())
 	return err
 }
@@ -117,7 +121,7 @@ func (l *eventLoop) runNode() error {
 		l.mesh.close()
 	}
 	l.goroutines.Wait()
-	if err := l.node.Close(); err != nil {
+	if err := errors.Join(l.node.Flush(), l.node.Close()); err != nil {
 		l.replica.config.Logger.Warn("closing the log failed", "error", err)
 	}
 	return l.node.Err()

@@ -95,7 +95,7 @@ type Replica struct {
 	nodeStatusChanged chan struct{}
 }
 
-// Init writes the first log record of a manager of a new cluster.
+// Init creates the signing journal of a manager of a new cluster.
 func Init(keys *keystore.Store, dataDirectory string) error {
 	return node.Init(vfs.Default, keyDirectory{keys}, dataDirectory)
 }
@@ -139,8 +139,8 @@ func (r *Replica) GossipToPeer(peer int, gossip []byte) {
 	}
 }
 
-// WaitForReadBarrier returns once the application has received a commit at or past the highest view in which this
-// manager had cast a block vote at the time of the call. It fails unless the manager votes throughout.
+// WaitForReadBarrier returns once the application has received a commit at or past this manager's last block
+// vote at the time of the call. It fails unless the manager votes throughout.
 func (r *Replica) WaitForReadBarrier(ctx context.Context) error {
 	var barrier node.Position
 	for {

@@ -1,4 +1,4 @@
-// Package storage provides the durable primitives of managers and workers: an append-only log, a small
+// Package storage provides the durable primitives of managers and workers: an append-only log, a journal, a small
 // crash-atomic value, atomic file replacement and checksummed snapshot files.
 //
 // Everything is synchronous and runs on a vfs.FS, so that a simulator can cut power at any write. The package
@@ -103,6 +103,17 @@ func RemoveFile(fs vfs.FS, path string) error {
 		return err
 	}
 	return syncDirectory(fs, fs.PathDir(path))
+}
+
+// MoveEntry durably renames the file or directory at oldPath.
+func MoveEntry(fs vfs.FS, oldPath, newPath string) error {
+	if err := fs.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	if err := syncDirectory(fs, fs.PathDir(newPath)); err != nil {
+		return err
+	}
+	return syncDirectory(fs, fs.PathDir(oldPath))
 }
 
 // pendingFile is a temporary file that commit renames to path.

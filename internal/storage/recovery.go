@@ -43,7 +43,7 @@ func ResetLog(fs vfs.FS, directory string) (*Log, error) {
 //
 // The error matches ErrEmpty if there is no record, and ErrDamaged if a synced record is unreadable; the records
 // replayed before that are only a prefix, and the files are unchanged. The loss of whole leading segments, or of
-// everything after some offset, leaves a valid log: the caller detects that, by the first record and with a Mark.
+// everything after some offset, leaves a valid log: the caller detects that by the content of the records.
 func OpenLog(fs vfs.FS, directory string, replay func(position Position, record []byte) error) (*Log, error) {
 	if _, err := fs.Stat(directory); errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("log %s: %w", directory, ErrEmpty)

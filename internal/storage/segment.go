@@ -108,7 +108,7 @@ func (h *segmentHeader) decodeFrame(data []byte) (frame, bool) {
 		recordSize:     binary.LittleEndian.Uint32(data[12:]),
 		recordChecksum: binary.LittleEndian.Uint32(data[16:]),
 	}
-	return decoded, decoded.recordSize <= MaxRecordBytes
+	return decoded, decoded.recordSize <= maxJournalFileBytes
 }
 
 // segmentScan describes the valid prefix of a segment.
@@ -157,7 +157,7 @@ func (s *segment) readRecord(offset uint32) ([]byte, error) {
 		return nil, err
 	}
 	decoded, valid := s.decodeFrame(header[:])
-	if !valid || decoded.recordSize == 0 {
+	if !valid || decoded.recordSize == 0 || decoded.recordSize > MaxRecordBytes {
 		return nil, fmt.Errorf("%w: invalid frame header", ErrDamaged)
 	}
 	record := make([]byte, decoded.recordSize)

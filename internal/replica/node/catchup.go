@@ -7,8 +7,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// syncSource is a peer from which this manager may catch up. Every peer that claims to be ahead has one request in
-// flight, so a liar that withholds or trickles data delays nothing.
+// syncSource is a peer from which this manager may catch up.
 type syncSource struct {
 	isConnected bool
 	// claimedHeight is unverified. It was first seen above the committed height at claimedAt.
@@ -16,11 +15,24 @@ type syncSource struct {
 	claimedAt     time.Time
 	// requestedAt is zero unless a response is due.
 	requestedAt time.Time
-	// restsUntil follows a response that brought nothing.
-	restsUntil  time.Time
-	entries     []*api.SyncEntry
-	queuedBytes int
-	offers      []*snapshotInfo
+	// retryAt follows a response that brought nothing.
+	retryAt time.Time
+	offers  []*snapshotInfo
+	reader  batchReader
+}
+
+// catchUpState holds the verified blocks that wait for the core.
+//
+// Every peer that claims to be ahead gets a request, so one that withholds or trickles data delays nothing. The first
+// to send a full response is then asked alone, for as long as it keeps half of that speed, so that the blocks cross the
+// link once. Requests run ahead of the execution.
+type catchUpState struct {
+	batches []*finalBatch
+	weight  int
+	// Only preferredPeer is asked until preferredUntil, which each of its full responses extends by preferredTimeout.
+	preferredPeer    int
+	preferredUntil   time.Time
+	preferredTimeout time.Duration
 }
 
 func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64) {
@@ -32,7 +44,22 @@ func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64)
 // SetSyncConnected records that the Sync stream to peer has been opened, replaced or closed.
 func (n *Node) SetSyncConnected(peer int, isConnected bool) {
 	source := &n.peers[peer].source
-	source.isConnected, source.requestedAt = isConnected, time.Time{}
+	source.isConnected, source.requestedAt, source.reader.batch = isConnected, time.Time{}, nil
+	n.peers[peer].client.lastRequest = nil
+}
+
+// getFetchedHeight returns the height that the queued batches are certain to reach. The blocks that end an epoch repeat
+// one height, so only the core can tell whether such a batch is complete.
+func (n *Node) getFetchedHeight() uint64 {
+	height := n.getCommittedHeight()
+	if batches := n.catchUp.batches; len(batches) > 0 {
+		last := batches[len(batches)-1]
+		if last.checkpoint.EndsEpoch() {
+			return max(height, last.firstHeight-1)
+		}
+		return max(height, last.checkpoint.Height)
+	}
+	return height
 }
 
 func (n *Node) requestSync() {
@@ -45,84 +72,93 @@ func (n *Node) requestSync() {
 		if !source.isConnected || !source.requestedAt.IsZero() && !n.isDue(source.requestedAt.Add(syncTimeout)) {
 			continue
 		}
-		if request := n.buildSyncRequest(source); request != nil {
+		if request := n.buildSyncRequest(peer); request != nil {
 			source.requestedAt = n.now
 			n.config.Environment.Send(peer, &api.PeerMessage{SyncRequest: request})
 		}
 	}
 }
 
-func (n *Node) buildSyncRequest(source *syncSource) *api.SyncRequest {
-	if n.download != nil && n.download.isInstalling || len(source.entries) > 0 || !n.isDue(source.restsUntil) {
+func (n *Node) buildSyncRequest(peer int) *api.SyncRequest {
+	source := &n.peers[peer].source
+	if n.download != nil && n.download.isInstalling || !n.isDue(source.retryAt) {
 		return nil
 	}
 	if n.download != nil && findOffer(source.offers, n.download.info) {
 		return n.download.requestChunk()
 	}
-	height := n.getCommittedHeight()
+	height := n.getFetchedHeight()
 	// An observer gets no pings, so it polls.
-	if n.signer.Index >= 0 && source.claimedHeight <= height {
+	if n.signer.Index >= 0 && source.claimedHeight <= height || n.catchUp.weight >= maxBatchWeight {
 		return nil
 	}
-	// A voter is often one block behind a peer, and the votes in transit cure that.
+	// A voter is often a few blocks behind a peer, and the votes in transit cure that.
 	if n.getPhase() == PhaseVoting && !n.core.IsFarBehind() && !n.isDue(source.claimedAt.Add(lagTolerance)) {
+		return nil
+	}
+	if peer != n.catchUp.preferredPeer && !n.isDue(n.catchUp.preferredUntil) {
 		return nil
 	}
 	return &api.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
 }
 
-// trimEntries drops the parts that no honest peer sends, which can take far more memory than their encoding.
-func trimEntries(entries []*api.SyncEntry) []*api.SyncEntry {
-	trimmed := make([]*api.SyncEntry, len(entries))
-	for index, entry := range entries {
-		trimmed[index] = &api.SyncEntry{}
-		if commit := entry.GetCommit(); len(commit.GetSignatures()) <= certificate.ManagerCount {
-			trimmed[index].Commit = commit
-		}
-		if block := entry.GetBlock(); block != nil {
-			trimmed[index].Block = &api.Block{Header: block.Header, Payload: block.Payload}
-		}
-	}
-	return trimmed
-}
-
-func (n *Node) receiveSyncResponse(peer int, response *api.SyncResponse) {
+func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *api.SyncResponse) {
 	source := &n.peers[peer].source
-	if source.requestedAt.IsZero() || len(response.Entries) > maxResponseEntries+1 {
+	isContinuation := len(response.Entries) > 0 && response.Entries[0].GetCommit() == nil
+	if source.requestedAt.IsZero() || len(response.Entries) > maxResponseEntries+1 || isContinuation && source.reader.batch == nil {
 		return
 	}
-	if !response.Continued {
-		source.requestedAt = time.Time{}
-	}
-	source.claimedHeight = response.Height
-	if response.SnapshotHeight != 0 {
-		if !n.receiveChunk(response) {
-			source.offers, source.restsUntil = nil, n.now.Add(n.config.Tuning.PingInterval)
+	elapsed, isUseful := arrivedAt.Sub(source.requestedAt), false
+	source.requestedAt, source.claimedHeight = time.Time{}, response.Height
+	switch {
+	case response.SnapshotHeight != 0:
+		if isUseful = n.receiveChunk(response); !isUseful {
+			source.offers = nil
 		}
-		return
-	}
-	// Offers are verified on the event loop, so only the one response that ends a request and starts a rest may hold any.
-	if source.offers = nil; len(response.Entries) == 0 && !response.Continued {
+	case len(response.Entries) == 0:
 		source.offers = n.verifyOffers(response.Offers)
+	case n.core != nil:
+		source.offers = nil
+		progress := n.readEntries(source, response)
+		if isUseful = progress.entryCount > 0; source.reader.batch != nil {
+			source.requestedAt = arrivedAt
+			return
+		}
+		n.catchUp.updatePreference(arrivedAt, peer, elapsed, progress.isHalfFull())
 	}
-	if len(response.Entries) == 0 || n.core == nil {
-		source.restsUntil = n.now.Add(n.config.Tuning.PingInterval)
-	} else if size := response.SizeVT(); source.queuedBytes+size <= maxQueuedEntryBytes {
-		source.entries, source.queuedBytes = append(source.entries, trimEntries(response.Entries)...), source.queuedBytes+size
+	if source.reader.batch = nil; !isUseful && source.retryAt.Before(arrivedAt) {
+		source.retryAt = arrivedAt.Add(n.config.Tuning.PingInterval)
 	}
 }
 
-// feedSyncEntries gives the idle core one certificate with its blocks from each peer.
-func (n *Node) feedSyncEntries() {
-	for peer := range certificate.ManagerCount {
-		source := &n.peers[peer].source
-		for index := 0; len(source.entries) > 0 && (index == 0 || source.entries[0].GetCommit() == nil); index++ {
-			n.core.ReceiveFinal(n.now, peer, source.entries[0])
-			source.entries = source.entries[1:]
-			n.scheduleWake(n.now)
-		}
-		if len(source.entries) == 0 {
-			source.entries, source.queuedBytes = nil, 0
-		}
+func (c *catchUpState) updatePreference(now time.Time, peer int, elapsed time.Duration, isFull bool) {
+	switch isActive := now.Before(c.preferredUntil); {
+	case isActive && peer != c.preferredPeer:
+	case !isFull:
+		c.preferredUntil = time.Time{}
+	case isActive:
+		c.preferredUntil = now.Add(c.preferredTimeout)
+	case peer != c.preferredPeer || c.preferredUntil.IsZero():
+		// A preferred peer that has timed out had a head start, so its time is no measure.
+		c.preferredPeer, c.preferredTimeout = peer, min(2*elapsed, maxPreferredTimeout)
+		c.preferredUntil = now.Add(c.preferredTimeout)
+	}
+}
+
+// feedQueuedBatch gives the core the next batch, if it has committed the one before or isCoreIdle.
+func (n *Node) feedQueuedBatch(isCoreIdle bool) {
+	queue := &n.catchUp
+	if len(queue.batches) == 0 || n.failure != nil {
+		return
+	}
+	batch := queue.batches[0]
+	isNext := batch.firstHeight <= n.getCommittedHeight()+1
+	if !isNext && !isCoreIdle {
+		return
+	}
+	queue.batches[0] = nil
+	queue.batches, queue.weight = queue.batches[1:], queue.weight-batch.weight
+	if n.scheduleWake(n.now); isNext && batch.checkpoint.Height > n.getCommittedHeight() {
+		n.feedBatch(batch)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 )
 
-// snapshotDownload collects a snapshot for which two peers vouch. One of them is honest, so the manifest is right, and
+// snapshotDownload collects a snapshot for which two managers vouch. One is honest, so the manifest is right, and
 // each chunk is verified alone: a liar wastes only its own requests, and a broken stream loses one chunk.
 type snapshotDownload struct {
 	info         *snapshotInfo
@@ -26,8 +26,8 @@ func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
 	return slices.ContainsFunc(offers, func(other *snapshotInfo) bool { return other.offer.Manifest.EqualVT(info.offer.Manifest) })
 }
 
-// verifyOffers returns the offers whose checkpoints are final, with proofs that hold nothing else. It stops at the
-// first invalid proof.
+// verifyOffers returns the offers above the committed height, with proofs that hold nothing else. It stops at the
+// first invalid proof. An offer needs none, because its honest voucher knows that the checkpoint is final.
 func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 	var verified []*snapshotInfo
 	for _, offer := range offers[max(len(offers)-maxOffers, 0):] {
@@ -39,21 +39,30 @@ func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 		if err != nil {
 			continue
 		}
-		commit, certified, err := consensus.VerifyCommit(n.config.Scheme, managers, offer.Proof.GetCertificate())
-		if err != nil || len(offer.Proof.Ancestors) > maxOfferAncestors {
-			break
+		info := &snapshotInfo{offer: &api.SnapshotOffer{Manifest: offer.Manifest}, checkpoint: checkpoint}
+		if proof := offer.Proof; proof != nil && len(proof.Ancestors) <= maxOfferAncestors {
+			commit, certified, err := consensus.VerifyCommit(n.config.Scheme, managers, proof.Certificate)
+			if err != nil {
+				break
+			}
+			if proven, err := certificate.FollowAncestors(certified, proof.Ancestors); err != nil || proven != checkpoint {
+				break
+			}
+			info.offer.Proof = &api.CheckpointProof{Ancestors: proof.Ancestors, Certificate: commit}
 		}
-		if proven, err := certificate.FollowAncestors(certified, offer.Proof.Ancestors); err != nil || proven != checkpoint {
-			break
-		}
-		proof := &api.CheckpointProof{Ancestors: offer.Proof.Ancestors, Certificate: commit}
-		verified = append(verified, &snapshotInfo{offer: &api.SnapshotOffer{Manifest: offer.Manifest, Proof: proof}, checkpoint: checkpoint})
+		verified = append(verified, info)
 	}
 	return verified
 }
 
+// isReplacingState reports whether the manager distrusts its own snapshots, and has no other yet.
+func (n *Node) isReplacingState() bool { return n.config.ReplaceState && n.core == nil }
+
 func (n *Node) isWorthDownloading(info *snapshotInfo) bool {
 	voucherCount := 0
+	if !n.isReplacingState() && n.journal.hasManifest(info.offer.Manifest) {
+		voucherCount++
+	}
 	for peer := range certificate.ManagerCount {
 		if findOffer(n.peers[peer].source.offers, info) {
 			voucherCount++
@@ -62,7 +71,7 @@ func (n *Node) isWorthDownloading(info *snapshotInfo) bool {
 	return voucherCount >= certificate.Witnesses && info.checkpoint.Height > n.getCommittedHeight()
 }
 
-// selectDownload starts on the newest snapshot that two peers offer, unless two still offer the current one.
+// selectDownload starts on the newest snapshot that has two vouchers, unless the current one still has two.
 func (n *Node) selectDownload() {
 	if n.download != nil && (n.download.isInstalling || n.isWorthDownloading(n.download.info)) {
 		return
@@ -106,6 +115,7 @@ func (n *Node) receiveChunk(response *api.SyncResponse) bool {
 	if download.chunks[index] == nil {
 		download.chunks[index] = response.Chunk
 		download.missingCount--
+		n.resetBatchLimits()
 		n.finishDownload()
 	}
 	return true
@@ -123,6 +133,7 @@ func (n *Node) finishDownload() {
 		return
 	}
 	download.isInstalling = true
+	isReplacing := n.isReplacingState()
 	openContent := func() io.Reader {
 		readers := make([]io.Reader, len(download.chunks))
 		for index, chunk := range download.chunks {
@@ -132,6 +143,11 @@ func (n *Node) finishDownload() {
 	}
 	n.runInBackground(func() func() {
 		state, err := decodeState(n.config.Application, download.info, openContent())
+		if err == nil && isReplacing {
+			if err = n.setAside([]string{n.snapshots.directory}); err == nil {
+				err = n.snapshots.removeUnfinishedFiles()
+			}
+		}
 		if err == nil {
 			err = n.snapshots.writeFile(height, download.info.offer.CloneVT(), func(w io.Writer) error {
 				_, err := io.Copy(w, openContent())
@@ -151,13 +167,13 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.State) error {
 		if err := n.installSnapshot(info, state); err != nil {
 			return err
 		}
-		n.log.final = nil
 		for peer := range n.peers {
-			n.peers[peer].source.restsUntil = n.now
+			n.peers[peer].source.retryAt = n.now
 		}
 		if err := n.renewNonce(); err != nil {
 			return err
 		}
 	}
-	return n.addSnapshot(info)
+	n.addSnapshot(info)
+	return nil
 }

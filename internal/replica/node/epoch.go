@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 )
 
 // ExtendTrust adopts a longer trust chain, which a peer has shown. The manager stops signing in the old epoch at once,
@@ -30,7 +31,7 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 	managers := trust.Current()
 	index, key := n.config.Keys.FindSigningKey(managers.Set())
 	n.trust, n.signer = trust, consensus.Signer{Scheme: n.config.Scheme, Managers: managers, Index: index, Key: key}
-	n.policy = consensus.NewLeaderPolicy(index, n.config.Tuning.MaxTimeout, n.config.Statistics)
+	n.policy = leadership.New(index, n.config.Tuning.MaxTimeout)
 	n.isRetired = false
 	for epoch := managers.Epoch() - 1; index < 0 && epoch > 0 && !n.isRetired; epoch-- {
 		if earlier, err := trust.GetManagers(epoch); err == nil {
@@ -65,6 +66,9 @@ func (n *Node) startCore(managers *certificate.Managers, root consensus.Root) {
 	n.core, n.isEpochOver = consensus.New(consensus.Config{
 		Signer: signer, Application: n.config.Application, Policy: n.policy, Statistics: n.config.Statistics, Root: root,
 	}), false
+	if n.journal.pendingSignedCount = 0; !n.recovery.isReplaying {
+		n.restoreSignatures()
+	}
 	n.offerHandover()
 }
 

@@ -28,7 +28,7 @@ func (n *Node) storeEvidence(evidence *api.Evidence) {
 		return
 	}
 	n.config.Logger.Error("a manager signed conflicting messages", "signer_index", evidence.Signer, "epoch", evidence.Epoch)
-	n.stopOnError(n.log.appendEvidence(evidence))
+	n.log.appendEvidence(evidence)
 	n.sendMessage(consensus.AllManagers, &api.PeerMessage{Evidence: evidence})
 }
 
@@ -51,5 +51,5 @@ func (n *Node) receiveEvidence(received *api.Evidence) {
 		FormatVersion: received.FormatVersion, Epoch: received.Epoch, Signer: received.Signer,
 		First: copyStatement(received.First), Second: copyStatement(received.Second),
 	})
-	n.policy.SuspectPeer(n.now, misbehavior.Culprit, misbehavior.Description)
+	n.policy.Accuse(n.now, misbehavior.Culprit, misbehavior.Description)
 }

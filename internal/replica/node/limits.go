@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/storage"
 )
 
 // Tuning holds the values that simulations and tests reduce. All managers of a cluster need the same SnapshotWeight
@@ -17,6 +18,8 @@ type Tuning struct {
 	ChunkBytes     uint64
 	// SegmentBytes is the log growth after which a snapshot starts a new segment.
 	SegmentBytes int
+	// JournalBytes is the least growth after which the signing journal starts a new generation.
+	JournalBytes int
 }
 
 // DefaultTuning is the tuning of production.
@@ -26,36 +29,79 @@ var DefaultTuning = Tuning{
 	SnapshotWeight: 1 << 20,
 	ChunkBytes:     1 << 20,
 	SegmentBytes:   8 << 20,
+	JournalBytes:   storage.JournalGenerationBytes,
 }
 
+// The signing journal and the log.
+const (
+	// overlapSyncBytes is the size from which blocks are synced during their execution. Smaller ones share the sync of
+	// the vote.
+	overlapSyncBytes = 128 << 10
+	// A generation of the journal grows by journalAmplification times its summary, up to maxJournalGrowthBytes, so that
+	// summaries are a small part of what is written.
+	journalAmplification  = 16
+	maxJournalGrowthBytes = 32 << 20
+	// journaledManifests is the number of its own snapshots for which a manager can vouch after a loss of its data.
+	journaledManifests = 4
+
+	// The log writes final blocks after logWriteDelay, or once they have logWriteBytes.
+	logWriteDelay = 100 * time.Millisecond
+	logWriteBytes = 1 << 20
+	// maxQueuedLogBytes is the backlog of the log at which the core pauses.
+	maxQueuedLogBytes = 64 << 20
+	// maxMergedBlocks and maxMergedBytes limit the blocks that share a certificate in the log although each had its own.
+	maxMergedBlocks = 32
+	maxMergedBytes  = 128 << 10
+)
+
+// Snapshots.
 const (
 	// blockWeight is what a block adds to the chain weight besides its payload bytes.
 	blockWeight = 256
-	// snapshotAmplification limits the snapshot bytes written for each unit of chain weight.
-	snapshotAmplification = 4
-	// retainedSnapshots is the number of newest snapshots that are kept, with the log since the oldest.
+	// retainedSnapshots is the number of newest snapshots that are kept.
 	retainedSnapshots = 2
+	// retainedLogSnapshots is the number of newest snapshots since the oldest of which the log is kept.
+	retainedLogSnapshots = 4
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each asker.
 	maxOffers = retainedSnapshots + peerSlots
-	// maxOfferAncestors is the longest proof of an offer. It equals the blocks that one certificate may cover.
+	// maxOfferAncestors is the longest proof of an offer. A longer one is left out.
 	maxOfferAncestors = 4096
 	// pinDuration is how long after its last request a peer keeps a snapshot and the log after it from removal.
 	pinDuration = 30 * time.Second
 	// maxPinnedBytes limits the log that pins retain, unless the snapshot is larger.
 	maxPinnedBytes = 256 << 20
+)
 
-	// maxResponseEntries and maxResponseBytes end a catch-up response. One block may exceed the latter.
+// Catch-up.
+const (
+	// maxResponseEntries and maxResponseBytes end a response. One block may exceed the latter.
 	maxResponseEntries = 512
 	maxResponseBytes   = 1 << 20
-	// maxQueuedEntryBytes limits the catch-up entries of one peer that wait for the core.
-	maxQueuedEntryBytes = 64 << 20
-	// syncTimeout is the time after which an unanswered catch-up request is repeated.
+	// maxBatchWeight limits the blocks under one certificate from a peer, until a refusal doubles it. It is also the
+	// weight of the verified blocks at which requests pause. A block weighs its payload and speculativeStateBytes.
+	maxBatchWeight        = 32 << 20
+	speculativeStateBytes = 32 << 10
+	// heavyBatchRetryDelay gives the other peers the time to provide the same blocks under lighter certificates.
+	heavyBatchRetryDelay = 250 * time.Millisecond
+	// syncTimeout is the time after which a request without a response is repeated.
 	syncTimeout = 5 * time.Second
+	// maxPreferredTimeout is the longest time for which only one peer is asked.
+	maxPreferredTimeout = 2 * time.Second
 	// lagTolerance is how long a voting manager may be below a peer's height before it asks for blocks.
 	lagTolerance = 50 * time.Millisecond
 
+	// A peer may fetch the retained log and twice the snapshot at once, or minServedBurstBytes if that is more. After
+	// that it gets the growth of the chain, plus one snapshot in snapshotServeInterval or minServedBytesPerSecond.
+	minServedBurstBytes     = 4 << 20
+	minServedBytesPerSecond = 128 << 10
+	snapshotServeInterval   = time.Minute
+)
+
+const (
 	// startupGrace is how long the start-up check waits for the third reply.
 	startupGrace = 250 * time.Millisecond
-	// maxEvidence limits the stored evidence, of which there is one item for each culprit and epoch.
+	// minResendInterval is the least time between two resends to a peer that reconnects.
+	minResendInterval = 50 * time.Millisecond
+	// maxEvidence limits the stored evidence, of which there is one item for each faulty signer and epoch.
 	maxEvidence = 16
 )

@@ -2,125 +2,195 @@ package node
 
 import (
 	"cmp"
-	"errors"
-	"maps"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
 )
 
-const logFormatVersion = 1
+const logFormatVersion = 2
 
-// blockLocation locates the record of a block.
+// blockLocation locates the record of a final block.
 type blockLocation struct {
-	epoch, view, height uint64
-	position            storage.Position
-	payloadBytes        int
-	// commit locates the certificate of a final block. It is zero if the block became final through a descendant.
+	height   uint64
+	position storage.Position
+	// size is that of the block's encoding.
+	size int
+	// commit locates the block's certificate. It is zero if the log has only that of a descendant.
 	commit storage.Position
 }
 
 func (l *blockLocation) isCertified() bool { return l.commit != storage.Position{} }
 
-// blockLog is the log with its high-water mark and an index of its blocks.
+// queuedBatch is consecutive final blocks with the certificate of the last, before they are written.
+type queuedBatch struct {
+	blocks    []*api.Block
+	locations []blockLocation
+	commit    *api.CommitRecord
+	size      int
+}
+
+// syncTicket names a job of the log, counting from 1.
+type syncTicket uint64
+
+// logJob is one background job of the log. It does its work in the order of the fields.
+type logJob struct {
+	mustRotate bool
+	batches    []*queuedBatch
+	evidence   []*api.Evidence
+	mustSync   bool
+	// firstSegment is the oldest segment to keep, or 0.
+	firstSegment uint64
+}
+
+// blockLog is the log of final blocks, with an index. No signature depends on it, so it is written in the background,
+// and synced only before the journal or a snapshot relies on it.
 type blockLog struct {
 	records *storage.Log
-	mark    *storage.Mark
-	// marked is the value in mark.
-	marked   highWaterMark
-	sequence uint64
-	buffer   []byte
+	// final is a gapless part of the chain that ends at the last written block. Its elements never change, so
+	// background jobs may read a subslice.
+	final      []blockLocation
+	finalBytes uint64
+	// last is the position of the newest block, written or not.
+	last Position
 
-	uncommitted map[certificate.Hash]blockLocation
-	// final is a gapless part of the chain that ends at the committed block. It starts after a certified block or a
-	// snapshot. Its elements never change, so background jobs may read a subslice.
-	final []blockLocation
+	// next is the job that starts at writeAt, which is zero if it has nothing to do.
+	next                    logJob
+	writeAt                 time.Time
+	queuedBytes             int
+	startedJob, finishedJob syncTicket
 
-	// summaryPosition is that of the newest summary.
-	summaryPosition storage.Position
-	firstSegment    uint64
-	segmentBytes    int
+	firstSegment uint64
+	segmentBytes int
 }
 
-func (l *blockLog) close() error {
-	var err error
-	if l.records != nil {
-		err = l.records.Close()
-	}
-	if l.mark != nil {
-		err = errors.Join(err, l.mark.Close())
-	}
-	return err
-}
+// immediately is a time in the past that is not zero.
+var immediately = time.Unix(0, 0)
 
-func (l *blockLog) appendRecord(record *api.LogRecord) (storage.Position, error) {
-	l.buffer = api.AppendEncoded(l.buffer[:0], record)
-	l.segmentBytes += len(l.buffer)
-	position, err := l.records.Append(l.buffer)
-	if err == nil && record.Block != nil {
-		_, _, err = l.indexBlock(position, record.Block)
+// appendCommits queues the blocks of one certificate, except those that the log has, and returns their size. Small
+// neighbors share the newest certificate, which saves its bytes and its verification in catch-up.
+func (l *blockLog) appendCommits(now time.Time, commits []consensus.Committed) (size int) {
+	commits = commits[countLeading(commits, func(committed consensus.Committed) bool { return l.last.Reaches(getPosition(&committed.Checkpoint)) }):]
+	if len(commits) == 0 {
+		return 0
 	}
-	return position, err
-}
-
-func (l *blockLog) appendBlock(block *api.Block) error {
-	_, err := l.appendRecord(&api.LogRecord{Block: block})
-	return err
-}
-
-func (l *blockLog) indexBlock(position storage.Position, block *api.Block) (certificate.Hash, blockLocation, error) {
-	header, err := certificate.DecodeHeader(block.Header.GetHeader())
-	if err != nil {
-		return certificate.Hash{}, blockLocation{}, err
+	certified, batches := &commits[len(commits)-1], l.next.batches
+	if count := len(batches); count == 0 || l.last.Epoch != certified.Checkpoint.Epoch || l.last.Height+1 != commits[0].Checkpoint.Height ||
+		len(batches[count-1].blocks)+len(commits) > maxMergedBlocks || batches[count-1].size >= maxMergedBytes {
+		l.next.batches = append(batches, &queuedBatch{commit: &api.CommitRecord{FormatVersion: logFormatVersion}})
 	}
-	hash := certificate.HashHeader(block.Header.Header)
-	l.uncommitted[hash] = blockLocation{
-		epoch: header.Epoch, view: header.View, height: header.Height, position: position, payloadBytes: len(block.Payload),
-	}
-	return hash, l.uncommitted[hash], nil
-}
-
-// appendCommit does not sync: the votes are durable, so a lost certificate forms again.
-func (l *blockLog) appendCommit(commits []consensus.Committed) error {
-	last := &commits[len(commits)-1]
-	record := &api.CommitRecord{Certificate: last.Proof.Certificate}
+	batch := l.next.batches[len(l.next.batches)-1]
 	for index := range commits {
-		record.BlockHashes = append(record.BlockHashes, commits[index].Checkpoint.BlockHash[:])
+		// The copy of the hash keeps the batch from retaining the states in commits.
+		committed, hash := &commits[index], commits[index].Checkpoint.BlockHash
+		block := &api.Block{Header: committed.Block.Header, Payload: committed.Block.Payload}
+		location := blockLocation{height: committed.Checkpoint.Height, size: block.SizeVT()}
+		batch.blocks, batch.locations = append(batch.blocks, block), append(batch.locations, location)
+		batch.commit.BlockHashes, size = append(batch.commit.BlockHashes, hash[:]), size+location.size
 	}
-	position, err := l.appendRecord(&api.LogRecord{Commit: record})
-	if err == nil {
-		l.indexCommit(position, record, last.Checkpoint)
+	batch.commit.Certificate, l.last = certified.Proof.Certificate, getPosition(&certified.Checkpoint)
+	batch.size, l.queuedBytes, l.segmentBytes = batch.size+size, l.queuedBytes+size, l.segmentBytes+size
+	if l.queuedBytes >= logWriteBytes {
+		l.writeAt = immediately
+	} else if l.writeAt.IsZero() {
+		l.writeAt = now.Add(logWriteDelay)
+	}
+	return size
+}
+
+// countLeading returns the length of the longest prefix of elements that all satisfy predicate.
+func countLeading[T any](elements []T, predicate func(T) bool) int {
+	count := 0
+	for count < len(elements) && predicate(elements[count]) {
+		count++
+	}
+	return count
+}
+
+func (l *blockLog) appendEvidence(evidence ...*api.Evidence) {
+	l.next.evidence = append(l.next.evidence, evidence...)
+	l.requestSync()
+}
+
+// requestSync returns the ticket of a job that makes everything appended so far durable.
+func (l *blockLog) requestSync() syncTicket {
+	l.next.mustSync, l.writeAt = true, immediately
+	return l.startedJob + 1
+}
+
+func (l *blockLog) hasSynced(ticket syncTicket) bool { return l.finishedJob >= ticket }
+
+func (l *blockLog) isIdle() bool { return l.startedJob == l.finishedJob && l.writeAt.IsZero() }
+
+func (l *blockLog) takeJob(journalSequence uint64) *logJob {
+	job := l.next
+	for _, batch := range job.batches {
+		batch.commit.JournalSequence = journalSequence
+	}
+	l.next, l.writeAt, l.queuedBytes = logJob{}, time.Time{}, 0
+	l.startedJob++
+	return &job
+}
+
+// writeLog starts the next job when it is due, unless one is in progress.
+func (n *Node) writeLog() {
+	log := &n.log
+	if log.startedJob != log.finishedJob || log.writeAt.IsZero() || n.failure != nil || !n.isDue(log.writeAt) {
+		return
+	}
+	job := log.takeJob(n.journal.sequence)
+	n.runInBackground(func() func() {
+		err := job.writeRecords(log.records)
+		return func() {
+			if n.stopOnError(err) {
+				return
+			}
+			log.finishedJob++
+			for _, batch := range job.batches {
+				log.indexFinal(batch.locations)
+			}
+		}
+	})
+}
+
+// writeRecords does the job, and completes the locations of its batches.
+func (j *logJob) writeRecords(records *storage.Log) (err error) {
+	if j.mustRotate {
+		err = records.Rotate()
+	}
+	var buffer []byte
+	appendRecord := func(record *api.LogRecord) (position storage.Position) {
+		if err == nil {
+			buffer = api.AppendEncoded(buffer[:0], record)
+			position, err = records.Append(buffer)
+		}
+		return position
+	}
+	for _, batch := range j.batches {
+		for index, block := range batch.blocks {
+			batch.locations[index].position = appendRecord(&api.LogRecord{Block: block})
+		}
+		batch.locations[len(batch.blocks)-1].commit = appendRecord(&api.LogRecord{Commit: batch.commit})
+	}
+	for _, evidence := range j.evidence {
+		appendRecord(&api.LogRecord{Evidence: evidence})
+	}
+	if err == nil && j.mustSync {
+		err = records.RemoveBefore(storage.Position{Segment: j.firstSegment})
 	}
 	return err
 }
 
-// indexCommit moves the blocks of record to l.final, which restarts after a gap.
-func (l *blockLog) indexCommit(position storage.Position, record *api.CommitRecord, certified certificate.Checkpoint) {
-	for index, hash := range record.BlockHashes {
-		location, found := l.uncommitted[certificate.Hash(hash)]
-		if !found {
-			l.final = nil
-			break
-		}
-		if len(l.final) > 0 && location.height > l.final[len(l.final)-1].height+1 {
-			l.final = nil
-		}
-		if index == len(record.BlockHashes)-1 {
-			location.commit = position
-		}
-		l.final = append(l.final, location)
+// indexFinal adds the blocks of one certificate to l.final, which restarts after a gap.
+func (l *blockLog) indexFinal(locations []blockLocation) {
+	if len(l.final) > 0 && locations[0].height > l.final[len(l.final)-1].height+1 {
+		l.final, l.finalBytes = nil, 0
 	}
-	l.forgetUncommitted(certified)
-}
-
-// forgetUncommitted drops the blocks that can no longer commit after committed.
-func (l *blockLog) forgetUncommitted(committed certificate.Checkpoint) {
-	maps.DeleteFunc(l.uncommitted, func(_ certificate.Hash, location blockLocation) bool {
-		return location.epoch < committed.Epoch || location.epoch == committed.Epoch && (location.view <= committed.View || committed.EndsEpoch())
-	})
+	l.finalBytes += sumSizes(locations)
+	l.final = append(l.final, locations...)
 }
 
 // listFinalAbove returns the indexed blocks above height.
@@ -131,53 +201,33 @@ func (l *blockLog) listFinalAbove(height uint64) []blockLocation {
 	return l.final[index:]
 }
 
-func (l *blockLog) appendEvidence(evidence *api.Evidence) error {
-	_, err := l.appendRecord(&api.LogRecord{Evidence: evidence})
-	return err
+func sumSizes(locations []blockLocation) (size uint64) {
+	for _, location := range locations {
+		size += uint64(location.size)
+	}
+	return size
 }
 
-// syncSigningRecord syncs record, together with the block that it proposes unless that is nil.
-func (l *blockLog) syncSigningRecord(record *api.SigningRecord, proposed *api.Block) error {
-	record.FormatVersion, record.Sequence = logFormatVersion, l.sequence
-	position, err := l.appendRecord(&api.LogRecord{Signing: record, Block: proposed})
-	if err != nil {
-		return err
+// compactLog starts a new segment once the log has grown enough, and removes the segments that hold only blocks up to
+// height. It keeps all the blocks of one certificate together, and always the newest certificate.
+func (n *Node) compactLog(height uint64) {
+	log := &n.log
+	if log.segmentBytes >= n.config.Tuning.SegmentBytes {
+		log.next.mustRotate, log.segmentBytes = true, 0
 	}
-	if len(record.ClusterId) != 0 {
-		l.summaryPosition = position
-	}
-	return l.records.Sync()
-}
-
-// storeSignatures syncs the log and then the mark. In the other order, a power loss would make a sound log look stale.
-func (l *blockLog) storeSignatures(record *api.SigningRecord, proposed *api.Block) error {
-	l.sequence++
-	if err := l.syncSigningRecord(record, proposed); err != nil {
-		return err
-	}
-	return l.raiseMark(record)
-}
-
-// removeThrough removes the segments that hold only blocks up to height and records before the newest summary.
-// It keeps all the blocks of one certificate together.
-func (l *blockLog) removeThrough(height uint64) error {
-	removedCount := len(l.final) - len(l.listFinalAbove(height))
-	for removedCount > 0 && !l.final[removedCount-1].isCertified() {
+	removedCount := len(log.final) - max(len(log.listFinalAbove(height)), 1)
+	for removedCount > 0 && !log.final[removedCount-1].isCertified() {
 		removedCount--
 	}
-	l.final = slices.Clone(l.final[removedCount:])
-	firstSegment := l.summaryPosition.Segment
-	for index := range l.final {
-		firstSegment = min(firstSegment, l.final[index].position.Segment)
+	if removedCount < 0 {
+		return
 	}
-	for _, location := range l.uncommitted {
-		firstSegment = min(firstSegment, location.position.Segment)
+	log.final, log.finalBytes = slices.Clone(log.final[removedCount:]), log.finalBytes-sumSizes(log.final[:removedCount])
+	oldest := slices.MinFunc(log.final, func(first, second blockLocation) int { return first.position.Compare(second.position) })
+	if oldest.position.Segment > log.firstSegment {
+		log.firstSegment, log.next.firstSegment = oldest.position.Segment, oldest.position.Segment
+		log.appendEvidence(n.evidence...)
 	}
-	if firstSegment <= l.firstSegment {
-		return nil
-	}
-	l.firstSegment = firstSegment
-	return l.records.RemoveBefore(storage.Position{Segment: firstSegment})
 }
 
 // readRecord is safe beside the other methods.
@@ -186,6 +236,17 @@ func (l *blockLog) readRecord(position storage.Position) (*api.LogRecord, error)
 	if err != nil {
 		return nil, err
 	}
+	return decodeLogRecord(encoded)
+}
+
+func decodeLogRecord(encoded []byte) (*api.LogRecord, error) {
 	record := &api.LogRecord{}
-	return record, record.UnmarshalVT(encoded)
+	if err := record.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("log record: %w", err)
+	}
+	if record.Commit != nil && record.Commit.FormatVersion != logFormatVersion {
+		return nil, fmt.Errorf("the log has format version %d, expected at most %d", record.Commit.FormatVersion, logFormatVersion)
+	}
+	record.Commit = cmp.Or(record.Commit, record.Version1Commit)
+	return record, nil
 }

@@ -1,5 +1,5 @@
-// Package node is all of a replica that is deterministic: it runs a consensus.Core on a log, and adds the start-up
-// check, rejoin, catch-up, snapshots, compaction and handovers.
+// Package node is all of a replica that is deterministic: it runs a consensus.Core on a signing journal and a log, and
+// adds the start-up check, rejoin, catch-up, snapshots, compaction and handovers.
 //
 // A Node has no goroutine, clock or socket, and reaches the disk through a vfs.FS. Production and the simulator
 // therefore run the same code.
@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 )
 
 const (
@@ -31,7 +32,8 @@ type KeyDirectory interface {
 	FindSigningKey(set *api.ManagerSet) (int, *certificate.PrivateKey)
 	// EraseOldKeys erases the keys of the epochs before that of set.
 	EraseOldKeys(set *api.ManagerSet) error
-	MarkPath() string
+	// Directory returns the path under which the Node keeps its signing journal.
+	Directory() string
 }
 
 // Environment is what a Node acts on. No method may block or call the Node.
@@ -63,8 +65,9 @@ type Config struct {
 	Logger     *slog.Logger
 	Statistics *consensus.Statistics
 	Tuning     Tuning
-	// DiscardData sets the data directory aside, and rejoins. It follows a stop with consensus.ErrDiverged.
-	DiscardData bool
+	// ReplaceState ignores the stored snapshots, and sets them aside once two peers have provided another. It follows
+	// repeated stops with consensus.ErrDiverged.
+	ReplaceState bool
 }
 
 // Node is one manager's replica. It is not safe for concurrent use. After each other call, the caller calls Step.
@@ -81,14 +84,16 @@ type Node struct {
 	// signer is for the current set of trust, which may be ahead of the core's.
 	signer    consensus.Signer
 	isRetired bool
-	policy    *consensus.LeaderPolicy
+	policy    *leadership.Policy
 	// core is nil while the manager has no state.
 	core *consensus.Core
 	// isEpochOver is set from the commit that ends the core's epoch until the next core exists.
 	isEpochOver bool
 	erasedEpoch uint64
 
-	log       *blockLog
+	journal   signingJournal
+	log       blockLog
+	catchUp   catchUpState
 	recovery  recoveryState
 	snapshots snapshotStore
 	download  *snapshotDownload
@@ -102,8 +107,12 @@ type peerState struct {
 	// pingSentAtUs is from the peer's last ping, which arrived at pingArrivedAt.
 	pingSentAtUs  int64
 	pingArrivedAt time.Time
-	source        syncSource
-	client        syncClient
+	// mustResend is set from a connection until resendAt, when the peer gets what it may have missed.
+	mustResend bool
+	// resendAt and startupReplyAt limit what a peer gains by reconnecting, or by claiming to start.
+	resendAt, startupReplyAt time.Time
+	source                   syncSource
+	client                   syncClient
 }
 
 // Err returns why the Node has stopped, or nil. A stopped Node signs and sends nothing.
@@ -118,19 +127,10 @@ func (n *Node) stopOnError(err error) bool {
 	return n.failure != nil
 }
 
-// Close closes the files. The caller first waits for the background jobs.
-func (n *Node) Close() error { return n.log.close() }
-
 // SetConnected records that the Peer stream to peer has been opened, replaced or closed.
 func (n *Node) SetConnected(peer int, isConnected bool) {
-	n.peers[peer].isConnected = isConnected
+	n.peers[peer].isConnected, n.peers[peer].mustResend = isConnected, isConnected
 	n.policy.SetConnected(peer, isConnected)
-	if isConnected && n.failure == nil {
-		n.pingAt = time.Time{}
-		if n.core != nil {
-			n.core.ResendState(peer)
-		}
-	}
 }
 
 // Receive handles a message that arrived from peer at arrivedAt. The Node keeps parts of it.
@@ -139,13 +139,13 @@ func (n *Node) Receive(arrivedAt time.Time, peer int, message *api.PeerMessage) 
 		return
 	}
 	if message.SyncRequest != nil {
-		n.serveSyncRequest(peer, message.SyncRequest)
+		n.peers[peer].client.request = message.SyncRequest
 	}
 	if peer == ObserverSlot {
 		return
 	}
 	if message.SyncResponse != nil {
-		n.receiveSyncResponse(peer, message.SyncResponse)
+		n.receiveSyncResponse(arrivedAt, peer, message.SyncResponse)
 	}
 	if message.Ping != nil {
 		n.receivePing(arrivedAt, peer, message)
@@ -169,10 +169,17 @@ func (n *Node) Step(now time.Time) time.Time {
 	}
 	n.now, n.wakeAt = now, time.Time{}
 	n.advanceRecovery()
-	if !n.stepCore() {
-		n.requestSync()
-		n.feedSyncEntries()
+	n.greetPeers()
+	// A log that cannot keep up slows the manager down, instead of filling its memory.
+	if n.log.queuedBytes < maxQueuedLogBytes {
+		isCoreBusy := n.stepCore()
+		n.writeJournal()
+		n.feedQueuedBatch(!isCoreBusy)
 	}
+	n.requestSync()
+	n.serveSyncClients()
+	n.startSnapshotJob()
+	n.writeLog()
 	n.sendPings()
 	if n.failure != nil {
 		return time.Time{}
@@ -205,20 +212,8 @@ func (n *Node) stepCore() bool {
 	if n.stopOnError(output.Failure) {
 		return false
 	}
-	if output.Signed != nil {
-		output.Signed.RejoinEpoch = n.recovery.rejoinEpoch
-		n.stopOnError(n.log.storeSignatures(output.Signed, output.Block))
-		n.publishStatus()
-	} else if output.Block != nil {
-		n.stopOnError(n.log.appendBlock(output.Block))
-	}
-	if n.failure != nil {
-		return false
-	}
-	if output.SyncBlock {
-		// A failure is permanent, so the sync before the vote reports it.
-		n.runInBackground(func() func() { _ = n.log.records.Sync(); return func() {} })
-	}
+	// Step publishes the read barrier before the journal can confirm a signature.
+	n.journal.appendOutput(output.Blocks, output.Signed)
 	for _, envelope := range output.Messages {
 		n.sendMessage(envelope.To, envelope.Message)
 	}
@@ -260,9 +255,7 @@ func (n *Node) applyCommits(commits []consensus.Committed, rejoinNonces []certif
 	n.config.Application.Commit(commits)
 	n.finishRejoin(rejoinNonces)
 	n.publishStatus()
-	if !n.recovery.isReplaying && n.stopOnError(n.log.appendCommit(commits)) {
-		return
-	}
+	n.creditSyncClients(n.log.appendCommits(n.now, commits))
 	for index := range commits {
 		n.scheduleSnapshot(&commits[index])
 	}
@@ -277,7 +270,7 @@ func (n *Node) getCommittedHeight() uint64 {
 	if n.core == nil {
 		return 0
 	}
-	return n.core.CommittedHeight()
+	return n.core.GetCommitted().Height
 }
 
 // isCoreCurrent reports whether the state is in the newest known epoch.

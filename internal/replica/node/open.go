@@ -3,21 +3,19 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
 )
 
-// The entries of the data directory.
+// The entries of the data directory. A number follows discardedDirectoryPrefix.
 const (
-	replicaDirectoryName   = "replica"
-	discardedDirectoryName = "replica.discarded"
+	replicaDirectoryName     = "replica"
+	discardedDirectoryPrefix = "replica.discarded."
 )
 
 // GetLogDirectory returns the directory of the log segments.
@@ -25,8 +23,8 @@ func GetLogDirectory(fs vfs.FS, dataDirectory string) string {
 	return fs.PathJoin(dataDirectory, replicaDirectoryName, "log")
 }
 
-// Init writes the first log record of a manager of a new cluster, so that an empty data directory always means loss.
-func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) (err error) {
+// Init creates the signing journal of a manager of a new cluster, so that a missing journal always means loss.
+func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 	trust, err := keys.LoadTrust()
 	if err != nil {
 		return err
@@ -34,115 +32,177 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) (err error) {
 	if index, _ := keys.FindSigningKey(trust.Current().Set()); index < 0 || trust.Current().Epoch() != 1 {
 		return errors.New("only a manager of the genesis is initialized; any other starts with an empty data directory")
 	}
-	log := &blockLog{}
-	defer func() { err = errors.Join(err, log.close()) }()
-	if log.mark, err = storage.OpenMark(fs, keys.MarkPath()); err != nil {
+	for _, path := range [...]string{storage.ListJournalFiles(GetJournalPath(fs, keys.Directory()))[0], getMarkPath(fs, keys.Directory())} {
+		if _, err := fs.Stat(path); err == nil {
+			return fmt.Errorf("these keys were initialized before; with an empty data directory the manager catches up by itself: %w", os.ErrExist)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	log, err := storage.CreateLog(fs, GetLogDirectory(fs, dataDirectory))
+	if err != nil {
 		return err
 	}
-	if len(log.mark.Load()) != 0 {
-		return fmt.Errorf("these keys were initialized before; with an empty data directory the manager rejoins by itself: %w", os.ErrExist)
-	}
-	if log.records, err = storage.CreateLog(fs, GetLogDirectory(fs, dataDirectory)); err != nil {
+	defer log.Close()
+	journal := signingJournal{clusterID: trust.ClusterID()}
+	if err := journal.resetFile(fs, keys.Directory()); err != nil {
 		return err
 	}
-	clusterID := trust.ClusterID()
-	return log.storeSignatures(&api.SigningRecord{ClusterId: clusterID[:], History: &api.SigningHistory{Epoch: 1}}, nil)
+	return errors.Join(retireMark(fs, keys.Directory()), journal.file.Close())
 }
 
-// Open restores a Node from its directories, and passes the committed state to the application. A log that is empty,
-// stale or damaged leads to a rejoin, and not to an error.
+// Open restores a Node from its directories, and passes the committed state to the application. Lost or damaged data
+// leads to catch-up, and a lost, damaged or stale journal to a rejoin; neither is an error. If the log replays
+// differently than it was written, the error matches consensus.ErrDiverged.
 func Open(config Config, now time.Time) (*Node, error) {
 	trust, err := config.Keys.LoadTrust()
 	if err != nil {
 		return nil, err
 	}
-	node := newNode(config, trust, now)
-	cause := consensus.ErrDiverged
-	if !config.DiscardData {
-		cause = node.restoreFromDisk()
-	}
-	if errors.Is(cause, storage.ErrEmpty) || errors.Is(cause, storage.ErrDamaged) || errors.Is(cause, consensus.ErrDiverged) {
-		signedEpoch := node.recovery.loggedEpoch
-		if err := node.Close(); err != nil {
-			return nil, err
-		}
-		node = newNode(config, node.trust, now)
-		cause = node.startEmpty(signedEpoch, cause)
-	}
-	if err := errors.Join(cause, node.renewNonce()); err != nil {
+	node := &Node{config: config, now: now, openedAt: now, journal: signingJournal{clusterID: trust.ClusterID()}}
+	node.recovery.isReplaying = true
+	node.snapshots = snapshotStore{fs: config.FS, directory: config.FS.PathJoin(config.DataDirectory, replicaDirectoryName, "snapshots")}
+	node.adoptTrust(trust)
+	if err := errors.Join(node.restoreFromDisk(), node.renewNonce()); err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
 	node.recovery.isReplaying = false
 	if node.core != nil {
+		node.restoreSignatures()
 		node.offerHandover()
 	}
-	node.startSnapshotJob()
 	node.publishStatus()
 	return node, nil
 }
 
-func newNode(config Config, trust *certificate.Trust, now time.Time) *Node {
-	node := &Node{config: config, now: now, openedAt: now, log: &blockLog{uncommitted: map[certificate.Hash]blockLocation{}}}
-	node.recovery.isReplaying = true
-	node.snapshots = snapshotStore{fs: config.FS, directory: config.FS.PathJoin(config.DataDirectory, replicaDirectoryName, "snapshots")}
-	node.adoptTrust(trust)
-	return node
-}
-
-// openMark returns the high-water mark. A damaged one proves nothing, and is replaced by an empty one.
-func (n *Node) openMark() (highWaterMark, error) {
-	fs, path := n.config.FS, n.config.Keys.MarkPath()
-	mark, err := storage.OpenMark(fs, path)
-	if errors.Is(err, storage.ErrDamaged) {
-		n.config.Logger.Warn("replacing the damaged high-water mark", "error", err)
-		if err = storage.RemoveFile(fs, path); err == nil {
-			mark, err = storage.OpenMark(fs, path)
-		}
+func (n *Node) restoreFromDisk() error {
+	fs, keyDirectory := n.config.FS, n.config.Keys.Directory()
+	// The journal's lock comes first, because it excludes another process of this manager.
+	var journalLoss error
+	n.journal.file, journalLoss = storage.OpenJournal(fs, GetJournalPath(fs, keyDirectory), n.journal.readRecord)
+	if journalLoss != nil && !errors.Is(journalLoss, storage.ErrEmpty) && !errors.Is(journalLoss, storage.ErrDamaged) {
+		return journalLoss
 	}
-	if err != nil {
-		return highWaterMark{}, err
-	}
-	n.log.mark = mark
-	n.log.marked, err = decodeMark(mark.Load())
-	return n.log.marked, err
-}
-
-// startEmpty starts a new log. signedEpoch is the newest epoch of which the old one showed signatures.
-func (n *Node) startEmpty(signedEpoch uint64, cause error) error {
-	fs := n.config.FS
-	mark, err := n.openMark()
+	unusablePaths, err := n.restoreSnapshots()
 	if err != nil {
 		return err
 	}
-	if mark.sequence == 0 && n.signer.Index >= 0 {
-		mark.epoch = n.trust.Current().Epoch()
+	// Without a state, no block of the log can be replayed, and none is missing.
+	stateHeight := uint64(math.MaxUint64)
+	if n.core != nil {
+		stateHeight = n.getCommittedHeight()
 	}
-	if snapshots, _ := fs.List(n.snapshots.directory); len(snapshots) > 0 || !errors.Is(cause, storage.ErrEmpty) {
-		if err := n.setDataAside(); err != nil {
+	content, err := n.readLog(stateHeight)
+	if err != nil {
+		return err
+	}
+	// The log may be the only proof that the journal is stale, so it is set aside only afterwards.
+	if err := n.checkJournal(content, journalLoss); err != nil {
+		return err
+	}
+	if err := n.repairData(content.damage, unusablePaths); err != nil {
+		return err
+	}
+	for _, info := range n.snapshots.stored {
+		n.journal.storeManifest(info.offer.Manifest)
+	}
+	return n.replayBatches(content.batches)
+}
+
+// checkJournal leaves an open journal, which demands a rejoin if signatures may be missing from it. loss is the reason
+// for which it could not be opened, or nil.
+func (n *Node) checkJournal(content *logContent, loss error) error {
+	journal := &n.journal
+	mark, err := readMark(n.config.FS, n.config.Keys.Directory())
+	if err != nil {
+		return err
+	}
+	isMigrating := mark.isAuthoritative(loss)
+	switch {
+	case isMigrating:
+		loss = journal.adoptVersion1(content, mark)
+	case loss == nil && content.journalSequence > journal.sequence:
+		loss = fmt.Errorf("the journal ends at record %d, and the log has seen record %d", journal.sequence, content.journalSequence)
+	}
+	if loss != nil {
+		journal.sequence = max(journal.sequence, content.journalSequence)
+		n.beginRejoin(max(n.trust.Current().Epoch(), n.log.last.Epoch), loss.Error())
+	}
+	if loss != nil || isMigrating {
+		if err := n.closeJournal(); err != nil {
+			return err
+		}
+		if err := journal.resetFile(n.config.FS, n.config.Keys.Directory()); err != nil {
 			return err
 		}
 	}
-	if n.log.records, err = storage.ResetLog(fs, GetLogDirectory(fs, n.config.DataDirectory)); err != nil {
-		return err
+	if mark.isRetired {
+		return nil
 	}
-	if err := storage.CreateDirectory(fs, n.snapshots.directory); err != nil {
-		return err
-	}
-	n.log.sequence = mark.sequence
-	n.installGenesis()
-	return n.beginRejoin(max(signedEpoch, mark.epoch), cause.Error())
+	return retireMark(n.config.FS, n.config.Keys.Directory())
 }
 
-// setDataAside renames the unusable data, which an operator may need if other managers lose theirs too.
-// Creating the new log makes the rename durable.
-func (n *Node) setDataAside() error {
-	fs := n.config.FS
-	discarded := fs.PathJoin(n.config.DataDirectory, discardedDirectoryName)
-	if err := fs.RemoveAll(discarded); err != nil {
+// repairData sets aside the unusable snapshots, and the log if it has damage. The replay then writes the readable
+// start of a damaged log to the new one.
+func (n *Node) repairData(logDamage error, unusablePaths []string) error {
+	logDirectory := GetLogDirectory(n.config.FS, n.config.DataDirectory)
+	if logDamage != nil {
+		n.config.Logger.Warn("the log is damaged, so the replica needs its peers' blocks", "error", logDamage)
+		unusablePaths = append(unusablePaths, logDirectory)
+	}
+	if err := n.setAside(unusablePaths); err != nil {
 		return err
 	}
-	if err := fs.Rename(fs.PathJoin(n.config.DataDirectory, replicaDirectoryName), discarded); !errors.Is(err, os.ErrNotExist) {
+	if n.log.records == nil {
+		records, err := storage.ResetLog(n.config.FS, logDirectory)
+		if err != nil {
+			return err
+		}
+		n.log = blockLog{records: records}
+		n.log.appendEvidence(n.evidence...)
+	}
+	return n.snapshots.removeUnfinishedFiles()
+}
+
+// setAside moves unusable data to a new directory, because an operator may need it if other managers lose theirs too.
+// It is safe in a background job.
+func (n *Node) setAside(paths []string) error {
+	fs := n.config.FS
+	for number := 1; len(paths) > 0; number++ {
+		directory := fs.PathJoin(n.config.DataDirectory, fmt.Sprint(discardedDirectoryPrefix, number))
+		if _, err := fs.Stat(directory); err == nil {
+			continue
+		}
+		n.config.Logger.Warn("setting data aside", "paths", paths, "directory", directory)
+		err := storage.CreateDirectory(fs, directory)
+		for _, path := range paths {
+			if err == nil {
+				err = storage.MoveEntry(fs, path, fs.PathJoin(directory, fs.PathBase(path)))
+			}
+		}
 		return err
 	}
 	return nil
+}
+
+// Flush writes the final blocks that are still in memory, so that the next start need not fetch them. It is optional,
+// and precedes Close. The caller first waits for the background jobs.
+func (n *Node) Flush() error {
+	n.log.requestSync()
+	return n.log.takeJob(n.journal.sequence).writeRecords(n.log.records)
+}
+
+// Close closes the files. The caller first waits for the background jobs.
+func (n *Node) Close() error {
+	if n.log.records == nil {
+		return n.closeJournal()
+	}
+	return errors.Join(n.log.records.Close(), n.closeJournal())
+}
+
+func (n *Node) closeJournal() error {
+	if n.journal.file == nil {
+		return nil
+	}
+	return n.journal.file.Close()
 }

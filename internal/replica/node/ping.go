@@ -18,9 +18,25 @@ func (n *Node) sendPings() {
 	n.pingAt = n.now.Add(n.config.Tuning.PingInterval)
 	n.scheduleWake(n.pingAt)
 	for peer := range certificate.ManagerCount {
-		if state := &n.peers[peer]; state.isConnected {
-			n.sendMessage(consensus.SelectPeer(peer), n.buildPing(peer))
-			state.pingSentAtUs = 0
+		n.sendPing(peer)
+	}
+}
+
+func (n *Node) sendPing(peer int) {
+	if state := &n.peers[peer]; state.isConnected {
+		n.sendMessage(consensus.SelectPeer(peer), n.buildPing(peer))
+		state.pingSentAtUs = 0
+	}
+}
+
+// greetPeers sends the peers that have connected what they may have missed.
+func (n *Node) greetPeers() {
+	for peer := range certificate.ManagerCount {
+		if state := &n.peers[peer]; state.mustResend && n.isDue(state.resendAt) {
+			state.mustResend, state.resendAt = false, n.now.Add(minResendInterval)
+			if n.sendPing(peer); n.core != nil {
+				n.core.ResendState(peer)
+			}
 		}
 	}
 }
@@ -34,15 +50,14 @@ func (n *Node) buildPing(peer int) *api.PeerMessage {
 	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
 	}
-	if phase == PhaseRejoining {
+	if phase == PhaseRejoining && n.mustRejoin() {
 		nonce := n.recovery.nonce
 		ping.RejoinNonce = nonce[:]
 	}
 	if n.core == nil {
 		return &api.PeerMessage{Ping: ping}
 	}
-	ping.View = n.core.View()
-	ping.Commit, _ = n.core.HighestCommit()
+	n.core.FillPing(ping)
 	return &api.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
 }
 
@@ -58,7 +73,8 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *api.PeerMessa
 	if n.core != nil && n.core.Managers().Epoch() == message.Epoch {
 		n.core.ReceivePing(arrivedAt, peer, ping)
 	}
-	if ping.Starting {
+	if ping.Starting && !arrivedAt.Before(state.startupReplyAt) {
+		state.startupReplyAt = arrivedAt.Add(minResendInterval / 2)
 		reply := &api.StartupReply{}
 		if n.isCoreCurrent() {
 			reply = n.core.BuildStartupReply(peer)

@@ -18,12 +18,9 @@ type recoveryState struct {
 	// isChecked is set once the start-up check, or a rejoin, has completed.
 	isChecked bool
 	check     startupCheck
-	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that its log lacks, or 0.
-	// It has signed nothing in a later epoch, so a handover ends a rejoin too.
-	rejoinEpoch uint64
-	nonce       certificate.Hash
-	// loggedEpoch is the newest epoch in the signing records, which is the one to rejoin if the log is unusable.
-	loggedEpoch uint64
+	nonce     certificate.Hash
+	// hasFloor is set once a nonce has committed.
+	hasFloor bool
 }
 
 // startupCheck collects the replies of the current manager set.
@@ -31,13 +28,13 @@ type startupCheck struct {
 	replied consensus.PeerSet
 	// quorumAt is when the second reply arrived.
 	quorumAt time.Time
-	// commitView is the highest view of a commit certificate in the replies. commit is that certificate, until the core
-	// has it: the check waits for its block, and the liar may have shown it to nobody else.
-	commit     *api.CommitCertificate
-	commitView uint64
+	// committed is the highest position of a commit certificate in the replies. commit is that certificate, until the
+	// core has it: the check waits for its block, and a faulty peer may have shown it to nobody else.
+	commit    *api.CommitCertificate
+	committed consensus.Position
 }
 
-func (n *Node) mustRejoin() bool { return n.recovery.rejoinEpoch >= n.trust.Current().Epoch() }
+func (n *Node) mustRejoin() bool { return n.journal.rejoinEpoch >= n.trust.Current().Epoch() }
 
 func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 	check := &n.recovery.check
@@ -45,19 +42,19 @@ func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 		return
 	}
 	check.replied |= consensus.SelectPeer(peer)
-	if commit, checkpoint, err := consensus.VerifyCommit(n.config.Scheme, n.trust.Current(), reply.Commit); err == nil && checkpoint.View > check.commitView {
-		check.commit, check.commitView = commit, checkpoint.View
+	commit, checkpoint, err := consensus.VerifyCommit(n.config.Scheme, n.trust.Current(), reply.Commit)
+	if position := getPosition(&checkpoint).Position; err == nil && !check.committed.Reaches(position) {
+		check.commit, check.committed = commit, position
 	}
-	view := n.log.marked.view
-	if consensus.ProvesStaleLog(&n.signer, &api.SigningHistory{LastProposalView: view, LastBlockVoteView: view, LastSkipVoteView: view}, reply) {
-		n.stopOnError(n.log.voidMarkView())
+	history := n.journal.getRestoredHistory()
+	if history.GetEpoch() != n.trust.Current().Epoch() {
+		history = nil
 	}
-	var history *api.SigningHistory
 	if n.isCoreCurrent() {
 		history = n.core.History()
 	}
 	if !n.mustRejoin() && consensus.ProvesStaleLog(&n.signer, history, reply) {
-		n.stopOnError(n.beginRejoin(n.trust.Current().Epoch(), fmt.Sprintf("manager %d holds a signature that the log lacks", peer)))
+		n.beginRejoin(n.trust.Current().Epoch(), fmt.Sprintf("manager %d holds a signature that the journal lacks", peer))
 	}
 }
 
@@ -73,31 +70,24 @@ func (n *Node) advanceRecovery() {
 			check.quorumAt = n.now
 		}
 		hasReplies := replyCount == certificate.ManagerCount-1 || !check.quorumAt.IsZero() && n.isDue(check.quorumAt.Add(startupGrace))
-		n.recovery.isChecked = hasReplies && n.isCoreCurrent() && n.core.CommittedView() >= check.commitView
+		n.recovery.isChecked = hasReplies && n.isCoreCurrent() && n.core.GetCommitted().Reaches(check.committed)
 	}
 	if n.core != nil {
-		n.core.SetVoting(n.getPhase() == PhaseVoting)
-		n.core.SetFirstUnsignedView(n.getFirstUnsignedView())
+		n.core.SetVoting(n.maySign())
 	}
 }
 
-// getFirstUnsignedView returns, during a rejoin, the view from which the high-water mark shows that the manager has
-// signed nothing. It returns 0 in any other phase, and if the mark is lost or a peer has contradicted it.
-func (n *Node) getFirstUnsignedView() uint64 {
-	if n.getPhase() != PhaseRejoining || !n.recovery.isChecked || n.log.marked.view == unknownView || !n.isCoreCurrent() ||
-		n.log.marked.epoch != n.trust.Current().Epoch() {
-		return 0
-	}
-	return n.log.marked.view + 1
+// maySign reports whether the journal is known to hold all signatures that matter. The core adds its own conditions.
+func (n *Node) maySign() bool {
+	return n.signer.Index >= 0 && !n.mustRejoin() && n.recovery.isChecked && n.isCoreCurrent()
 }
 
-// beginRejoin durably forbids signing in epoch until a fresh nonce has committed.
-func (n *Node) beginRejoin(epoch uint64, reason string) error {
-	if n.recovery.rejoinEpoch = max(n.recovery.rejoinEpoch, epoch); n.mustRejoin() {
+// beginRejoin forbids signing in epoch until a fresh nonce has committed.
+func (n *Node) beginRejoin(epoch uint64, reason string) {
+	n.journal.rejoinEpoch, n.journal.mustWrite = max(n.journal.rejoinEpoch, epoch), true
+	if n.signer.Index >= 0 {
 		n.config.Logger.Warn("the replica must rejoin before it votes", "reason", reason)
 	}
-	n.publishStatus()
-	return n.writeSummary()
 }
 
 // renewNonce draws the nonce of a rejoin. A jump to a snapshot needs a new one, because it may pass the old one.
@@ -106,28 +96,13 @@ func (n *Node) renewNonce() error {
 	return err
 }
 
-// finishRejoin ends a rejoin if the blocks just committed hold its nonce. The commit is then newer than the lost log,
-// so no lost signature is for a later view, except an early skip vote for the next.
+// finishRejoin ends a rejoin if the blocks just committed hold its nonce. The commit is then newer than the lost
+// journal, so the core's floor bounds the views of the lost signatures.
 func (n *Node) finishRejoin(committedNonces []certificate.Hash) {
-	if n.isCoreCurrent() && n.recovery.rejoinEpoch == n.trust.Current().Epoch() && slices.Contains(committedNonces, n.recovery.nonce) {
+	if n.isCoreCurrent() && n.journal.rejoinEpoch == n.trust.Current().Epoch() && slices.Contains(committedNonces, n.recovery.nonce) {
 		n.core.SetFloor()
-		if n.log.marked.view == unknownView {
-			// The next signature stores this bound on the lost ones.
-			n.log.marked.view = n.core.CommittedView() + 1
-		}
-		n.recovery.rejoinEpoch, n.recovery.isChecked = 0, true
+		n.journal.rejoinEpoch, n.recovery.isChecked, n.recovery.hasFloor = 0, true, true
+		n.appendSummary()
 		n.stopOnError(n.renewNonce())
-		n.stopOnError(n.writeSummary())
 	}
-}
-
-// writeSummary syncs a record that replaces all earlier signing records.
-func (n *Node) writeSummary() error {
-	summary := &api.SigningRecord{}
-	if n.core != nil {
-		summary = n.core.SummarizeSignatures()
-	}
-	clusterID := n.trust.ClusterID()
-	summary.ClusterId, summary.BaseHeight, summary.RejoinEpoch = clusterID[:], n.snapshots.getNewestHeight(), n.recovery.rejoinEpoch
-	return n.log.syncSigningRecord(summary, nil)
 }

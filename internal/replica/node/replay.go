@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,82 +12,75 @@ import (
 	"github.com/quorate/quorate/internal/storage"
 )
 
-// logContent is what a log holds beyond the newest snapshot.
+// logContent is what a start finds in the log.
 type logContent struct {
-	snapshotHeight uint64
-	blocks         map[certificate.Hash]*api.Block
-	batches        []finalBatch
-	// signing starts with the newest summary.
-	signing []*api.SigningRecord
-}
-
-// finalBatch is a commit certificate followed by its blocks, newest first.
-type finalBatch struct {
+	// height is the one that batches reach. It starts at that of the snapshot.
 	height  uint64
-	entries []*api.SyncEntry
+	batches []*finalBatch
+	// uncommitted holds the blocks that no commit record has covered yet.
+	uncommitted map[certificate.Hash]loggedBlock
+	// journalSequence is the highest one that the log has seen.
+	journalSequence uint64
+	// damage is nil unless a part of the log is unreadable, or does not follow the snapshot.
+	damage   error
+	version1 version1Content
 }
 
-// restoreFromDisk loads the newest snapshot, executes the final blocks after it, and restores the manager's own
-// signatures with the blocks that they need.
-func (n *Node) restoreFromDisk() error {
-	content := &logContent{blocks: map[certificate.Hash]*api.Block{}}
-	var err error
-	if content.snapshotHeight, err = n.snapshots.findNewestFile(); err != nil {
-		return err
-	}
-	n.log.records, err = storage.OpenLog(n.config.FS, GetLogDirectory(n.config.FS, n.config.DataDirectory),
+type loggedBlock struct {
+	block    *api.Block
+	position Position
+	location blockLocation
+}
+
+// finalBatch is a verified commit certificate followed by its blocks, newest first.
+type finalBatch struct {
+	checkpoint certificate.Checkpoint
+	entries    []*api.SyncEntry
+	// firstHeight is that of the oldest block.
+	firstHeight uint64
+	// weight estimates the memory that a batch from a peer takes until it has committed.
+	weight int
+}
+
+// readLog opens the log and indexes it. A log that is empty or damaged is left closed.
+func (n *Node) readLog(snapshotHeight uint64) (*logContent, error) {
+	content := &logContent{height: snapshotHeight, uncommitted: map[certificate.Hash]loggedBlock{}}
+	records, err := storage.OpenLog(n.config.FS, GetLogDirectory(n.config.FS, n.config.DataDirectory),
 		func(position storage.Position, encoded []byte) error { return n.readRecord(content, position, encoded) })
-	if err != nil {
-		return err
+	switch {
+	case errors.Is(err, storage.ErrDamaged):
+		content.damage = err
+	case errors.Is(err, storage.ErrEmpty):
+	case err != nil:
+		return nil, err
+	case content.damage != nil:
+		return content, records.Close()
+	default:
+		n.log.records = records
 	}
-	if len(content.signing) == 0 || content.signing[0].BaseHeight > content.snapshotHeight {
-		return fmt.Errorf("%w: the start of the log, or the snapshot that replaces it, is missing", storage.ErrDamaged)
-	}
-	mark, err := n.openMark()
-	if err != nil {
-		return err
-	}
-	if err := n.restoreState(content); err != nil {
-		return err
-	}
-	last := content.signing[len(content.signing)-1]
-	if n.core == nil && last.History != nil {
-		return errors.New("the log has signatures, but the genesis state that it starts from is unavailable")
-	}
-	if epoch := last.History.GetEpoch(); n.core != nil && epoch > n.core.Managers().Epoch() {
-		return fmt.Errorf("%w: the log has signatures of epoch %d, but not its start", storage.ErrDamaged, epoch)
-	}
-	n.recovery.rejoinEpoch, n.log.sequence = last.RejoinEpoch, max(last.Sequence, mark.sequence)
-	if mark.sequence > last.Sequence {
-		return n.beginRejoin(mark.epoch, fmt.Sprintf("the log ends at signing record %d, and the high-water mark is %d", last.Sequence, mark.sequence))
-	}
-	if mark.sequence < last.Sequence && last.History != nil {
-		// The signatures of the last record are about to be sent for the first time.
-		return n.log.raiseMark(last)
-	}
-	return nil
+	return content, nil
 }
 
 func (n *Node) readRecord(content *logContent, position storage.Position, encoded []byte) error {
-	record := &api.LogRecord{}
-	if err := record.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("log record: %w", err)
+	record, err := decodeLogRecord(encoded)
+	if err != nil {
+		return err
 	}
 	n.log.segmentBytes += len(encoded)
-	if record.Block != nil {
-		hash, location, err := n.log.indexBlock(position, record.Block)
-		if location.height > content.snapshotHeight {
-			content.blocks[hash] = record.Block
-		}
-		if err != nil || record.Signing == nil {
+	if record.Version1Signing != nil {
+		if err := content.version1.readSigningRecord(n.trust.ClusterID(), record.Version1Signing); err != nil || record.Block == nil {
 			return err
 		}
 	}
 	switch {
+	case record.Block != nil:
+		header, err := certificate.DecodeHeader(record.Block.Header.GetHeader())
+		content.uncommitted[certificate.HashHeader(record.Block.Header.GetHeader())] = loggedBlock{
+			record.Block, newPosition(header.Epoch, header.View, header.Height), blockLocation{height: header.Height, position: position, size: len(encoded)},
+		}
+		return err
 	case record.Commit != nil:
 		return n.readCommit(content, position, record.Commit)
-	case record.Signing != nil:
-		return n.readSigningRecord(content, position, record.Signing)
 	case record.Evidence != nil:
 		n.addEvidence(record.Evidence)
 		return nil
@@ -96,83 +88,76 @@ func (n *Node) readRecord(content *logContent, position storage.Position, encode
 	return fmt.Errorf("the log record at offset %d is of an unknown kind", position.Offset)
 }
 
+func (n *Node) checkClusterID(stored certificate.Hash) error {
+	if stored != n.trust.ClusterID() {
+		return fmt.Errorf("the data directory belongs to cluster %s, and the key directory to cluster %s", stored, n.trust.ClusterID())
+	}
+	return nil
+}
+
 func (n *Node) readCommit(content *logContent, position storage.Position, record *api.CommitRecord) error {
 	checkpoint, err := certificate.DecodeCheckpoint(record.Certificate.GetCheckpoint())
 	if err != nil {
 		return err
 	}
-	batch := finalBatch{height: checkpoint.Height, entries: []*api.SyncEntry{{Commit: record.Certificate}}}
+	if err := n.checkClusterID(checkpoint.ClusterID); err != nil {
+		return err
+	}
+	batch := &finalBatch{checkpoint: checkpoint, entries: []*api.SyncEntry{{Commit: record.Certificate}}}
+	var locations []blockLocation
 	for _, hash := range slices.Backward(record.BlockHashes) {
 		if len(hash) != len(certificate.Hash{}) {
 			return fmt.Errorf("the commit record at offset %d has a block hash of %d bytes", position.Offset, len(hash))
 		}
-		batch.entries = append(batch.entries, &api.SyncEntry{Block: content.blocks[certificate.Hash(hash)]})
+		logged, found := content.uncommitted[certificate.Hash(hash)]
+		if !found {
+			// The block was in a segment that has been removed.
+			locations = nil
+			break
+		}
+		batch.entries, batch.firstHeight = append(batch.entries, &api.SyncEntry{Block: logged.block}), logged.location.height
+		locations = append(locations, logged.location)
 	}
-	if checkpoint.Height > content.snapshotHeight {
-		content.batches = append(content.batches, batch)
+	if len(locations) > 0 {
+		locations[0].commit = position
+		slices.Reverse(locations)
+		n.log.indexFinal(locations)
 	}
-	n.log.indexCommit(position, record, checkpoint)
-	maps.DeleteFunc(content.blocks, func(hash certificate.Hash, _ *api.Block) bool {
-		_, isUncommitted := n.log.uncommitted[hash]
-		return !isUncommitted
-	})
-	return nil
-}
-
-func (n *Node) readSigningRecord(content *logContent, position storage.Position, record *api.SigningRecord) error {
-	if record.FormatVersion != logFormatVersion {
-		return fmt.Errorf("the log has format version %d, expected %d", record.FormatVersion, logFormatVersion)
-	}
-	n.recovery.loggedEpoch = max(n.recovery.loggedEpoch, record.RejoinEpoch, record.History.GetEpoch())
-	clusterID := n.trust.ClusterID()
 	switch {
-	case bytes.Equal(record.ClusterId, clusterID[:]):
-		content.signing, n.log.summaryPosition = []*api.SigningRecord{record}, position
-	case len(record.ClusterId) != 0:
-		return fmt.Errorf("the data directory belongs to cluster %x, and the key directory to cluster %s", record.ClusterId, clusterID)
-	case len(content.signing) > 0:
-		content.signing = append(content.signing, record)
+	case checkpoint.Height <= content.height || content.damage != nil:
+	case len(locations) == 0 || batch.firstHeight > content.height+1:
+		content.damage = fmt.Errorf("%w: the log has a gap between heights %d and %d", storage.ErrDamaged, content.height, checkpoint.Height)
+	default:
+		content.batches, content.height = append(content.batches, batch), checkpoint.Height
 	}
+	n.log.last, content.journalSequence = getPosition(&checkpoint), max(content.journalSequence, record.JournalSequence)
+	maps.DeleteFunc(content.uncommitted, func(_ certificate.Hash, logged loggedBlock) bool { return n.log.last.Reaches(logged.position) })
 	return nil
 }
 
-func (n *Node) restoreState(content *logContent) error {
-	if content.snapshotHeight == 0 {
-		n.installGenesis()
+// feedBatch gives the core a batch, which its next Steps execute and commit.
+func (n *Node) feedBatch(batch *finalBatch) {
+	for _, entry := range batch.entries {
+		n.core.ReceiveFinal(n.now, consensus.FromLog, entry)
 	}
-	if err := n.restoreSnapshots(); err != nil {
-		return err
-	}
-	for _, batch := range content.batches {
-		if n.core == nil {
-			return fmt.Errorf("%w: the state that the log starts from is missing", storage.ErrDamaged)
-		}
-		for _, entry := range batch.entries {
-			n.core.ReceiveFinal(n.now, consensus.FromLog, entry)
-		}
-		for n.stepCore() {
+}
+
+// replayBatches executes the final blocks after the snapshot.
+func (n *Node) replayBatches(batches []*finalBatch) error {
+	for _, batch := range batches {
+		for n.feedBatch(batch); n.stepCore(); {
 			continue
+		}
+		if errors.Is(n.failure, consensus.ErrDiverged) {
+			return fmt.Errorf("this build replays the log in %s differently than the build that wrote it, and has changed nothing: "+
+				"run that build again, or move the directory away to copy the state from the other managers: %w", n.config.DataDirectory, n.failure)
 		}
 		if n.failure != nil {
 			return n.failure
 		}
-		if n.getCommittedHeight() != batch.height {
-			return fmt.Errorf("%w: the log has a gap between heights %d and %d", storage.ErrDamaged, n.getCommittedHeight(), batch.height)
+		if n.getCommittedHeight() < batch.checkpoint.Height {
+			return fmt.Errorf("the logged blocks up to height %d do not extend the state at height %d", batch.checkpoint.Height, n.getCommittedHeight())
 		}
-	}
-	if final := n.log.final; len(final) > 0 && final[len(final)-1].height != n.getCommittedHeight() {
-		n.log.final = nil
-	}
-	if n.core == nil {
-		return nil
-	}
-	for _, record := range content.signing {
-		n.core.RestoreSignatures(n.now, record)
-	}
-	for _, hash := range slices.SortedFunc(maps.Keys(content.blocks), func(first, second certificate.Hash) int {
-		return n.log.uncommitted[first].position.Compare(n.log.uncommitted[second].position)
-	}) {
-		n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: n.log.uncommitted[hash].epoch, Block: content.blocks[hash]})
 	}
 	return nil
 }

@@ -10,96 +10,167 @@ import (
 // syncClient is a peer that catches up from this manager. It has at most one background job.
 type syncClient struct {
 	isServing bool
-	queued    *api.SyncRequest
+	// request is the newest one that has no response yet.
+	request *api.SyncRequest
+	// remaining holds the blocks of a certificate that did not fit the last response.
+	remaining []blockLocation
+	// A repetition of lastRequest waits until repeatAt, because its response may still be in transit.
+	lastRequest *api.SyncRequest
+	repeatAt    time.Time
+	// sentBytes is the level of a leaky bucket, as of drainedAt. Every response fills it, and the time and the growth
+	// of the chain drain it. A peer thus gets all that it can lack at full speed, and repetitions slowly.
+	sentBytes float64
+	drainedAt time.Time
 	// The snapshot at pinnedHeight and the log above it stay for pinDuration after pinnedAt.
 	pinnedHeight uint64
 	pinnedAt     time.Time
 }
 
-func (n *Node) serveSyncRequest(peer int, request *api.SyncRequest) {
-	client := &n.peers[peer].client
-	if client.isServing {
-		client.queued = request
-		return
+// responseReader reads one response in the background. It also returns the blocks for the responses that follow it.
+type responseReader func() (response *api.SyncResponse, remaining []blockLocation, err error)
+
+// creditSyncClients lets each peer fetch size more bytes.
+func (n *Node) creditSyncClients(size int) {
+	for peer := range n.peers {
+		client := &n.peers[peer].client
+		client.sentBytes = max(client.sentBytes-float64(size), 0)
 	}
-	height := n.getCommittedHeight()
-	read := n.prepareResponses(client, request)
-	client.isServing = true
-	n.runInBackground(func() func() {
-		responses, err := read()
-		return func() {
-			if err != nil {
-				n.config.Logger.Warn("reading for a peer's catch-up failed", "peer", peer, "error", err)
-			}
-			for _, response := range responses {
-				response.Height = height
-				n.config.Environment.Send(peer, &api.PeerMessage{SyncResponse: response})
-			}
-			if client.isServing = false; client.queued != nil {
-				next := client.queued
-				client.queued = nil
-				n.serveSyncRequest(peer, next)
-			}
-		}
-	})
 }
 
-// prepareResponses returns a function that reads the answer to request. It gives at least one response.
-func (n *Node) prepareResponses(client *syncClient, request *api.SyncRequest) func() ([]*api.SyncResponse, error) {
-	response := &api.SyncResponse{SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex}
-	responses := []*api.SyncResponse{response}
-	above := n.log.listFinalAbove(request.Height)
-	snapshotIndex := slices.IndexFunc(n.snapshots.stored, func(info *snapshotInfo) bool {
-		return info.checkpoint.Height == request.SnapshotHeight && request.ChunkIndex < info.countChunks()
-	})
-	switch {
-	case snapshotIndex >= 0:
-		info := n.snapshots.stored[snapshotIndex]
-		client.pinnedHeight, client.pinnedAt = request.SnapshotHeight, n.now
-		return func() (_ []*api.SyncResponse, err error) {
-			response.Chunk, err = n.snapshots.readChunk(info, request.ChunkIndex)
-			return responses, err
+// hasSyncBudget reports whether client may have a response now, and otherwise schedules a Step for that.
+func (n *Node) hasSyncBudget(client *syncClient) bool {
+	snapshotBytes := float64(n.snapshots.getNewestSize())
+	bytesPerSecond := max(minServedBytesPerSecond, snapshotBytes/snapshotServeInterval.Seconds())
+	client.sentBytes, client.drainedAt = max(client.sentBytes-bytesPerSecond*n.now.Sub(client.drainedAt).Seconds(), 0), n.now
+	excess := client.sentBytes - max(minServedBurstBytes, 2*snapshotBytes+float64(n.log.finalBytes))
+	if excess > 0 {
+		n.scheduleWake(n.now.Add(time.Millisecond + time.Duration(excess/bytesPerSecond*float64(time.Second))))
+	}
+	return excess <= 0
+}
+
+func (n *Node) serveSyncClients() {
+	for peer := range n.peers {
+		client := &n.peers[peer].client
+		if client.isServing || client.request == nil && len(client.remaining) == 0 || n.failure != nil || !n.hasSyncBudget(client) {
+			continue
 		}
-	case request.SnapshotHeight != 0:
-	case !request.NeedsSnapshot && len(above) > 0 && above[0].height == request.Height+1:
-		client.pinnedHeight, client.pinnedAt = request.Height, n.now
-		return func() ([]*api.SyncResponse, error) { return n.log.readFinalBlocks(above) }
-	default:
-		for _, info := range n.snapshots.stored {
-			if info.checkpoint.Height > request.Height {
-				response.Offers = append(response.Offers, info.offer)
+		read := n.prepareResponse(client)
+		if read == nil {
+			continue
+		}
+		client.isServing = true
+		n.runInBackground(func() func() {
+			response, remaining, err := read()
+			if err != nil {
+				n.config.Logger.Warn("reading for a peer's catch-up failed", "peer", peer, "error", err)
+				response, remaining = &api.SyncResponse{}, nil
 			}
+			size := float64(response.SizeVT())
+			return func() {
+				response.Height, response.Continued = n.getCommittedHeight(), len(remaining) > 0
+				client.isServing, client.remaining, client.sentBytes = false, remaining, client.sentBytes+size
+				client.repeatAt = n.now.Add(time.Duration(size / minServedBytesPerSecond * float64(time.Second)))
+				n.config.Environment.Send(peer, &api.PeerMessage{SyncResponse: response})
+			}
+		})
+	}
+}
+
+// prepareResponse returns the reader of the client's next response, or nil if that has to wait.
+func (n *Node) prepareResponse(client *syncClient) responseReader {
+	if remaining := client.remaining; len(remaining) > 0 {
+		// The client may refuse a batch this large, and then has to ask again.
+		client.lastRequest = nil
+		return func() (*api.SyncResponse, []blockLocation, error) {
+			response := &api.SyncResponse{}
+			remaining, err := n.log.appendBlockEntries(response, &responseSize{}, remaining)
+			return response, remaining, err
 		}
 	}
-	return func() ([]*api.SyncResponse, error) { return responses, nil }
+	request := client.request
+	if request.EqualVT(client.lastRequest) && !n.isDue(client.repeatAt) {
+		return nil
+	}
+	above := n.log.listFinalAbove(request.Height)
+	if request.SnapshotHeight == 0 && len(above) == 0 && request.Height < n.log.last.Height && !n.log.isIdle() {
+		if !n.log.writeAt.IsZero() {
+			n.log.writeAt = immediately
+		}
+		return nil
+	}
+	client.request, client.lastRequest = nil, request
+	if request.SnapshotHeight != 0 {
+		return n.prepareChunk(client, request)
+	}
+	if !request.NeedsSnapshot && len(above) > 0 && above[0].height == request.Height+1 {
+		client.pinnedHeight, client.pinnedAt = request.Height, n.now
+		return func() (*api.SyncResponse, []blockLocation, error) { return n.log.readFinalBlocks(above) }
+	}
+	response := &api.SyncResponse{}
+	for _, info := range n.snapshots.stored {
+		if offer := info.offer; info.checkpoint.Height > request.Height {
+			if len(offer.Proof.GetAncestors()) > maxOfferAncestors {
+				offer = &api.SnapshotOffer{Manifest: offer.Manifest}
+			}
+			response.Offers = append(response.Offers, offer)
+		}
+	}
+	return func() (*api.SyncResponse, []blockLocation, error) { return response, nil, nil }
+}
+
+func (n *Node) prepareChunk(client *syncClient, request *api.SyncRequest) responseReader {
+	response := &api.SyncResponse{SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex}
+	var info *snapshotInfo
+	for _, stored := range n.snapshots.stored {
+		if stored.checkpoint.Height == request.SnapshotHeight && request.ChunkIndex < stored.countChunks() {
+			info, client.pinnedHeight, client.pinnedAt = stored, request.SnapshotHeight, n.now
+		}
+	}
+	return func() (_ *api.SyncResponse, _ []blockLocation, err error) {
+		if info != nil {
+			response.Chunk, err = n.snapshots.readChunk(info, request.ChunkIndex)
+		}
+		return response, nil, err
+	}
 }
 
 // readFinalBlocks reads the first certificates of locations, each followed by its blocks from the newest down, so
-// that the receiver can verify every entry when it arrives. The blocks of one certificate may span several responses.
-func (l *blockLog) readFinalBlocks(locations []blockLocation) ([]*api.SyncResponse, error) {
-	response := &api.SyncResponse{}
-	responses, payloadBytes := []*api.SyncResponse{response}, 0
-	isFull := func() bool { return len(response.Entries) >= maxResponseEntries || payloadBytes >= maxResponseBytes }
-	for len(locations) > 0 && len(responses) == 1 && !isFull() {
+// that the receiver can verify every entry when it arrives. The blocks of the last certificate may not all fit.
+func (l *blockLog) readFinalBlocks(locations []blockLocation) (response *api.SyncResponse, remaining []blockLocation, err error) {
+	response = &api.SyncResponse{}
+	var size responseSize
+	for len(locations) > 0 && !size.isFull() {
 		count := slices.IndexFunc(locations, func(location blockLocation) bool { return location.isCertified() }) + 1
+		if size.isHalfFull() && size.entryCount+count >= maxResponseEntries {
+			break
+		}
 		record, err := l.readRecord(locations[count-1].commit)
 		if err != nil {
-			return []*api.SyncResponse{{}}, err
+			return nil, nil, err
 		}
 		response.Entries = append(response.Entries, &api.SyncEntry{Commit: record.Commit.GetCertificate()})
-		for index, location := range slices.Backward(locations[:count]) {
-			if index < count-1 && isFull() {
-				response.Continued = true
-				response, payloadBytes = &api.SyncResponse{}, 0
-				responses = append(responses, response)
-			}
-			if record, err = l.readRecord(location.position); err != nil {
-				return []*api.SyncResponse{{}}, err
-			}
-			block := &api.Block{Header: record.Block.GetHeader(), Payload: record.Block.GetPayload()}
-			response.Entries, payloadBytes = append(response.Entries, &api.SyncEntry{Block: block}), payloadBytes+len(block.Payload)
+		size.entryCount++
+		if remaining, err = l.appendBlockEntries(response, &size, locations[:count]); err != nil {
+			return nil, nil, err
 		}
 		locations = locations[count:]
 	}
-	return responses, nil
+	return response, remaining, nil
+}
+
+// appendBlockEntries adds blocks from the end of locations, at least one, until response is full. It returns the rest.
+func (l *blockLog) appendBlockEntries(response *api.SyncResponse, size *responseSize, locations []blockLocation) ([]blockLocation, error) {
+	for index, location := range slices.Backward(locations) {
+		record, err := l.readRecord(location.position)
+		if err != nil {
+			return nil, err
+		}
+		entry := &api.SyncEntry{Block: &api.Block{Header: record.Block.GetHeader(), Payload: record.Block.GetPayload()}}
+		response.Entries = append(response.Entries, entry)
+		if size.addEntries(entry); size.isFull() {
+			return locations[:index], nil
+		}
+	}
+	return nil, nil
 }

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,6 +16,9 @@ import (
 type snapshotTask struct {
 	info  *snapshotInfo
 	state consensus.State
+	// logSync precedes the snapshot, which must not outlive the blocks below it in a power loss. If this is the only
+	// honest manager that has them, a peer cannot take the snapshot in their place, because that needs two vouchers.
+	logSync syncTicket
 }
 
 // scheduleSnapshot queues a snapshot when the chain weight crosses a multiple of the interval, so that all managers
@@ -25,11 +30,11 @@ func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
 		return
 	}
 	store, interval := &n.snapshots, n.config.Tuning.SnapshotWeight
-	for interval < store.getNewestSize()/snapshotAmplification {
+	for interval < store.getLevel1SnapshotInterval() {
 		interval *= 2
 	}
 	previousWeight := store.chainWeight
-	store.chainWeight += uint64(committed.PayloadBytes) + blockWeight
+	store.chainWeight += uint64(len(committed.Block.Payload)) + blockWeight
 	if store.chainWeight/interval == previousWeight/interval && committed.Checkpoint.Height != 1 {
 		return
 	}
@@ -43,40 +48,33 @@ func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
 	}
 	store.queued = &snapshotTask{
 		info:  &snapshotInfo{offer: &api.SnapshotOffer{Manifest: manifest, Proof: committed.Proof}, checkpoint: committed.Checkpoint},
-		state: committed.Execution.State,
+		state: committed.Execution.State, logSync: n.log.requestSync(),
 	}
-	n.startSnapshotJob()
 }
 
 func (n *Node) startSnapshotJob() {
 	store, task := &n.snapshots, n.snapshots.queued
-	if task == nil || store.isWriting || n.recovery.isReplaying {
+	if task == nil || store.isWriting || !n.log.hasSynced(task.logSync) {
 		return
 	}
 	store.queued, store.isWriting = nil, true
 	n.runInBackground(func() func() {
-		// A snapshot must not outlive the blocks below it in a power loss. If this is the only honest manager that has
-		// them, a peer cannot take the snapshot in their place, because that needs two vouchers.
-		err := n.log.records.Sync()
-		if err == nil {
-			err = store.writeFile(task.info.checkpoint.Height, task.info.offer, func(w io.Writer) error {
-				return n.config.Application.WriteSnapshot(task.state, w)
-			})
-		}
+		err := store.writeFile(task.info.checkpoint.Height, task.info.offer, func(w io.Writer) error {
+			return n.config.Application.WriteSnapshot(task.state, w)
+		})
 		return func() {
 			if store.isWriting = false; err != nil {
 				// The log still holds everything, and the next snapshot tries again.
 				n.config.Logger.Error("writing a snapshot failed", "height", task.info.checkpoint.Height, "error", err)
 			} else {
-				n.stopOnError(n.addSnapshot(task.info))
+				n.addSnapshot(task.info)
 			}
-			n.startSnapshotJob()
 		}
 	})
 }
 
 // addSnapshot records a durable snapshot, and removes the older snapshots and log that no peer is still reading.
-func (n *Node) addSnapshot(info *snapshotInfo) error {
+func (n *Node) addSnapshot(info *snapshotInfo) {
 	store := &n.snapshots
 	index, found := slices.BinarySearchFunc(store.stored, info, func(first, second *snapshotInfo) int {
 		return cmp.Compare(first.checkpoint.Height, second.checkpoint.Height)
@@ -84,16 +82,12 @@ func (n *Node) addSnapshot(info *snapshotInfo) error {
 	if !found {
 		store.stored = slices.Insert(store.stored, index, info)
 	}
-	if len(store.stored) < retainedSnapshots {
-		return nil
-	}
-	obsoleteCount := len(store.stored) - retainedSnapshots
+	n.journal.storeManifest(info.offer.Manifest)
 	pinnedHeights := n.listPinnedHeights()
-	logHeight := slices.Min(append(pinnedHeights, store.stored[obsoleteCount].checkpoint.Height))
-	if err := n.compactLog(logHeight); err != nil {
-		return err
-	}
-	for index := obsoleteCount - 1; index >= 0; index-- {
+	copy(store.recentHeights[:], store.recentHeights[1:])
+	store.recentHeights[len(store.recentHeights)-1] = info.checkpoint.Height
+	n.compactLog(slices.Min(append(pinnedHeights, store.recentHeights[:]...)))
+	for index := len(store.stored) - retainedSnapshots - 1; index >= 0; index-- {
 		if height := store.stored[index].checkpoint.Height; !slices.Contains(pinnedHeights, height) {
 			store.stored = slices.Delete(store.stored, index, index+1)
 			n.runInBackground(func() func() {
@@ -103,7 +97,6 @@ func (n *Node) addSnapshot(info *snapshotInfo) error {
 			})
 		}
 	}
-	return nil
 }
 
 // listPinnedHeights returns the heights from which peers are catching up, unless that retains too much of the log.
@@ -111,72 +104,61 @@ func (n *Node) listPinnedHeights() []uint64 {
 	var heights []uint64
 	for peer := range n.peers {
 		client := &n.peers[peer].client
-		if n.now.Sub(client.pinnedAt) > pinDuration {
-			continue
-		}
-		var weight uint64
-		for _, location := range n.log.listFinalAbove(client.pinnedHeight) {
-			weight += uint64(location.payloadBytes) + blockWeight
-		}
-		if weight <= max(maxPinnedBytes, n.snapshots.getNewestSize()) {
+		if n.now.Sub(client.pinnedAt) <= pinDuration &&
+			sumSizes(n.log.listFinalAbove(client.pinnedHeight)) <= max(maxPinnedBytes, n.snapshots.getNewestSize()) {
 			heights = append(heights, client.pinnedHeight)
 		}
 	}
 	return heights
 }
 
-// compactLog starts a new segment with a summary once the log has grown enough, and removes the blocks up to height.
-func (n *Node) compactLog(height uint64) error {
-	if n.log.segmentBytes >= n.config.Tuning.SegmentBytes {
-		if err := n.log.records.Rotate(); err != nil {
-			return err
-		}
-		n.log.segmentBytes = 0
-		if err := n.writeSummary(); err != nil {
-			return err
-		}
-		for _, evidence := range n.evidence {
-			if err := n.log.appendEvidence(evidence); err != nil {
-				return err
-			}
+// restoreSnapshots installs the newest usable snapshot, or else the genesis. It returns the paths of the unusable ones.
+func (n *Node) restoreSnapshots() (unusablePaths []string, err error) {
+	store := &n.snapshots
+	heights, _, err := store.listFiles()
+	if err != nil || n.config.ReplaceState {
+		return nil, err
+	}
+	for _, height := range slices.Backward(heights) {
+		err := n.restoreSnapshot(height)
+		if errors.Is(err, storage.ErrDamaged) {
+			n.config.Logger.Warn("a snapshot is unusable", "height", height, "error", err)
+			unusablePaths = append(unusablePaths, store.getPath(height))
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return n.log.removeThrough(height)
+	if n.core == nil {
+		n.installGenesis()
+	}
+	return unusablePaths, n.failure
 }
 
-// restoreSnapshots loads the list of snapshots, and installs the newest.
-func (n *Node) restoreSnapshots() error {
-	store := &n.snapshots
-	if err := storage.CreateDirectory(store.fs, store.directory); err != nil {
-		return err
-	}
-	heights, unfinished, err := store.listFiles()
+// restoreSnapshot verifies and lists a snapshot that is older than those listed. It installs the first.
+func (n *Node) restoreSnapshot(height uint64) error {
+	file, err := storage.OpenSnapshot(n.config.FS, n.snapshots.getPath(height))
 	if err != nil {
 		return err
 	}
-	for index, height := range heights {
-		if index == len(heights)-1 {
-			info, state, err := store.readFile(height, n.config.Application)
-			if err != nil {
-				return err
-			}
-			store.stored = append(store.stored, info)
-			if err := n.installSnapshot(info, state); err != nil {
-				return err
-			}
-		} else if info, _, err := store.readFile(height, nil); err == nil {
-			store.stored = append(store.stored, info)
-		} else {
-			unfinished = append(unfinished, store.fs.PathBase(store.getPath(height)))
-		}
+	defer file.Close()
+	info, err := readOffer(file.SectionReader)
+	if err != nil {
+		return fmt.Errorf("snapshot at height %d: %w", height, err)
 	}
-	// Each removal syncs the directory. So must a start: the last process may have ended between a rename and its sync.
-	for _, name := range append(unfinished, storage.TemporarySuffix) {
-		if err := storage.RemoveFile(store.fs, store.fs.PathJoin(store.directory, name)); err != nil {
-			return err
-		}
+	if err := n.checkClusterID(info.checkpoint.ClusterID); err != nil {
+		return err
 	}
-	return nil
+	if info.checkpoint.Epoch > n.trust.Current().Epoch() {
+		return fmt.Errorf("%w: its epoch %d is newer than the key directory", storage.ErrDamaged, info.checkpoint.Epoch)
+	}
+	if n.snapshots.stored = slices.Insert(n.snapshots.stored, 0, info); n.core != nil {
+		return nil
+	}
+	state, err := decodeState(n.config.Application, info, bufio.NewReader(io.NewSectionReader(file, 0, int64(info.offer.Manifest.Size))))
+	if err != nil {
+		return err
+	}
+	return n.installSnapshot(info, state)
 }
 
 // installSnapshot makes a durable snapshot the committed state.
@@ -184,7 +166,7 @@ func (n *Node) installSnapshot(info *snapshotInfo, state consensus.State) error 
 	checkpoint, proof := info.checkpoint, info.offer.Proof
 	managers, err := n.trust.GetManagers(checkpoint.Epoch)
 	if err != nil {
-		return fmt.Errorf("%w: the snapshot is newer than the key directory: %w", storage.ErrDamaged, err)
+		return err
 	}
 	root := consensus.Root{Checkpoint: checkpoint, State: state}
 	if len(proof.GetAncestors()) == 0 {
@@ -198,6 +180,5 @@ func (n *Node) installSnapshot(info *snapshotInfo, state consensus.State) error 
 	}
 	n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: checkpoint.Epoch, Commit: proof.GetCertificate()})
 	n.snapshots.chainWeight, n.snapshots.queued = info.offer.Manifest.ChainWeight, nil
-	n.log.forgetUncommitted(checkpoint)
 	return nil
 }

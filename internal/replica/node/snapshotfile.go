@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bufio"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -28,7 +27,7 @@ const (
 	offerSizeBytes        = 4
 )
 
-// snapshotInfo describes a snapshot whose proof is verified or the manager's own. It is immutable.
+// snapshotInfo describes a snapshot whose proof is verified, absent or the manager's own. It is immutable.
 type snapshotInfo struct {
 	offer      *api.SnapshotOffer
 	checkpoint certificate.Checkpoint
@@ -44,6 +43,8 @@ type snapshotStore struct {
 	directory string
 	// stored is sorted by height.
 	stored []*snapshotInfo
+	// recentHeights are those of the last snapshots since the start. The log is kept from the lowest.
+	recentHeights [retainedLogSnapshots]uint64
 	// chainWeight is that of the committed chain.
 	chainWeight uint64
 	// queued is the newest block whose snapshot is due and not started.
@@ -86,9 +87,19 @@ func (s *snapshotStore) listFiles() (heights []uint64, unfinished []string, err 
 	return heights, unfinished, err
 }
 
-func (s *snapshotStore) findNewestFile() (uint64, error) {
-	heights, _, err := s.listFiles()
-	return slices.Max(append(heights, 0)), err
+// removeUnfinishedFiles creates the directory, and removes what a crash has left in it.
+func (s *snapshotStore) removeUnfinishedFiles() error {
+	if err := storage.CreateDirectory(s.fs, s.directory); err != nil {
+		return err
+	}
+	_, unfinished, err := s.listFiles()
+	// Each removal syncs the directory. So must a start: the last process may have ended between a rename and its sync.
+	for _, name := range append(unfinished, storage.TemporarySuffix) {
+		if err == nil {
+			err = storage.RemoveFile(s.fs, s.fs.PathJoin(s.directory, name))
+		}
+	}
+	return err
 }
 
 // writeFile stores what writeState writes, and completes the manifest of offer with its size and chunk digests.
@@ -110,25 +121,7 @@ func (s *snapshotStore) writeFile(height uint64, offer *api.SnapshotOffer, write
 	return file.Commit()
 }
 
-// readFile verifies a snapshot file. If application is not nil, it also decodes the state.
-func (s *snapshotStore) readFile(height uint64, application consensus.Application) (*snapshotInfo, consensus.State, error) {
-	file, err := storage.OpenSnapshot(s.fs, s.getPath(height))
-	if err != nil {
-		return nil, nil, err
-	}
-	defer file.Close()
-	info, err := readOffer(file)
-	if err != nil {
-		return nil, nil, fmt.Errorf("snapshot at height %d: %w", height, err)
-	}
-	if application == nil {
-		return info, nil, nil
-	}
-	state, err := decodeState(application, info, bufio.NewReader(io.NewSectionReader(file, 0, int64(info.offer.Manifest.Size))))
-	return info, state, err
-}
-
-func readOffer(file *storage.Snapshot) (*snapshotInfo, error) {
+func readOffer(file *io.SectionReader) (*snapshotInfo, error) {
 	var sizeField [offerSizeBytes]byte
 	if _, err := file.ReadAt(sizeField[:], file.Size()-offerSizeBytes); err != nil {
 		return nil, err

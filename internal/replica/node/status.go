@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
 )
 
 // Phase is a stage in the life of a replica.
@@ -21,12 +22,23 @@ const (
 	PhaseFailed    Phase = "failed"
 )
 
-// Position is a view of an epoch.
-type Position struct{ Epoch, View uint64 }
+// Position orders the blocks of all epochs.
+type Position struct {
+	Epoch uint64
+	consensus.Position
+}
+
+func newPosition(epoch, view, height uint64) Position {
+	return Position{epoch, consensus.Position{View: view, Height: height}}
+}
+
+func getPosition(checkpoint *certificate.Checkpoint) Position {
+	return newPosition(checkpoint.Epoch, checkpoint.View, checkpoint.Height)
+}
 
 // Reaches reports whether p is at or past other.
 func (p Position) Reaches(other Position) bool {
-	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.View, other.View)) >= 0
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), p.Compare(other.Position)) >= 0
 }
 
 // Status is what other goroutines need to know about a Node.
@@ -53,9 +65,9 @@ func (n *Node) getPhase() Phase {
 		return PhaseRetired
 	case n.signer.Index < 0:
 		return PhaseObserving
-	case n.mustRejoin():
+	case n.mustRejoin() || n.recovery.hasFloor && n.core.IsRecovering():
 		return PhaseRejoining
-	case !n.recovery.isChecked || !n.isCoreCurrent():
+	case !n.maySign() || n.core.IsRecovering():
 		return PhaseStarting
 	}
 	return PhaseVoting
@@ -70,7 +82,7 @@ func (n *Node) explainUnreadiness(phase Phase) string {
 	case PhaseObserving:
 		return "the manager is not in the manager set yet"
 	case PhaseRejoining:
-		return "the manager is rejoining after the loss of its log"
+		return "the manager is rejoining after the loss of its signing journal"
 	case PhaseStarting:
 		return "the manager is asking its peers and catching up"
 	}
@@ -93,11 +105,10 @@ func (n *Node) publishStatus() {
 	status := Status{Phase: n.getPhase(), Trust: n.trust, Index: n.signer.Index, EpochEnding: n.core != nil && !n.isCoreCurrent()}
 	status.Reason = n.explainUnreadiness(status.Phase)
 	if n.isCoreCurrent() {
-		history := n.core.History()
-		status.EpochEnding = history.LastEndingVoteView > n.core.CommittedView()
-		status.ReadBarrier = Position{history.Epoch, history.LastBlockVoteView}
+		epoch := n.trust.Current().Epoch()
+		status.EpochEnding, status.ReadBarrier = n.core.IsEpochEnding(), Position{epoch, n.core.GetReadBarrier()}
 		if n.core.HasCommitCertificate() {
-			status.Committed = Position{history.Epoch, n.core.CommittedView()}
+			status.Committed = Position{epoch, n.core.GetCommitted()}
 		}
 	}
 	if status == n.status {

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// batchReader verifies the catch-up entries of one peer as they arrive, so the manager holds only final blocks that
+// it lacks.
+type batchReader struct {
+	// batch is the one whose blocks are arriving, or nil. expectedHash is that of its next block.
+	batch        *finalBatch
+	expectedHash certificate.Hash
+	// refusalCount counts the batches that were too heavy since the manager last made progress. Each doubles the
+	// limit: a faulty peer could put all missing blocks under one certificate, but an honest one may have no other.
+	refusalCount int
+}
+
+// responseSize measures a response, or the part of it that was new.
+type responseSize struct{ entryCount, payloadBytes int }
+
+func (s *responseSize) addEntries(entries ...*api.SyncEntry) {
+	for _, entry := range entries {
+		s.entryCount, s.payloadBytes = s.entryCount+1, s.payloadBytes+len(entry.GetBlock().GetPayload())
+	}
+}
+
+func (s *responseSize) isFull() bool {
+	return s.entryCount >= maxResponseEntries || s.payloadBytes >= maxResponseBytes
+}
+
+func (s *responseSize) isHalfFull() bool {
+	return s.entryCount >= maxResponseEntries/2 || s.payloadBytes >= maxResponseBytes/2
+}
+
+// readEntries queues the batches of response that the manager lacks, up to the first invalid entry, and returns their
+// size. It leaves a batch in the reader only if the next response is to continue it.
+func (n *Node) readEntries(source *syncSource, response *api.SyncResponse) (queued responseSize) {
+	reader := &source.reader
+	isContinuation := reader.batch != nil
+	var received responseSize
+	for _, entry := range response.Entries {
+		isValid := true
+		switch received.addEntries(entry); {
+		case entry.GetCommit() != nil:
+			isValid = !isContinuation && n.queueBatch(reader, &queued) && n.startBatch(reader, entry.Commit)
+		case reader.batch != nil:
+			isValid = n.readBlock(reader, entry.GetBlock())
+		}
+		if reader.batch != nil && reader.batch.weight>>reader.refusalCount > maxBatchWeight {
+			reader.refusalCount++
+			isValid, source.retryAt = false, n.now.Add(heavyBatchRetryDelay)
+		}
+		if !isValid {
+			reader.batch = nil
+			return queued
+		}
+	}
+	if !response.Continued || !received.isFull() {
+		n.queueBatch(reader, &queued)
+	}
+	return queued
+}
+
+// startBatch reports whether commit may be valid. It starts no batch if the manager has the blocks.
+func (n *Node) startBatch(reader *batchReader, commit *api.CommitCertificate) bool {
+	checkpoint, err := certificate.DecodeCheckpoint(commit.Checkpoint)
+	if err != nil || checkpoint.Height <= n.getFetchedHeight() {
+		return err == nil
+	}
+	managers, err := n.trust.GetManagers(checkpoint.Epoch)
+	if err == nil {
+		commit, _, err = consensus.VerifyCommit(n.config.Scheme, managers, commit)
+	}
+	reader.batch, reader.expectedHash = &finalBatch{checkpoint: checkpoint, entries: []*api.SyncEntry{{Commit: commit}}}, checkpoint.BlockHash
+	return err == nil
+}
+
+// readBlock reports whether block is the next one of the reader's batch, or is one that the manager has.
+func (n *Node) readBlock(reader *batchReader, block *api.Block) bool {
+	signed, batch := block.GetHeader(), reader.batch
+	header, err := certificate.DecodeHeader(signed.GetHeader())
+	if err != nil || header.Height <= n.getFetchedHeight() {
+		return err == nil
+	}
+	managers, err := n.trust.GetManagers(header.Epoch)
+	if err != nil || certificate.HashHeader(signed.Header) != reader.expectedHash ||
+		uint64(len(block.Payload)) != header.PayloadSize || certificate.HashPayload(block.Payload) != header.PayloadHash ||
+		!n.config.Scheme.Verify(managers, uint32(certificate.GetLeader(header.View)), certificate.DomainProposal, signed.Header, signed.Signature) {
+		return false
+	}
+	// The copy drops the fields that no hash covers.
+	verified := &api.Block{Header: &api.SignedHeader{Header: signed.Header, Signature: signed.Signature}, Payload: block.Payload}
+	batch.entries, batch.firstHeight = append(batch.entries, &api.SyncEntry{Block: verified}), header.Height
+	batch.weight, reader.expectedHash = batch.weight+len(block.Payload)+speculativeStateBytes, header.ParentHash
+	return true
+}
+
+// queueBatch ends the reader's batch, if there is one, and reports whether another may follow it.
+func (n *Node) queueBatch(reader *batchReader, queued *responseSize) bool {
+	batch, queue := reader.batch, &n.catchUp
+	if reader.batch = nil; batch == nil || batch.checkpoint.Height <= n.getFetchedHeight() {
+		return true
+	}
+	if len(batch.entries) == 1 || batch.firstHeight > n.getFetchedHeight()+1 {
+		return false
+	}
+	if queue.batches, queue.weight = append(queue.batches, batch), queue.weight+batch.weight; batch.checkpoint.EndsEpoch() {
+		// The batch may be incomplete, so it counts as no progress.
+		return false
+	}
+	queued.addEntries(batch.entries...)
+	n.resetBatchLimits()
+	return true
+}
+
+func (n *Node) resetBatchLimits() {
+	for peer := range n.peers {
+		if reader := &n.peers[peer].source.reader; reader.batch == nil {
+			reader.refusalCount = 0
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+const journalFormatVersion = 1
+
+// GetJournalPath returns the path of the signing journal, for storage.ListJournalFiles.
+func GetJournalPath(fs vfs.FS, keyDirectory string) string {
+	return fs.PathJoin(keyDirectory, "journal")
+}
+
+// signingJournal is the only authority on what the manager has signed. One background job at a time writes and syncs
+// everything that has accumulated, so execution and syncs overlap.
+type signingJournal struct {
+	// file belongs to the background job while isWriting.
+	file      *storage.Journal
+	isWriting bool
+	clusterID certificate.Hash
+	// sequence is that of the last durable record.
+	sequence uint64
+	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
+	// It has signed nothing in a later epoch, so a handover ends a rejoin too.
+	rejoinEpoch uint64
+	// manifests describe the newest snapshots that the manager has stored.
+	manifests []*api.SnapshotManifest
+
+	// pending is the encoding of the next record, and spareBuffer that of the last one.
+	pending, spareBuffer []byte
+	mustWrite            bool
+	// pendingSignedCount counts the signing records in pending whose confirmation the current core awaits.
+	pendingSignedCount int
+
+	// summaryBytes is the size of the record that started the current generation.
+	summaryBytes int
+	// rotationSync is the sync of the log for which the next generation waits, or 0.
+	rotationSync syncTicket
+
+	// restoredBlocks and restoredRecords are the content found at the start, until the core of its epoch has it.
+	restoredBlocks  []*api.Block
+	restoredRecords []*api.SigningRecord
+}
+
+func (j *signingJournal) readRecord(encoded []byte) error {
+	record := &api.JournalRecord{}
+	switch err := record.UnmarshalVT(encoded); {
+	case err != nil:
+		return err
+	case record.FormatVersion != journalFormatVersion:
+		return fmt.Errorf("format version is %d, expected %d", record.FormatVersion, journalFormatVersion)
+	case !bytes.Equal(record.ClusterId, j.clusterID[:]):
+		return fmt.Errorf("it belongs to cluster %.32x, and the trust chain to cluster %s", record.ClusterId, j.clusterID)
+	}
+	j.sequence, j.rejoinEpoch = record.Sequence, record.RejoinEpoch
+	j.restoredBlocks, j.restoredRecords = append(j.restoredBlocks, record.Blocks...), append(j.restoredRecords, record.Signing...)
+	for _, manifest := range record.Snapshots {
+		j.addManifest(manifest)
+	}
+	return nil
+}
+
+// resetFile replaces the journal with one that holds the restored content.
+func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
+	j.appendPending(&api.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords, Snapshots: j.manifests})
+	j.file, err = storage.ResetJournal(fs, GetJournalPath(fs, keyDirectory), j.takePending())
+	j.sequence++
+	return err
+}
+
+// appendPending adds the lists of part to the next record. Concatenated encodings decode as one message.
+func (j *signingJournal) appendPending(part *api.JournalRecord) {
+	j.pending = api.AppendEncoded(j.pending, part)
+}
+
+func (j *signingJournal) takePending() []byte {
+	j.appendPending(&api.JournalRecord{FormatVersion: journalFormatVersion, Sequence: j.sequence + 1, ClusterId: j.clusterID[:], RejoinEpoch: j.rejoinEpoch})
+	encoded := j.pending
+	j.pending, j.spareBuffer, j.mustWrite, j.pendingSignedCount = j.spareBuffer[:0], encoded, false, 0
+	return encoded
+}
+
+// appendOutput queues what one Step of the core has asked to store. signed may be nil.
+func (j *signingJournal) appendOutput(blocks []*api.Block, signed *api.SigningRecord) {
+	if len(blocks) > 0 {
+		j.appendPending(&api.JournalRecord{Blocks: blocks})
+	}
+	if signed != nil {
+		j.appendPending(&api.JournalRecord{Signing: []*api.SigningRecord{signed}})
+		j.pendingSignedCount++
+	}
+	j.mustWrite = j.mustWrite || signed != nil || len(j.pending) >= overlapSyncBytes
+}
+
+func (j *signingJournal) hasManifest(manifest *api.SnapshotManifest) bool {
+	return slices.ContainsFunc(j.manifests, manifest.EqualVT)
+}
+
+// addManifest reports whether manifest is new.
+func (j *signingJournal) addManifest(manifest *api.SnapshotManifest) bool {
+	if j.hasManifest(manifest) {
+		return false
+	}
+	j.manifests = append(j.manifests[max(len(j.manifests)+1-journaledManifests, 0):], manifest)
+	return true
+}
+
+func (j *signingJournal) storeManifest(manifest *api.SnapshotManifest) {
+	if j.addManifest(manifest) {
+		j.appendPending(&api.JournalRecord{Snapshots: []*api.SnapshotManifest{manifest}})
+		j.mustWrite = true
+	}
+}
+
+// getRestoredHistory returns the newest history that no core has taken yet, or nil.
+func (j *signingJournal) getRestoredHistory() *api.SigningHistory {
+	if len(j.restoredRecords) == 0 {
+		return nil
+	}
+	return j.restoredRecords[len(j.restoredRecords)-1].GetHistory()
+}
+
+// restoreSignatures gives a new core the journal's content. After a loss of data, the state may have to pass several
+// epochs before it reaches that of the last signature.
+func (n *Node) restoreSignatures() {
+	journal := &n.journal
+	n.core.Restore(n.now, journal.restoredBlocks, journal.restoredRecords)
+	if n.core.Managers().Epoch() >= journal.getRestoredHistory().GetEpoch() {
+		journal.restoredBlocks, journal.restoredRecords = nil, nil
+	}
+}
+
+// appendSummary queues a record that replaces all earlier ones, given the blocks that have committed.
+func (n *Node) appendSummary() {
+	blocks, summary := n.core.Summarize()
+	n.journal.appendPending(&api.JournalRecord{Blocks: blocks, Signing: []*api.SigningRecord{summary}, Snapshots: n.journal.manifests})
+	n.journal.mustWrite = true
+}
+
+// prepareRotation reports whether the next write starts a generation. That destroys the generation before the current
+// one, so the blocks in it must first be durable in the log.
+func (n *Node) prepareRotation() bool {
+	journal := &n.journal
+	growthLimit := max(n.config.Tuning.JournalBytes, min(journalAmplification*journal.summaryBytes, maxJournalGrowthBytes))
+	if journal.file.Size() < journal.summaryBytes+growthLimit || !n.isCoreCurrent() || n.core.IsRecovering() {
+		return false
+	}
+	if journal.rotationSync == 0 {
+		journal.rotationSync = n.log.requestSync()
+	}
+	return n.log.hasSynced(journal.rotationSync)
+}
+
+// writeJournal starts the next write, unless one is in progress.
+func (n *Node) writeJournal() {
+	journal := &n.journal
+	if journal.isWriting || !journal.mustWrite || n.failure != nil {
+		return
+	}
+	write := journal.file.Append
+	if n.prepareRotation() {
+		n.appendSummary()
+		write, journal.summaryBytes, journal.rotationSync = journal.file.Rotate, len(journal.pending), 0
+	}
+	core, signedCount := n.core, journal.pendingSignedCount
+	encoded := journal.takePending()
+	journal.isWriting = true
+	n.runInBackground(func() func() {
+		err := write(encoded)
+		return func() {
+			if n.stopOnError(err) {
+				return
+			}
+			journal.isWriting = false
+			journal.sequence++
+			if signedCount > 0 && n.core == core {
+				core.ConfirmSynced(signedCount)
+			}
+			n.writeJournal()
+		}
+	})
+}
