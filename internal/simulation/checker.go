@@ -1,11 +1,8 @@
 package simulation
 
 import (
-	"bytes"
-	"math/bits"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
@@ -15,24 +12,15 @@ import (
 // final as soon as the liar's vote could complete its certificate, since a client might then hold a receipt.
 type checker struct {
 	world      *world
-	statements map[statementKey]statements
+	statements map[statementKey]*statements
 	voters     map[certificate.Checkpoint]consensus.PeerSet
+	// voted holds the checkpoints with an honest vote that are not known to be final, by hash.
+	voted map[certificate.Hash]certificate.Checkpoint
 	// final holds one checkpoint for each height. For a handover it is that of any block that repeats it.
 	final   map[uint64]certificate.Checkpoint
 	highest certificate.Checkpoint
 	// endedEpoch is the newest epoch whose handover is final.
 	endedEpoch uint64
-}
-
-type statementKey struct {
-	epoch, view uint64
-	signer      int
-}
-
-// statements are what one manager has sent in one view. vote is nil until then, and has no checkpoint for a skip.
-type statements struct {
-	proposal []byte
-	vote     *api.Vote
 }
 
 // read is one client's read, sent to all managers when height was final.
@@ -48,7 +36,7 @@ type pendingRead struct {
 
 func newChecker(w *world) checker {
 	return checker{
-		world: w, statements: map[statementKey]statements{},
+		world: w, statements: map[statementKey]*statements{}, voted: map[certificate.Hash]certificate.Checkpoint{},
 		voters: map[certificate.Checkpoint]consensus.PeerSet{}, final: map[uint64]certificate.Checkpoint{},
 	}
 }
@@ -60,39 +48,6 @@ func (c *checker) countLiars(epoch uint64) int {
 	return 0
 }
 
-// checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk.
-func (c *checker) checkSent(sender *process, message *api.PeerMessage) {
-	if evidence := message.Evidence; evidence != nil && c.world.machines[c.world.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
-		c.world.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
-	}
-	key := statementKey{epoch: message.Epoch, signer: sender.status.Index}
-	var sent statements
-	if vote := message.Vote; vote != nil {
-		key.view = vote.View
-		if sent = c.statements[key]; sent.vote != nil && !bytes.Equal(sent.vote.Checkpoint, vote.Checkpoint) {
-			c.world.reportViolation("%s voted twice in view %d", sender.machine, key.view)
-		} else if sent.vote == nil && len(vote.Checkpoint) != 0 {
-			c.countBlockVote(key.signer, requireValue(certificate.DecodeCheckpoint(vote.Checkpoint)))
-		}
-		sent.vote = vote
-	} else if message.Block != nil {
-		header := message.Block.Header.Header
-		if key.view = requireValue(certificate.DecodeHeader(header)).View; certificate.GetLeader(key.view) != key.signer ||
-			c.world.sets[key.epoch-1][key.signer] != sender.machine.owner {
-			return
-		}
-		if sent = c.statements[key]; sent.proposal != nil && !bytes.Equal(sent.proposal, header) {
-			c.world.reportViolation("%s proposed twice in view %d", sender.machine, key.view)
-		}
-		sent.proposal = header
-	} else {
-		return
-	}
-	if c.statements[key] = sent; sent.proposal != nil && sent.vote != nil && len(sent.vote.Checkpoint) == 0 {
-		c.world.reportViolation("%s both proposed and skipped in view %d", sender.machine, key.view)
-	}
-}
-
 // findMachine returns the ID of a machine of manager index in epoch.
 func (w *world) findMachine(epoch uint64, index int) int {
 	return slices.IndexFunc(w.machines, func(m *machine) bool { return m.owner == w.sets[epoch-1][index] })
@@ -100,7 +55,8 @@ func (w *world) findMachine(epoch uint64, index int) int {
 
 func (c *checker) countBlockVote(signer int, checkpoint certificate.Checkpoint) {
 	c.voters[checkpoint] |= consensus.SelectPeer(signer)
-	if bits.OnesCount8(uint8(c.voters[checkpoint]))+c.countLiars(checkpoint.Epoch) >= certificate.Quorum {
+	c.voted[checkpoint.Hash()] = checkpoint
+	if c.voters[checkpoint].Count()+c.countLiars(checkpoint.Epoch) >= certificate.Quorum {
 		c.recordFinal(checkpoint)
 	}
 }
@@ -117,6 +73,10 @@ func (c *checker) recordFinal(checkpoint certificate.Checkpoint) {
 	}
 	if checkpoint.EndsEpoch() {
 		c.endedEpoch = max(c.endedEpoch, checkpoint.Epoch)
+	}
+	if parent, found := c.voted[checkpoint.ParentHash]; found {
+		delete(c.voted, checkpoint.ParentHash)
+		c.recordFinal(parent)
 	}
 }
 

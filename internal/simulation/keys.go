@@ -120,7 +120,7 @@ func (k *keyDirectory) EraseOldKeys(set *api.ManagerSet) error {
 	return err
 }
 
-func (*keyDirectory) MarkPath() string { return keyDirectoryPath + "/mark" }
+func (*keyDirectory) Directory() string { return keyDirectoryPath }
 
 // cheapScheme signs with a hash of the signer's index, which is sound because the liar signs only as itself.
 // Votes that end an epoch use Ed25519, because the production trust chain verifies them.

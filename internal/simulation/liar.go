@@ -121,6 +121,7 @@ func (l *liar) forgeProposal(signer *consensus.Signer, message *api.PeerMessage)
 		return message
 	}
 	w.counts["equivocation"]++
+	header.IsOpen = header.IsOpen != w.drawChance(0.2)
 	if older := drawElement(w, l.remembered...).Block; older != nil && w.drawChance(0.3) {
 		if sibling, err := certificate.DecodeHeader(older.Header.GetHeader()); err == nil {
 			header.Height, header.ParentView, header.ParentHash, block = sibling.Height, sibling.ParentView, sibling.ParentHash, older
@@ -136,6 +137,9 @@ func (l *liar) observeReceived(receiver *process, _ int, message *api.PeerMessag
 		return
 	}
 	l.rememberMessage(message)
+	if len(message.Complaints) > 0 && w.drawChance(l.second) {
+		l.sendToSome(receiver, &api.PeerMessage{Complaints: []*api.Vote{signer.SignComplaint(message.Complaints[0].View)}})
+	}
 	honest := message.Vote
 	if honest == nil {
 		return
@@ -143,6 +147,9 @@ func (l *liar) observeReceived(receiver *process, _ int, message *api.PeerMessag
 	own := signer.SignSkipVote(honest.View + uint64(w.random.IntN(2)))
 	if len(honest.Checkpoint) != 0 && w.drawChance(0.8) {
 		own = signer.SignBlockVote(requireValue(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)
+	} else if named := drawElement(w, honest, drawElement(w, l.remembered...).Vote); named.GetHeader() != nil && w.drawChance(0.5) {
+		own = signer.SignViewChange(named.View, named.Header)
+		own.Commit, own.Ancestors = named.Commit, named.Ancestors
 	}
 	if w.drawChance(l.second) {
 		l.sendToSome(receiver, &api.PeerMessage{Vote: own})

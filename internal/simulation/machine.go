@@ -25,6 +25,8 @@ type machine struct {
 	pausedUntil time.Duration
 	// isDegraded is set from a loss of data until the manager votes again. It then counts as failed.
 	isDegraded bool
+	// hasLostJournal is set from a loss of the signing journal until the manager votes again.
+	hasLostJournal bool
 	// restartDelay follows a disk failure.
 	restartDelay time.Duration
 	statistics   consensus.Statistics
@@ -58,7 +60,7 @@ func (m *machine) isHonest() bool { return m.world.liar == nil || m.world.liar.o
 
 func (m *machine) initialize() { requireNoError(node.Init(m.disk.memory, m.keys, dataDirectoryPath)) }
 
-func (m *machine) startProcess(discardData bool) {
+func (m *machine) startProcess(replaceState bool) {
 	if m.running != nil {
 		return
 	}
@@ -72,7 +74,7 @@ func (m *machine) startProcess(discardData bool) {
 	m.running = started
 	started.node, err = node.Open(node.Config{
 		FS: m.disk.mountFS(), DataDirectory: dataDirectoryPath, Keys: m.keys, Application: started, Environment: started,
-		Scheme: w.scheme, Random: w.entropy, Logger: logger, Statistics: &m.statistics, Tuning: w.tuning, DiscardData: discardData,
+		Scheme: w.scheme, Random: w.entropy, Logger: logger, Statistics: &m.statistics, Tuning: w.tuning, ReplaceState: replaceState,
 	}, w.getTime())
 	if err != nil {
 		m.handleFailure(err)
@@ -113,7 +115,7 @@ func (m *machine) handleFailure(err error) {
 	case errors.Is(err, consensus.ErrDiverged) && (isCorrupted || !m.isHonest()):
 		w.countEvent("divergence detected", m)
 		m.isDegraded = true
-		m.startProcess(true)
+		m.startProcess(w.drawChance(0.5))
 	default:
 		w.reportViolation("%s stopped: %v", m, err)
 	}
@@ -192,14 +194,14 @@ func (p *process) PublishStatus(status node.Status) {
 	if p.status = status; status.Trust != previous.Trust {
 		m.world.scheduleEvent(0, m.world.updateLinks)
 	}
-	if status.Phase == node.PhaseRejoining && !m.isDegraded && m.isHonest() {
-		m.world.reportViolation("%s rejoins although it has lost nothing", m)
+	if status.Phase == node.PhaseRejoining && !m.hasLostJournal && m.isHonest() {
+		m.world.reportViolation("%s rejoins although it has its signing journal", m)
 	}
 	if status.Phase == node.PhaseVoting && previous.Phase == node.PhaseRejoining {
 		m.world.countEvent("rejoin completed", m)
 	}
 	if status.Phase == node.PhaseVoting && !p.isCorrupted {
-		m.isDegraded = false
+		m.isDegraded, m.hasLostJournal = false, false
 	}
 	m.world.checker.answerReads(p)
 }

@@ -183,22 +183,39 @@ func (w *world) deliverMessage(sender, receiver *process, message *api.PeerMessa
 	}
 }
 
+func describeVote(vote *api.Vote) string {
+	kind := "vote"
+	switch {
+	case vote.IsComplaint:
+		return fmt.Sprintf("complaint of %d about view %d", vote.Signer, vote.View)
+	case vote.Header == nil:
+		return fmt.Sprintf("skip vote of %d in view %d", vote.Signer, vote.View)
+	case len(vote.Checkpoint) == 0:
+		kind = "view-change vote"
+	}
+	header, _ := certificate.DecodeHeader(vote.Header.Header)
+	return fmt.Sprintf("%s in view %d for %.6s at height %d", kind, vote.View, certificate.HashHeader(vote.Header.Header), header.Height)
+}
+
 func describeMessage(message *api.PeerMessage) string {
 	text := fmt.Sprintf("epoch %d", message.Epoch)
 	if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil {
-		text += fmt.Sprintf(", block %.6s of view %d at height %d on view %d",
-			certificate.HashHeader(message.Block.Header.Header), header.View, header.Height, header.ParentView)
+		text += fmt.Sprintf(", block %.6s of view %d at height %d on view %d (open: %t)",
+			certificate.HashHeader(message.Block.Header.Header), header.View, header.Height, header.ParentView, header.IsOpen)
 	}
-	if vote := message.Vote; vote != nil && len(vote.Checkpoint) == 0 {
-		text += fmt.Sprintf(", skip vote in view %d", vote.View)
-	} else if vote != nil {
-		text += fmt.Sprintf(", vote in view %d for %.6s", vote.View, certificate.HashHeader(vote.Header.GetHeader()))
+	for _, vote := range append([]*api.Vote{message.Vote}, message.Complaints...) {
+		if vote != nil {
+			text += ", " + describeVote(vote)
+		}
+	}
+	if count := len(message.FetchedBlocks); count > 0 {
+		text += fmt.Sprintf(", %d blocks from %.6s down", count, certificate.HashHeader(message.FetchedBlocks[0].GetHeader().GetHeader()))
 	}
 	if justification := message.Justification; justification != nil {
 		text += fmt.Sprintf(", justification of view %d with %d skips", justification.View, len(justification.Skips))
 	}
 	if checkpoint, err := certificate.DecodeCheckpoint(message.Commit.GetCheckpoint()); err == nil {
-		text += fmt.Sprintf(", commit of view %d", checkpoint.View)
+		text += fmt.Sprintf(", commit of view %d at height %d", checkpoint.View, checkpoint.Height)
 	}
 	if message.BlockRequest != nil {
 		text += fmt.Sprintf(", request for %.3x", message.BlockRequest)

@@ -144,9 +144,13 @@ func (s *scenario) setCut(isCut bool, index int, others ...int) {
 	s.updateLinks()
 }
 
-// findSentVote returns the vote that an honest manager has sent in a view of epoch 1, or nil.
+// findSentVote returns the first vote that an honest manager has sent in a view of epoch 1, or nil.
 func (s *scenario) findSentVote(index int, view uint64) *api.Vote {
-	return s.checker.statements[statementKey{1, view, index}].vote
+	sent := s.checker.getStatements(statementKey{1, view, index})
+	if len(sent.blockVotes) > 0 {
+		return sent.blockVotes[0].vote
+	}
+	return sent.closingVote.vote
 }
 
 // captureRivalBlocks starts the cluster, keeps Z's proposal of view 1 back, and returns it with a rival. From then on

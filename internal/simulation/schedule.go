@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/storage"
 )
 
 // schedule draws the faults of one run. Each run enables a random subset of the kinds, which reaches states that a
@@ -27,7 +28,7 @@ func (w *world) runRandomSchedule() {
 		w.addLiar(w.random.IntN(certificate.ManagerCount)).drawBehavior()
 	}
 	w.startAll()
-	s.repeatAction(drawElement(w, 20*time.Millisecond, 60*time.Millisecond, 300*time.Millisecond), w.submitCommand)
+	s.repeatAction(drawElement(w, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond, 300*time.Millisecond), w.submitCommand)
 	s.repeatAction(30*time.Millisecond, w.checker.startRead)
 	if w.liar != nil {
 		s.repeatAction(drawElement(w, 300*time.Millisecond, 3*time.Second), w.liar.drawBehavior)
@@ -72,6 +73,7 @@ func (s *schedule) drawEnvironment() {
 	w.tuning = node.Tuning{
 		MaxTimeout: drawElement(w, 400*time.Millisecond, node.DefaultTuning.MaxTimeout), PingInterval: drawElement(w, 100*time.Millisecond, 250*time.Millisecond),
 		SnapshotWeight: drawElement[uint64](w, 1<<10, 4<<10, 1<<20), ChunkBytes: 512, SegmentBytes: drawElement(w, 1, 16<<10),
+		JournalBytes: drawElement(w, 1, 16<<10),
 	}
 	for _, m := range w.machines {
 		m.stepCost = drawElement(w, 50*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond)
@@ -153,8 +155,8 @@ func (s *schedule) pauseMachine() {
 	victim.pausedUntil = s.elapsed + s.drawDowntime()
 }
 
-// loseData wipes, rolls back or damages a data directory, or corrupts an execution. Only one manager at a time may be
-// without its data, and beside a liar only in a few runs.
+// loseData wipes, rolls back or damages a data directory, destroys a signing journal, or corrupts an execution. Only one
+// manager at a time may be without its data, and beside a liar only in a few runs.
 func (s *schedule) loseData() {
 	victim := s.drawMachine()
 	if s.backups[victim.id] == nil || s.drawChance(0.2) {
@@ -169,7 +171,7 @@ func (s *schedule) loseData() {
 		}
 		s.exceedsFaultBound = true
 	}
-	kind := drawElement(s.world, "wipe", "rollback", "rollback", "damage", "corrupt execution")
+	kind := drawElement(s.world, "wipe", "rollback", "rollback", "damage", "corrupt execution", "lost journal")
 	if kind == "corrupt execution" {
 		// A wrong execution makes a second Byzantine manager, for which not even safety holds.
 		if application, canCorrupt := victim.getApplication().(corruptible); canCorrupt && s.liar == nil {
@@ -186,8 +188,23 @@ func (s *schedule) loseData() {
 		victim.disk.replaceDirectory(dataDirectoryPath, nil)
 	case "rollback":
 		victim.disk.replaceDirectory(dataDirectoryPath, s.backups[victim.id])
+	case "lost journal":
+		victim.loseJournal()
+		if s.drawChance(0.5) {
+			victim.disk.replaceDirectory(dataDirectoryPath, nil)
+		}
+		// The sequence of the new journal may be below that of a backup.
+		delete(s.backups, victim.id)
 	default:
 		victim.disk.damageFile(s.random)
+	}
+}
+
+func (m *machine) loseJournal() {
+	m.isDegraded, m.hasLostJournal = true, true
+	paths := storage.ListJournalFiles(node.GetJournalPath(m.disk.memory, keyDirectoryPath))
+	for _, path := range drawElement(m.world, paths[:], paths[:1], paths[1:]) {
+		requireNoError(storage.RemoveFile(m.disk.memory, path))
 	}
 }
 

@@ -95,6 +95,8 @@ func newWorld(seed uint64, options Options) *world {
 		tuning: node.DefaultTuning, scheme: &cheapScheme{}, counts: map[string]int{},
 		sets: [][certificate.ManagerCount]int{{0, 1, 2, 3}},
 	}
+	// Every sync of the simulated disk copies the whole file.
+	w.tuning.JournalBytes = 16 << 10
 	if options.NewWorkload == nil {
 		options.NewWorkload = newLedgerWorkload
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -32,19 +33,23 @@ type Workload interface {
 type corruptible interface{ CorruptExecution() }
 
 type ledgerWorkload struct {
-	random          *rand.Rand
-	commandCount    uint64
-	snapshotPadding int
+	random             *rand.Rand
+	commandCount       uint64
+	snapshotPadding    int
+	sequentialCommands uint64
 	// isRestored means that newcomers lack the genesis state.
 	isRestored bool
 }
 
 func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
-	return &ledgerWorkload{random: random, snapshotPadding: random.IntN(2000), isRestored: random.IntN(2) == 0}
+	return &ledgerWorkload{
+		random: random, snapshotPadding: random.IntN(2000), isRestored: random.IntN(2) == 0,
+		sequentialCommands: [...]uint64{0, 0, 0, 0, 2, 10, math.MaxUint64}[random.IntN(7)],
+	}
 }
 
 func (l *ledgerWorkload) StartApplication(isNewcomer bool) consensus.Application {
-	return &ledger.Ledger{SnapshotPadding: l.snapshotPadding, LacksGenesis: isNewcomer && l.isRestored}
+	return &ledger.Ledger{SnapshotPadding: l.snapshotPadding, SequentialCommands: l.sequentialCommands, LacksGenesis: isNewcomer && l.isRestored}
 }
 
 func (l *ledgerWorkload) CreateCommand(time.Time) Command {

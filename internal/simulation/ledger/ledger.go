@@ -44,6 +44,8 @@ type pendingCommand struct {
 type Ledger struct {
 	// SnapshotPadding is the number of filler bytes in a snapshot.
 	SnapshotPadding int
+	// SequentialCommands is the number of commands after which views may hold several blocks.
+	SequentialCommands uint64
 	// LacksGenesis makes GetGenesisState fail.
 	LacksGenesis bool
 	// OnCommit is called after each Commit and Install. It is optional.
@@ -106,22 +108,21 @@ func (l *Ledger) BuildPayload(parent consensus.State) []byte {
 
 // HasWork implements consensus.Application.
 func (l *Ledger) HasWork(parent consensus.State) bool {
-	_, found := l.GetOldestPending(parent)
+	_, _, found := l.ForwardWork(parent, 0, time.Time{})
 	return found
 }
 
-// GetOldestPending implements consensus.Application.
-func (l *Ledger) GetOldestPending(parent consensus.State) (time.Time, bool) {
+// ForwardWork implements consensus.Application. It forwards nothing, because every command is submitted to all ledgers.
+func (l *Ledger) ForwardWork(parent consensus.State, _ uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	command, found := l.pool[parent.(*State).Applied+1]
-	return command.arrival, found
+	return nil, command.arrival, found
 }
 
-// GetOldestOmitted implements consensus.Application.
-func (l *Ledger) GetOldestOmitted(after consensus.State, payloadBytes int) (time.Time, bool) {
-	arrival, found := l.GetOldestPending(after)
-	return arrival, found && payloadBytes < api.MaxPayloadBytes/2
+// AllowsPipelining implements consensus.Application.
+func (l *Ledger) AllowsPipelining(parent consensus.State) bool {
+	return parent.(*State).Applied >= l.SequentialCommands
 }
 
 // Execute implements consensus.Application. A command out of order has no effect, except on the hash.

@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+type statementKey struct {
+	epoch, view uint64
+	signer      int
+}
+
+// statements are what one honest manager has sent in one view.
+type statements struct {
+	proposals  []certificate.Header
+	blockVotes []sentVote
+	// closingVote has no vote until the manager has closed the view, and a zero header if it has skipped it.
+	closingVote sentVote
+}
+
+type sentVote struct {
+	vote   *api.Vote
+	header certificate.Header
+}
+
+func (c *checker) getStatements(key statementKey) *statements {
+	if c.statements[key] == nil {
+		c.statements[key] = &statements{}
+	}
+	return c.statements[key]
+}
+
+// checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk.
+func (c *checker) checkSent(sender *process, message *api.PeerMessage) {
+	if evidence := message.Evidence; evidence != nil && c.world.machines[c.world.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
+		c.world.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
+	}
+	isSender := func(index int) bool { return c.world.sets[message.Epoch-1][index] == sender.machine.owner }
+	for _, vote := range append([]*api.Vote{message.Vote}, message.Complaints...) {
+		if vote != nil && !vote.IsComplaint && isSender(int(vote.Signer)) {
+			c.checkVote(sender.machine, statementKey{message.Epoch, vote.View, int(vote.Signer)}, vote)
+		}
+	}
+	if message.Block == nil {
+		return
+	}
+	if header := requireValue(certificate.DecodeHeader(message.Block.Header.Header)); isSender(certificate.GetLeader(header.View)) {
+		c.checkProposal(sender.machine, header)
+	}
+}
+
+func (c *checker) checkVote(sender *machine, key statementKey, vote *api.Vote) {
+	sent, added := c.getStatements(key), sentVote{vote: vote}
+	isRepeated := func(known sentVote) bool { return bytes.Equal(known.vote.GetSignature(), vote.Signature) }
+	if isRepeated(sent.closingVote) || slices.ContainsFunc(sent.blockVotes, isRepeated) {
+		return
+	}
+	if vote.Header != nil {
+		added.header = requireValue(certificate.DecodeHeader(vote.Header.Header))
+	}
+	if len(vote.Checkpoint) != 0 {
+		if slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool { return known.header.Height == added.header.Height }) {
+			c.world.reportViolation("%s voted twice at height %d of view %d", sender, added.header.Height, key.view)
+		}
+		sent.blockVotes = append(sent.blockVotes, added)
+		c.countBlockVote(key.signer, requireValue(certificate.DecodeCheckpoint(vote.Checkpoint)))
+	}
+	if len(vote.Checkpoint) == 0 || !added.header.IsOpen {
+		if sent.closingVote.vote != nil {
+			c.world.reportViolation("%s closed view %d twice", sender, key.view)
+		}
+		sent.closingVote = added
+	}
+	if closing := sent.closingVote; closing.vote != nil && slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool {
+		return known.header.Height >= closing.header.Height && known.header != closing.header
+	}) {
+		c.world.reportViolation("%s voted in view %d for a block beyond its closing vote", sender, key.view)
+	}
+	c.checkLeaderSkip(sender, key.view, sent)
+}
+
+func (c *checker) checkProposal(sender *machine, header certificate.Header) {
+	sent := c.getStatements(statementKey{header.Epoch, header.View, certificate.GetLeader(header.View)})
+	if slices.Contains(sent.proposals, header) {
+		return
+	}
+	if slices.ContainsFunc(sent.proposals, func(known certificate.Header) bool { return known.ConflictsWith(&header) }) {
+		c.world.reportViolation("%s proposed two chains in view %d", sender, header.View)
+	}
+	sent.proposals = append(sent.proposals, header)
+	c.checkLeaderSkip(sender, header.View, sent)
+}
+
+// checkLeaderSkip checks that a leader has not skipped a view whose last header stands for its closing vote.
+func (c *checker) checkLeaderSkip(sender *machine, view uint64, sent *statements) {
+	if vote := sent.closingVote.vote; vote != nil && vote.Header == nil &&
+		slices.ContainsFunc(sent.proposals, func(header certificate.Header) bool { return header.IsSole() }) {
+		c.world.reportViolation("%s both proposed and skipped in view %d", sender, view)
+	}
+}
