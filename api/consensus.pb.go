@@ -1510,129 +1510,6 @@ func (x *SigningRecord) GetCommit() *CommitCertificate {
 	return nil
 }
 
-// CommitRecord marks logged blocks as final.
-type CommitRecord struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Certificate *CommitCertificate     `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// The hashes of the blocks, oldest first. The last is that of the certificate.
-	BlockHashes   [][]byte `protobuf:"bytes,2,rep,name=block_hashes,json=blockHashes,proto3" json:"block_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitRecord) Reset() {
-	*x = CommitRecord{}
-	mi := &file_consensus_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitRecord) ProtoMessage() {}
-
-func (x *CommitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitRecord.ProtoReflect.Descriptor instead.
-func (*CommitRecord) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *CommitRecord) GetCertificate() *CommitCertificate {
-	if x != nil {
-		return x.Certificate
-	}
-	return nil
-}
-
-func (x *CommitRecord) GetBlockHashes() [][]byte {
-	if x != nil {
-		return x.BlockHashes
-	}
-	return nil
-}
-
-// LogRecord is one record of a manager's log. One field is set, except that a proposal has block and signing.
-type LogRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	Commit        *CommitRecord          `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	Signing       *SigningRecord         `protobuf:"bytes,3,opt,name=signing,proto3" json:"signing,omitempty"`
-	Evidence      *Evidence              `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogRecord) Reset() {
-	*x = LogRecord{}
-	mi := &file_consensus_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogRecord) ProtoMessage() {}
-
-func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
-func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *LogRecord) GetBlock() *Block {
-	if x != nil {
-		return x.Block
-	}
-	return nil
-}
-
-func (x *LogRecord) GetCommit() *CommitRecord {
-	if x != nil {
-		return x.Commit
-	}
-	return nil
-}
-
-func (x *LogRecord) GetSigning() *SigningRecord {
-	if x != nil {
-		return x.Signing
-	}
-	return nil
-}
-
-func (x *LogRecord) GetEvidence() *Evidence {
-	if x != nil {
-		return x.Evidence
-	}
-	return nil
-}
-
 // OmittedCommand stands for an encoded Command in a payload.
 type OmittedCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1645,7 +1522,7 @@ type OmittedCommand struct {
 
 func (x *OmittedCommand) Reset() {
 	*x = OmittedCommand{}
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1534,7 @@ func (x *OmittedCommand) String() string {
 func (*OmittedCommand) ProtoMessage() {}
 
 func (x *OmittedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_consensus_proto_msgTypes[20]
+	mi := &file_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1547,7 @@ func (x *OmittedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmittedCommand.ProtoReflect.Descriptor instead.
 func (*OmittedCommand) Descriptor() ([]byte, []int) {
-	return file_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OmittedCommand) GetOffset() uint32 {
@@ -1821,15 +1698,7 @@ const file_consensus_proto_rawDesc = "" +
 	"\vbase_height\x18\t \x01(\x04R\n" +
 	"baseHeight\x125\n" +
 	"\x06commit\x18\n" +
-	" \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\"r\n" +
-	"\fCommitRecord\x12?\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12!\n" +
-	"\fblock_hashes\x18\x02 \x03(\fR\vblockHashes\"\xcd\x01\n" +
-	"\tLogRecord\x12'\n" +
-	"\x05block\x18\x01 \x01(\v2\x11.quorate.v1.BlockR\x05block\x120\n" +
-	"\x06commit\x18\x02 \x01(\v2\x18.quorate.v1.CommitRecordR\x06commit\x123\n" +
-	"\asigning\x18\x03 \x01(\v2\x19.quorate.v1.SigningRecordR\asigning\x120\n" +
-	"\bevidence\x18\x04 \x01(\v2\x14.quorate.v1.EvidenceR\bevidence\"8\n" +
+	" \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\"8\n" +
 	"\x0eOmittedCommand\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02idB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
@@ -1846,7 +1715,7 @@ func file_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_proto_rawDescData
 }
 
-var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_consensus_proto_goTypes = []any{
 	(*SignedHeader)(nil),      // 0: quorate.v1.SignedHeader
 	(*Vote)(nil),              // 1: quorate.v1.Vote
@@ -1866,19 +1735,17 @@ var file_consensus_proto_goTypes = []any{
 	(*PeerMessage)(nil),       // 15: quorate.v1.PeerMessage
 	(*SigningHistory)(nil),    // 16: quorate.v1.SigningHistory
 	(*SigningRecord)(nil),     // 17: quorate.v1.SigningRecord
-	(*CommitRecord)(nil),      // 18: quorate.v1.CommitRecord
-	(*LogRecord)(nil),         // 19: quorate.v1.LogRecord
-	(*OmittedCommand)(nil),    // 20: quorate.v1.OmittedCommand
-	(*CommitCertificate)(nil), // 21: quorate.v1.CommitCertificate
-	(*CheckpointProof)(nil),   // 22: quorate.v1.CheckpointProof
+	(*OmittedCommand)(nil),    // 18: quorate.v1.OmittedCommand
+	(*CommitCertificate)(nil), // 19: quorate.v1.CommitCertificate
+	(*CheckpointProof)(nil),   // 20: quorate.v1.CheckpointProof
 }
 var file_consensus_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Vote.header:type_name -> quorate.v1.SignedHeader
-	21, // 1: quorate.v1.Vote.commit:type_name -> quorate.v1.CommitCertificate
+	19, // 1: quorate.v1.Vote.commit:type_name -> quorate.v1.CommitCertificate
 	0,  // 2: quorate.v1.Lock.header:type_name -> quorate.v1.SignedHeader
 	1,  // 3: quorate.v1.Lock.votes:type_name -> quorate.v1.Vote
 	1,  // 4: quorate.v1.SkipCertificate.votes:type_name -> quorate.v1.Vote
-	21, // 5: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
+	19, // 5: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
 	2,  // 6: quorate.v1.Justification.lock:type_name -> quorate.v1.Lock
 	3,  // 7: quorate.v1.Justification.skips:type_name -> quorate.v1.SkipCertificate
 	1,  // 8: quorate.v1.Justification.closing_votes:type_name -> quorate.v1.Vote
@@ -1887,20 +1754,20 @@ var file_consensus_proto_depIdxs = []int32{
 	4,  // 11: quorate.v1.Block.justification:type_name -> quorate.v1.Justification
 	6,  // 12: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
 	6,  // 13: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
-	21, // 14: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
-	21, // 15: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
+	19, // 14: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
+	19, // 15: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
 	0,  // 16: quorate.v1.StartupReply.proposal:type_name -> quorate.v1.SignedHeader
 	1,  // 17: quorate.v1.StartupReply.votes:type_name -> quorate.v1.Vote
 	10, // 18: quorate.v1.SnapshotOffer.manifest:type_name -> quorate.v1.SnapshotManifest
-	22, // 19: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
-	21, // 20: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
+	20, // 19: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
+	19, // 20: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
 	5,  // 21: quorate.v1.SyncEntry.block:type_name -> quorate.v1.Block
 	13, // 22: quorate.v1.SyncResponse.entries:type_name -> quorate.v1.SyncEntry
 	11, // 23: quorate.v1.SyncResponse.offers:type_name -> quorate.v1.SnapshotOffer
 	5,  // 24: quorate.v1.PeerMessage.block:type_name -> quorate.v1.Block
 	1,  // 25: quorate.v1.PeerMessage.vote:type_name -> quorate.v1.Vote
 	4,  // 26: quorate.v1.PeerMessage.justification:type_name -> quorate.v1.Justification
-	21, // 27: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
+	19, // 27: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
 	7,  // 28: quorate.v1.PeerMessage.evidence:type_name -> quorate.v1.Evidence
 	8,  // 29: quorate.v1.PeerMessage.ping:type_name -> quorate.v1.Ping
 	9,  // 30: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
@@ -1908,22 +1775,17 @@ var file_consensus_proto_depIdxs = []int32{
 	14, // 32: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
 	1,  // 33: quorate.v1.PeerMessage.complaints:type_name -> quorate.v1.Vote
 	5,  // 34: quorate.v1.PeerMessage.fetched_blocks:type_name -> quorate.v1.Block
-	20, // 35: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
+	18, // 35: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
 	16, // 36: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
 	0,  // 37: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
 	1,  // 38: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
 	4,  // 39: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
-	21, // 40: quorate.v1.SigningRecord.commit:type_name -> quorate.v1.CommitCertificate
-	21, // 41: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
-	5,  // 42: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
-	18, // 43: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
-	17, // 44: quorate.v1.LogRecord.signing:type_name -> quorate.v1.SigningRecord
-	7,  // 45: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	19, // 40: quorate.v1.SigningRecord.commit:type_name -> quorate.v1.CommitCertificate
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_consensus_proto_init() }
@@ -1938,7 +1800,7 @@ func file_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_proto_rawDesc), len(file_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

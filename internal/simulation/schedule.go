@@ -73,7 +73,7 @@ func (s *schedule) drawEnvironment() {
 	w.tuning = node.Tuning{
 		MaxTimeout: drawElement(w, 400*time.Millisecond, node.DefaultTuning.MaxTimeout), PingInterval: drawElement(w, 100*time.Millisecond, 250*time.Millisecond),
 		SnapshotWeight: drawElement[uint64](w, 1<<10, 4<<10, 1<<20), ChunkBytes: 512, SegmentBytes: drawElement(w, 1, 16<<10),
-		JournalBytes: drawElement(w, 1, 16<<10),
+		JournalBytes: drawElement(w, 1, 16<<10), MaxTerm: drawElement(w, 0, 100*time.Millisecond, 400*time.Millisecond, node.DefaultTuning.MaxTerm),
 	}
 	for _, m := range w.machines {
 		m.stepCost = drawElement(w, 50*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond)

@@ -20,6 +20,7 @@ const NoPeer = -1
 type Policy struct {
 	self       int
 	maxTimeout time.Duration
+	maxTerm    time.Duration
 	peers      [certificate.ManagerCount]peerRecord
 	// localCost is the longest recent execution or sync of this manager, which its peers have to do too.
 	localCost   windowedExtreme
@@ -40,7 +41,7 @@ type peerRecord struct {
 
 // New returns the policy of manager self, which is NoPeer outside the manager set.
 func New(self int, maxTimeout time.Duration) *Policy {
-	return &Policy{self: self, maxTimeout: maxTimeout, term: termRecord{leader: NoPeer}}
+	return &Policy{self: self, maxTimeout: maxTimeout, maxTerm: fullTerm, term: termRecord{leader: NoPeer}}
 }
 
 // refresh recomputes the derived fields if they are old.

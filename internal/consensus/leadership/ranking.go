@@ -60,10 +60,13 @@ func (p *Policy) getBestPrediction() time.Duration {
 // GetOwnTerm returns how long this manager should lead.
 func (p *Policy) GetOwnTerm(now time.Time) time.Duration {
 	if p.refresh(now); p.peers[p.self].isPreferred {
-		return fullTerm
+		return p.maxTerm
 	}
-	return trialTerm
+	return min(trialTerm, p.maxTerm)
 }
+
+// LimitTerm shortens the terms of this manager, so that a short simulation has planned rotations.
+func (p *Policy) LimitTerm(limit time.Duration) { p.maxTerm = min(limit, fullTerm) }
 
 // IsPassedOver reports whether this manager, as the leader, wants another successor than peer.
 func (p *Policy) IsPassedOver(now time.Time, peer int) bool {

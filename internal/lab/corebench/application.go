@@ -95,7 +95,7 @@ func (a *application) BuildPayload(parent replica.State) []byte {
 	return slices.Concat(parts...)
 }
 
-func (a *application) GetOldestPending(parent replica.State) (arrival time.Time, found bool) {
+func (a *application) ForwardWork(parent replica.State, _ uint64, _ time.Time) (_ []byte, arrival time.Time, found bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for origin := range a.pool {
@@ -103,17 +103,15 @@ func (a *application) GetOldestPending(parent replica.State) (arrival time.Time,
 			arrival, found = pending[0].arrival, true
 		}
 	}
-	return arrival, found
+	return nil, arrival, found
 }
 
 func (a *application) HasWork(parent replica.State) bool {
-	_, found := a.GetOldestPending(parent)
+	_, _, found := a.ForwardWork(parent, 0, time.Time{})
 	return found
 }
 
-func (a *application) GetOldestOmitted(after replica.State, _ int) (time.Time, bool) {
-	return a.GetOldestPending(after)
-}
+func (*application) AllowsPipelining(replica.State) bool { return true }
 
 func (*application) Execute(parent replica.State, _ *certificate.Managers, _ uint64, block []byte) (replica.Execution, error) {
 	next := parent.(state)

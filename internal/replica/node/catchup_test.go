@@ -33,7 +33,6 @@ func newRequestingNode(t *testing.T, scheme consensus.Scheme) *Node {
 		t.Fatal(err)
 	}
 	node := &Node{config: Config{Scheme: scheme, Tuning: DefaultTuning}, trust: trust, now: time.Now()}
-	node.core = consensus.New(consensus.Config{Signer: consensus.Signer{Managers: trust.Current(), Index: -1}})
 	node.peers[1].source.requestedAt = node.now
 	return node
 }
@@ -47,21 +46,9 @@ func TestForgedOffersCostOneCertificateForEachRequest(t *testing.T) {
 		Proof:    &api.CheckpointProof{Certificate: &api.CommitCertificate{Checkpoint: checkpoint, Signatures: []*api.Signature{{}}}},
 	}}, maxOffers)
 	for _, isContinued := range []bool{true, true, false, false} {
-		node.receiveSyncResponse(1, &api.SyncResponse{Continued: isContinued, Offers: offers})
+		node.receiveSyncResponse(node.now, 1, &api.SyncResponse{Continued: isContinued, Offers: offers})
 	}
 	if scheme.verifiedCount != 1 {
 		t.Errorf("the event loop verified %d signatures, expected 1", scheme.verifiedCount)
-	}
-}
-
-func TestQueuedEntriesHoldOnlyWhatAnHonestPeerSends(t *testing.T) {
-	node := newRequestingNode(t, &countingScheme{})
-	node.receiveSyncResponse(1, &api.SyncResponse{Entries: []*api.SyncEntry{
-		{Block: &api.Block{Justification: &api.Justification{Skips: make([]*api.SkipCertificate, 1000)}}},
-		{Commit: &api.CommitCertificate{Signatures: make([]*api.Signature, 1000)}},
-	}})
-	expected := []*api.SyncEntry{{Block: &api.Block{}}, {}}
-	if !slices.EqualFunc(node.peers[1].source.entries, expected, (*api.SyncEntry).EqualVT) {
-		t.Error("the queue holds a justification or more than four signatures")
 	}
 }

@@ -32,6 +32,7 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 	index, key := n.config.Keys.FindSigningKey(managers.Set())
 	n.trust, n.signer = trust, consensus.Signer{Scheme: n.config.Scheme, Managers: managers, Index: index, Key: key}
 	n.policy = leadership.New(index, n.config.Tuning.MaxTimeout)
+	n.policy.LimitTerm(n.config.Tuning.MaxTerm)
 	n.isRetired = false
 	for epoch := managers.Epoch() - 1; index < 0 && epoch > 0 && !n.isRetired; epoch-- {
 		if earlier, err := trust.GetManagers(epoch); err == nil {

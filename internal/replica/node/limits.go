@@ -3,16 +3,16 @@ package node
 import (
 	"time"
 
-	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/storage"
 )
 
 // Tuning holds the values that simulations and tests reduce. All managers of a cluster need the same SnapshotWeight
 // and ChunkBytes, or they cannot vouch for each other's snapshots.
 type Tuning struct {
-	// MaxTimeout caps the view timeout.
-	MaxTimeout   time.Duration
-	PingInterval time.Duration
+	// MaxTimeout caps the view timeout, and MaxTerm the time for which a manager leads.
+	MaxTimeout, MaxTerm time.Duration
+	PingInterval        time.Duration
 	// SnapshotWeight is the smallest chain weight between snapshots. It bounds the replay at a restart.
 	SnapshotWeight uint64
 	ChunkBytes     uint64
@@ -24,7 +24,8 @@ type Tuning struct {
 
 // DefaultTuning is the tuning of production.
 var DefaultTuning = Tuning{
-	MaxTimeout:     consensus.DefaultMaxTimeout,
+	MaxTimeout:     leadership.DefaultMaxTimeout,
+	MaxTerm:        leadership.MaxTerm,
 	PingInterval:   100 * time.Millisecond,
 	SnapshotWeight: 1 << 20,
 	ChunkBytes:     1 << 20,
