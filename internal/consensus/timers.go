@@ -24,7 +24,7 @@ type viewTimers struct {
 	polledAt, workSentAt time.Time
 	polledHash           certificate.Hash
 	hasWork              bool
-	// hasOmittedWork means that the leader has let forwarded work time out.
+	// hasOmittedWork means that forwarded work has timed out while other blocks kept arriving.
 	hasOmittedWork bool
 }
 
@@ -102,7 +102,7 @@ func (c *Core) runTimers() bool {
 	}
 	switch {
 	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.GetTimeout())):
-		c.timers.hasOmittedWork = true
+		c.timers.hasOmittedWork = c.now.Sub(c.timers.votedAt) < c.GetTimeout()/4
 	case c.hasUncommittedVote(current) && c.isDue(getLatest(c.timers.uncommittedSince, c.timers.enteredAt, c.resumedAt).Add(c.getCommitTimeout())):
 	case c.hasOverstayed():
 	default:

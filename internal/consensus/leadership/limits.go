@@ -57,6 +57,8 @@ const (
 	minExclusion     = 30 * time.Second
 	exclusionBackoff = 3
 	maxExclusion     = 5 * time.Minute
+	// exclusionCreditFactor is how much of the last exclusion each unit of time as the leader cancels.
+	exclusionCreditFactor = 10
 	// maxExcludedPeers leaves two managers to take turns.
 	maxExcludedPeers = 2
 )

@@ -88,7 +88,11 @@ func (p *Policy) RecordDeposition(now time.Time, leader int, hasOmittedWork bool
 	if now.Sub(record.excludedUntil) > maxExclusion {
 		record.exclusion = 0
 	}
-	record.exclusion = min(max(minExclusion, exclusionBackoff*record.exclusion), maxExclusion)
+	var credit time.Duration
+	if p.term.leader == leader && record.deposedAt.Before(p.term.startedAt) {
+		credit = exclusionCreditFactor * now.Sub(p.term.startedAt)
+	}
+	record.exclusion = min(max(minExclusion, exclusionBackoff*(record.exclusion-credit)), maxExclusion)
 	record.deposedAt, record.excludedUntil, p.refreshedAt = now, now.Add(record.exclusion), time.Time{}
 	for index := range p.peers {
 		if index != leader || !hasOmittedWork || !p.IsAvailable(now, leader) {
