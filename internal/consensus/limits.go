@@ -65,6 +65,10 @@ const (
 	// A Step that is stallThreshold late restarts the timers, at most once in stallInterval: the delay was local.
 	stallThreshold = 15 * time.Millisecond
 	stallInterval  = 500 * time.Millisecond
+	// A leader shortens its term to rejoinTerm for a waiting rejoin nonce, at most once in rejoinTermInterval, because a
+	// faulty manager can send nonces too.
+	rejoinTerm         = time.Second
+	rejoinTermInterval = 2 * time.Minute
 	// minServedDuration is how long a view must have lasted for its end to count against its leader.
 	minServedDuration = 25 * time.Millisecond
 )

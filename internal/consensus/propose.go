@@ -29,6 +29,9 @@ func (c *Core) proposeBlock() bool {
 	if !header.IsOpen {
 		header.RejoinNonce = c.selectRejoinNonce()
 	}
+	if !header.RejoinNonce.IsZero() {
+		c.nonceProposedAt = c.now
+	}
 	message := c.signer.SignProposal(header, payload, nil)
 	current.own.lastProposal, _ = decodeHeader(message.Header)
 	c.timers.nextProposalAt = c.now.Add(c.getBlockInterval(parent))
@@ -96,7 +99,14 @@ func (c *Core) getFirstBlockTime() (at time.Time, isOwed bool) {
 // isTermOver reports whether this manager has led the current view for long enough. A term starts with the view's first
 // commit, so views do not rotate, and the uncommitted chain does not grow, while nothing commits.
 func (c *Core) isTermOver() bool {
-	return !c.timers.termStartedAt.IsZero() && c.isDue(c.timers.termStartedAt.Add(c.policy.GetOwnTerm(c.now)))
+	if c.timers.termStartedAt.IsZero() {
+		return false
+	}
+	term := c.policy.GetOwnTerm(c.now)
+	if !c.selectRejoinNonce().IsZero() && c.now.Sub(c.nonceProposedAt) > rejoinTermInterval {
+		term = min(term, rejoinTerm)
+	}
+	return c.isDue(c.timers.termStartedAt.Add(term))
 }
 
 // selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot crowd out

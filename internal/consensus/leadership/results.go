@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -67,18 +68,26 @@ func (r *resultRecord) addSample(now time.Time, sample time.Duration) {
 		r.samples = nil
 	}
 	r.samples, r.sampledAt = append(r.samples[max(0, len(r.samples)+1-sampleCount):], sample), now
-	r.tail = slices.Sorted(slices.Values(r.samples))[len(r.samples)*tailPercentile/100]
+	// A few high samples are one stall, however short the term.
+	ignoredCount := min(sampleCount*(100-tailPercentile)/100, len(r.samples)-1)
+	r.tail = slices.Sorted(slices.Values(r.samples))[len(r.samples)-1-ignoredCount]
 }
 
-// getTailOfOthers returns the highest recent tail under other leaders than omitted. When load or loss slows all of
-// them, replacing one gains nothing.
-func (p *Policy) getTailOfOthers(now time.Time, omitted int) (highest time.Duration) {
+// getTailOfOthers returns the lowest recent tail under other leaders than omitted, or 0. When load or loss slows all
+// of them, replacing one gains nothing. This manager's own terms lack the way to the leader, and count only if there
+// are no others.
+func (p *Policy) getTailOfOthers(now time.Time, omitted int) time.Duration {
+	var lowest, own time.Duration
 	for index := range p.peers {
-		if record := &p.peers[index]; index != omitted && now.Sub(record.sampledAt) <= tailLifetime {
-			highest = max(highest, min(record.tail, p.maxTimeout))
+		switch record := &p.peers[index]; {
+		case index == omitted || now.Sub(record.sampledAt) > tailLifetime:
+		case index == p.self:
+			own = record.tail
+		case lowest == 0 || record.tail < lowest:
+			lowest = record.tail
 		}
 	}
-	return highest
+	return min(cmp.Or(lowest, own), p.maxTimeout)
 }
 
 // RecordDeposition excludes leader, whose view complaints have ended. It returns an accusation if leader has let work
