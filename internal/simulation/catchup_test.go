@@ -98,7 +98,7 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 			s.startAll()
 			s.commitCommands(2, 0, 1, 2, 3)
 			s.cutPower(managerA)
-			s.commitCommands(60, managerB, managerC)
+			s.commitCommands(longOutageCommands, managerB, managerC)
 			s.startAll()
 			if s.waitUntilApplied(500*time.Millisecond, managerA); s.counts["snapshot transferred"] != 1 {
 				t.Fatalf("expected one snapshot transfer: %v", s.counts)
@@ -132,7 +132,7 @@ func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
 	s.tuning.SnapshotWeight, s.tuning.ChunkBytes, s.tuning.SegmentBytes = 2<<10, 1<<10, 1
 	s.network.bytesPerSecond = 2 << 10
 	s.startAll()
-	s.commitCommands(120, 0, 1, 2, 3)
+	s.commitCommands(longOutageCommands+100, 0, 1, 2, 3)
 	s.replaceDataOfA(nil)
 	s.startAll()
 	startedAt := s.elapsed
@@ -247,7 +247,7 @@ func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
 		s.startAll()
 		s.commitCommands(3, managerA)
 		s.cutPower(managerA)
-		s.commitCommands(25, managerB)
+		s.commitCommands(longOutageCommands, managerB)
 		liar := s.addLiar(managerZ)
 		liar.script = func(sender *process, peer int, message *api.PeerMessage) {
 			for range 3 {
@@ -269,7 +269,7 @@ func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
 	s.startAll()
 	s.commitCommands(2, 0, 1, 2, 3)
 	s.cutPower(managerA)
-	s.commitCommands(60, managerB)
+	s.commitCommands(longOutageCommands, managerB)
 	flood := &api.SyncResponse{Continued: true, Entries: slices.Repeat([]*api.SyncEntry{{Commit: &api.CommitCertificate{}}}, 500)}
 	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
 		if message.SyncResponse != nil {

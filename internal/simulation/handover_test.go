@@ -59,6 +59,10 @@ func TestHandoverCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 	for _, replaced := range []int{managerA, managerZ, managerB, managerC} {
 		s := newScenario(t, 0)
 		s.prepareNewcomer()
+		// The restart makes B the leader.
+		s.cutPower(managerZ)
+		s.startAll()
+		s.commitCommands(1, 0, 1, 2, 3)
 		s.scriptLiar(func(peer int, message *api.PeerMessage) *api.PeerMessage {
 			if _, isEnding := findEndingVote(message); isEnding && peer == managerA {
 				return message

@@ -23,10 +23,9 @@ type machine struct {
 	// stepCost is the longest time between two steps of the node.
 	stepCost    time.Duration
 	pausedUntil time.Duration
-	// isDegraded is set from a loss of data until the manager votes again. It then counts as failed.
-	isDegraded bool
-	// hasLostJournal is set from a loss of the signing journal until the manager votes again.
-	hasLostJournal bool
+	// isDegraded is set from any loss until the manager is ready again. isFailed is too if the loss is that of the signing
+	// journal, which sets hasLostJournal, or of a correct execution.
+	isDegraded, isFailed, hasLostJournal bool
 	// restartDelay follows a disk failure.
 	restartDelay time.Duration
 	statistics   consensus.Statistics
@@ -200,8 +199,8 @@ func (p *process) PublishStatus(status node.Status) {
 	if status.Phase == node.PhaseVoting && previous.Phase == node.PhaseRejoining {
 		m.world.countEvent("rejoin completed", m)
 	}
-	if status.Phase == node.PhaseVoting && !p.isCorrupted {
-		m.isDegraded, m.hasLostJournal = false, false
+	if status.Reason == "" && !p.isCorrupted {
+		m.isDegraded, m.isFailed, m.hasLostJournal = false, false, false
 	}
 	m.world.checker.answerReads(p)
 }

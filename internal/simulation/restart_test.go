@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 )
 
@@ -29,21 +30,6 @@ func TestPowerLossAtEveryWriteNeverCausesConflictingSignatures(t *testing.T) {
 		if !hasFailed && write < 100 {
 			t.Fatalf("the run has only %d writes", write)
 		}
-	}
-}
-
-func TestDamagedLogLeadsToARejoin(t *testing.T) {
-	s := newScenario(t, 0)
-	s.startAll()
-	s.commitCommands(5, 0, 1, 2, 3)
-	image := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
-	image[node.GetLogDirectory(s.machines[managerA].disk.memory, dataDirectoryPath)+"/0000000000000001.log"][500] ^= 1
-	s.replaceDataOfA(image)
-	s.startAll()
-	s.waitForPhase(managerA, node.PhaseRejoining)
-	s.requireLiveness()
-	if len(s.machines[managerA].disk.copyDirectory(dataDirectoryPath+"/replica.discarded")) == 0 {
-		t.Fatal("the damaged log was not kept")
 	}
 }
 
@@ -86,12 +72,13 @@ func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
 	s.waitUntil("A has served the rival", time.Second, func() bool { return isServed })
 }
 
-func TestWipedManagerRejoinsAndThenReplacesAnother(t *testing.T) {
+func TestManagerWithOnlyItsKeysRejoinsAndThenReplacesAnother(t *testing.T) {
 	s := newScenario(t, 3000)
 	s.useFrequentSnapshots()
 	s.startAll()
-	s.commitCommands(30, 0, 1, 2, 3)
+	s.commitCommands(longOutageCommands, 0, 1, 2, 3)
 	s.replaceDataOfA(nil)
+	s.loseJournalOfA()
 	s.startAll()
 	s.waitForPhase(managerA, node.PhaseVoting)
 	s.cutPower(managerB)
@@ -121,7 +108,7 @@ func TestLiarCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 			return &api.StartupReply{Votes: []*api.Vote{{View: 99, Signature: signature}, {View: 99, Checkpoint: message, Signature: signature}}}
 		},
 		"an old vote under a new view": func(s *scenario) *api.StartupReply {
-			vote := s.findSentVote(managerA, 2).CloneVT()
+			vote := s.findSentVote(managerA, 1).CloneVT()
 			vote.View = 99
 			return &api.StartupReply{Votes: []*api.Vote{vote}}
 		},
@@ -174,9 +161,10 @@ func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 func TestCommitsContinueIfTheLiarFallsSilentWhenARejoinEnds(t *testing.T) {
 	for commandCount := 1; commandCount <= certificate.ManagerCount; commandCount++ {
 		s := newScenario(t, 0)
+		s.tuning.MaxTerm = 0
 		s.startAll()
 		s.commitCommands(commandCount, 0, 1, 2, 3)
-		s.replaceDataOfA(nil)
+		s.loseJournalOfA()
 		s.startAll()
 		s.waitForPhase(managerA, node.PhaseVoting)
 		s.silenceLiar()
@@ -187,24 +175,29 @@ func TestCommitsContinueIfTheLiarFallsSilentWhenARejoinEnds(t *testing.T) {
 // Z equivocates in view 1, and X is final with the votes of Z, A and B. A loses its vote. Only Z and C, which saw
 // nothing of X, answer it, and Z offers it the rival again.
 func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
-	for name, loseVote := range map[string]func(s *scenario, old directoryImage){
-		"old data directory":   func(s *scenario, old directoryImage) { s.replaceDataOfA(old) },
-		"empty data directory": func(s *scenario, _ directoryImage) { s.replaceDataOfA(nil) },
-		"last log record missing": func(s *scenario, _ directoryImage) {
-			image := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
-			for path, content := range image {
+	for name, test := range map[string]struct {
+		loseVote      func(s *scenario, oldData directoryImage)
+		expectedPhase node.Phase
+	}{
+		"old data directory":   {func(s *scenario, oldData directoryImage) { s.replaceDataOfA(oldData) }, node.PhaseVoting},
+		"empty data directory": {func(s *scenario, _ directoryImage) { s.replaceDataOfA(nil) }, node.PhaseVoting},
+		"no journal":           {func(s *scenario, _ directoryImage) { s.loseJournalOfA() }, node.PhaseRejoining},
+		"damaged journal record": {func(s *scenario, _ directoryImage) {
+			image := s.machines[managerA].disk.copyDirectory(keyDirectoryPath)
+			for _, content := range image {
 				if offset := bytes.LastIndex(content, s.findSentVote(managerA, 1).Signature); offset > 0 {
-					image[path] = content[:offset]
+					content[offset] ^= 1
 				}
 			}
-			s.replaceDataOfA(image)
-		},
-		"crash during the rejoin": func(s *scenario, _ directoryImage) {
-			s.replaceDataOfA(nil)
+			s.loseJournalOfA()
+			s.machines[managerA].disk.replaceDirectory(keyDirectoryPath, image)
+		}, node.PhaseRejoining},
+		"crash during the rejoin": {func(s *scenario, _ directoryImage) {
+			s.loseJournalOfA()
 			s.startAll()
 			s.runFor(100 * time.Millisecond)
 			s.cutPower(managerA)
-		},
+		}, node.PhaseRejoining},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 0)
@@ -218,14 +211,14 @@ func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
 			s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
 			s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
 			s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
-			loseVote(s, old)
+			test.loseVote(s, old)
 			s.startAll()
 			for range 20 {
 				s.runFor(100 * time.Millisecond)
 				s.sendFromLiar(managerA, &api.PeerMessage{Block: rival})
 			}
-			if s.requireNoViolation(); s.machines[managerA].running.status.Phase != node.PhaseRejoining {
-				t.Fatalf("A is %s, expected it to rejoin", s.machines[managerA].running.status.Phase)
+			if s.requireNoViolation(); s.machines[managerA].running.status.Phase != test.expectedPhase {
+				t.Fatalf("A is %s, expected %s", s.machines[managerA].running.status.Phase, test.expectedPhase)
 			}
 		})
 	}
@@ -239,23 +232,47 @@ func TestPeerExposesARollbackOfBothDirectories(t *testing.T) {
 	oldKeys, oldData := victim.copyDirectory(keyDirectoryPath), victim.copyDirectory(dataDirectoryPath)
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.replaceDataOfA(oldData)
+	s.loseJournalOfA()
 	victim.replaceDirectory(keyDirectoryPath, oldKeys)
 	s.startAll()
 	s.waitForPhase(managerA, node.PhaseRejoining)
 	s.requireLiveness()
 }
 
-// A skips view w + 1 early and loses its log. Its nonce then commits in view w, so it must not vote for a block in w + 1.
-func TestRejoinedManagerOnlySkipsTheViewAfterItsFloor(t *testing.T) {
+// The peers are unreachable, so only the log can expose the journal.
+func TestLogExposesARollbackOfTheKeyDirectory(t *testing.T) {
 	s := newScenario(t, 0)
 	s.startAll()
 	s.commitCommands(2, 0, 1, 2, 3)
-	s.replaceDataOfA(nil)
+	oldKeys := s.machines[managerA].disk.copyDirectory(keyDirectoryPath)
+	s.commitCommands(50, 0, 1, 2, 3)
+	s.loseJournalOfA()
+	s.machines[managerA].disk.replaceDirectory(keyDirectoryPath, oldKeys)
+	s.setCut(true, managerA, managerZ, managerB, managerC)
+	s.startAll()
+	s.waitForPhase(managerA, node.PhaseRejoining)
+	s.healFaults()
+	s.requireLiveness()
+}
+
+// A may have skipped the views after w early before it lost its journal. If its nonce commits in view w, it must not
+// vote for a block in them.
+func TestRejoinedManagerOnlySkipsTheViewsAfterItsFloor(t *testing.T) {
+	s := newScenario(t, 0)
+	s.useSequentialViews()
+	s.startAll()
+	s.commitCommands(2, 0, 1, 2, 3)
+	s.loseJournalOfA()
 	s.startAll()
 	s.waitForPhase(managerA, node.PhaseVoting)
 	floor := s.machines[managerA].running.committed.View
-	s.commitCommands(3, 0, 1, 2, 3)
-	if vote := s.findSentVote(managerA, floor+1); s.findSentVote(managerA, floor) != nil || vote == nil || len(vote.Checkpoint) != 0 {
-		t.Fatalf("A voted in view %d, its floor, or did not skip the next one: %v", floor, vote)
+	s.commitCommands(2*consensus.MaxEarlySkips, 0, 1, 2, 3)
+	if vote := s.findSentVote(managerA, floor); vote != nil {
+		t.Errorf("A voted in view %d, its floor: %v", floor, vote)
+	}
+	for view := floor + 1; view <= floor+consensus.MaxEarlySkips; view++ {
+		if vote := s.findSentVote(managerA, view); vote == nil || vote.Header != nil {
+			t.Errorf("A did not skip view %d after its floor %d: %v", view, floor, vote)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,7 +21,11 @@ const (
 	managerC = 3
 )
 
-const scenarioLatency = 5 * time.Millisecond
+const (
+	scenarioLatency = 5 * time.Millisecond
+	// longOutageCommands make more blocks than a core serves by hash, so a manager that misses them needs catch-up.
+	longOutageCommands = 2*consensus.WindowBlocks + 50
+)
 
 // scenario is a world without random faults. The checker runs as in any other.
 type scenario struct {
@@ -40,6 +45,11 @@ func newScenario(t *testing.T, snapshotPadding int) *scenario {
 
 func (s *scenario) useFrequentSnapshots() {
 	s.tuning.SnapshotWeight, s.tuning.ChunkBytes, s.tuning.SegmentBytes = 2<<10, 512, 1
+}
+
+// useSequentialViews keeps the cluster at one block in each view, as at feature level 1.
+func (s *scenario) useSequentialViews() {
+	s.workload.(*ledgerWorkload).sequentialCommands = math.MaxUint64
 }
 
 // scriptLiar makes Z the liar. rewrite returns what Z sends in place of a message of its node, or nil.
@@ -134,6 +144,18 @@ func (s *scenario) replaceDataOfA(image directoryImage) {
 	s.cutPower(managerA)
 	s.machines[managerA].disk.replaceDirectory(dataDirectoryPath, image)
 	s.machines[managerA].isDegraded = true
+}
+
+func (s *scenario) wipeData(indexes ...int) {
+	for _, index := range indexes {
+		s.cutPower(index)
+		s.machines[index].disk.replaceDirectory(dataDirectoryPath, nil)
+	}
+}
+
+func (s *scenario) loseJournalOfA() {
+	s.cutPower(managerA)
+	s.machines[managerA].loseJournal()
 }
 
 // setCut closes or reopens the streams between one machine and others.

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -15,7 +14,7 @@ type schedule struct {
 	*world
 	// endsAt is when the faults heal.
 	endsAt time.Duration
-	// exceedsFaultBound is set once a liar and a loss of data have coincided. Safety must hold all the same.
+	// exceedsFaultBound is set once a liar and a failed manager have coincided. Safety must hold all the same.
 	exceedsFaultBound bool
 	backups           map[int]directoryImage
 	newcomer          *machine
@@ -155,29 +154,22 @@ func (s *schedule) pauseMachine() {
 	victim.pausedUntil = s.elapsed + s.drawDowntime()
 }
 
-// loseData wipes, rolls back or damages a data directory, destroys a signing journal, or corrupts an execution. Only one
-// manager at a time may be without its data, and beside a liar only in a few runs.
+// loseData wipes, rolls back or damages a data directory, destroys a signing journal, or corrupts an execution.
 func (s *schedule) loseData() {
 	victim := s.drawMachine()
 	if s.backups[victim.id] == nil || s.drawChance(0.2) {
 		s.backups[victim.id] = victim.disk.copyDirectory(dataDirectoryPath)
 	}
-	if slices.ContainsFunc(s.machines, func(m *machine) bool { return m != victim && m.isDegraded && m.isHonest() }) {
+	kind := drawElement(s.world, "wipe", "wipe", "rollback", "rollback", "damage", "corrupt execution", "lost journal")
+	if victim.isHonest() && !s.admitLoss(victim, kind == "corrupt execution" || kind == "lost journal") {
 		return
 	}
-	if s.liar != nil && victim.isHonest() {
-		if !s.exceedsFaultBound && s.drawChance(0.85) {
-			return
-		}
-		s.exceedsFaultBound = true
-	}
-	kind := drawElement(s.world, "wipe", "rollback", "rollback", "damage", "corrupt execution", "lost journal")
 	if kind == "corrupt execution" {
 		// A wrong execution makes a second Byzantine manager, for which not even safety holds.
 		if application, canCorrupt := victim.getApplication().(corruptible); canCorrupt && s.liar == nil {
 			s.countEvent(kind, victim)
 			application.CorruptExecution()
-			victim.running.isCorrupted, victim.isDegraded = true, true
+			victim.running.isCorrupted, victim.isDegraded, victim.isFailed = true, true, true
 		}
 		return
 	}
@@ -200,8 +192,26 @@ func (s *schedule) loseData() {
 	}
 }
 
+// admitLoss reports whether target may lose its data, or fail altogether if isFailure. One of any three managers must
+// be honest and keep its data. A failure coincides with no other fault, except with a liar in a few runs.
+func (s *schedule) admitLoss(target *machine, isFailure bool) bool {
+	faultCount := 0
+	for _, other := range s.machines {
+		if other != target && other.isDegraded && other.isHonest() {
+			if faultCount++; isFailure || target.isFailed || other.isFailed || s.liar != nil || faultCount > 1 {
+				return false
+			}
+		}
+	}
+	if s.liar != nil && isFailure {
+		s.exceedsFaultBound = s.exceedsFaultBound || s.drawChance(0.3)
+		return s.exceedsFaultBound
+	}
+	return true
+}
+
 func (m *machine) loseJournal() {
-	m.isDegraded, m.hasLostJournal = true, true
+	m.isDegraded, m.isFailed, m.hasLostJournal = true, true, true
 	paths := storage.ListJournalFiles(node.GetJournalPath(m.disk.memory, keyDirectoryPath))
 	for _, path := range drawElement(m.world, paths[:], paths[:1], paths[1:]) {
 		requireNoError(storage.RemoveFile(m.disk.memory, path))

@@ -8,8 +8,8 @@ import (
 	"github.com/quorate/quorate/internal/replica/node"
 )
 
-// Z gives B and C different blocks while A rejoins. Only A can end that view, and A's rejoin needs a later commit.
-func TestRejoiningManagerEndsAViewInWhichTheLeaderEquivocated(t *testing.T) {
+// Z gives B and C different blocks while A has lost its data. Only A can end that view.
+func TestWipedManagerEndsAViewInWhichTheLeaderEquivocated(t *testing.T) {
 	s := newScenario(t, 0)
 	x, rival := s.captureRivalBlocks()
 	s.replaceDataOfA(nil)
@@ -17,21 +17,7 @@ func TestRejoiningManagerEndsAViewInWhichTheLeaderEquivocated(t *testing.T) {
 	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
 	s.waitUntil("B and C have voted", time.Second, func() bool { return s.findSentVote(managerB, 1) != nil && s.findSentVote(managerC, 1) != nil })
 	s.startAll()
-	s.waitUntil("A has voted", livenessBound, func() bool { return s.findSentVote(managerA, 1) != nil })
-
-	// The vote has moved the high-water mark, which must not make a restart look like the end of the rejoin.
-	s.cutPower(managerA)
-	s.startAll()
-	s.runFor(2 * time.Second)
-	if phase := s.machines[managerA].running.status.Phase; phase != node.PhaseRejoining {
-		t.Fatalf("A is %s before any commit, expected it to rejoin", phase)
-	}
-
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage { return message })
-	s.cutPower(managerZ)
-	s.startAll()
-	s.waitForPhase(managerA, node.PhaseVoting)
-	s.commitCommands(1, managerA, managerB, managerC)
+	s.requireLiveness()
 }
 
 // The same tie, but A has voted for X and only Z knows it. X may be final, so A's skip vote would lock the rival.
@@ -45,7 +31,7 @@ func TestRejoiningManagerLeavesATieInWhichItMayHaveVoted(t *testing.T) {
 	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
 	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
 	s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
-	s.replaceDataOfA(nil)
+	s.loseJournalOfA()
 	s.startAll()
 	s.runFor(livenessBound)
 	if s.requireNoViolation(); len(s.findSentVote(managerA, 1).Checkpoint) == 0 {
@@ -54,7 +40,7 @@ func TestRejoiningManagerLeavesATieInWhichItMayHaveVoted(t *testing.T) {
 }
 
 // Both directories of A go back to before its vote for X. B exposes that, and is unreachable after A's next restart.
-func TestExposedMarkStaysUnusableAfterARestart(t *testing.T) {
+func TestExposedJournalStaysUnusableAfterARestart(t *testing.T) {
 	s := newScenario(t, 0)
 	x, rival := s.captureRivalBlocks()
 	victim := s.machines[managerA].disk
@@ -68,9 +54,11 @@ func TestExposedMarkStaysUnusableAfterARestart(t *testing.T) {
 	s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 && s.findSentVote(managerC, 1) != nil })
 	s.runFor(100 * time.Millisecond)
 	s.replaceDataOfA(oldData)
+	s.loseJournalOfA()
 	victim.replaceDirectory(keyDirectoryPath, oldKeys)
 	s.startAll()
 	s.waitForPhase(managerA, node.PhaseRejoining)
+	s.runFor(10 * time.Millisecond)
 
 	s.cutPower(managerA)
 	s.setCut(true, managerB, managerA)

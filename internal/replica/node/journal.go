@@ -22,12 +22,10 @@ func GetJournalPath(fs vfs.FS, keyDirectory string) string {
 // signingJournal is the only authority on what the manager has signed. One background job at a time writes and syncs
 // everything that has accumulated, so execution and syncs overlap.
 type signingJournal struct {
-	// file belongs to the background job while isWriting.
 	file      *storage.Journal
-	isWriting bool
 	clusterID certificate.Hash
-	// sequence is that of the last durable record.
-	sequence uint64
+	// sequence is that of the last record. While syncedSequence is lower, file belongs to the background job.
+	sequence, syncedSequence uint64
 	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
 	// It has signed nothing in a later epoch, so a handover ends a rejoin too.
 	rejoinEpoch uint64
@@ -72,7 +70,6 @@ func (j *signingJournal) readRecord(encoded []byte) error {
 func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
 	j.appendPending(&api.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords, Snapshots: j.manifests})
 	j.file, err = storage.ResetJournal(fs, GetJournalPath(fs, keyDirectory), j.takePending())
-	j.sequence++
 	return err
 }
 
@@ -82,7 +79,8 @@ func (j *signingJournal) appendPending(part *api.JournalRecord) {
 }
 
 func (j *signingJournal) takePending() []byte {
-	j.appendPending(&api.JournalRecord{FormatVersion: journalFormatVersion, Sequence: j.sequence + 1, ClusterId: j.clusterID[:], RejoinEpoch: j.rejoinEpoch})
+	j.sequence++
+	j.appendPending(&api.JournalRecord{FormatVersion: journalFormatVersion, Sequence: j.sequence, ClusterId: j.clusterID[:], RejoinEpoch: j.rejoinEpoch})
 	encoded := j.pending
 	j.pending, j.spareBuffer, j.mustWrite, j.pendingSignedCount = j.spareBuffer[:0], encoded, false, 0
 	return encoded
@@ -162,7 +160,7 @@ func (n *Node) prepareRotation() bool {
 // writeJournal starts the next write, unless one is in progress.
 func (n *Node) writeJournal() {
 	journal := &n.journal
-	if journal.isWriting || !journal.mustWrite || n.failure != nil {
+	if journal.syncedSequence < journal.sequence || !journal.mustWrite || n.failure != nil {
 		return
 	}
 	write := journal.file.Append
@@ -172,15 +170,13 @@ func (n *Node) writeJournal() {
 	}
 	core, signedCount := n.core, journal.pendingSignedCount
 	encoded := journal.takePending()
-	journal.isWriting = true
 	n.runInBackground(func() func() {
 		err := write(encoded)
 		return func() {
 			if n.stopOnError(err) {
 				return
 			}
-			journal.isWriting = false
-			journal.sequence++
+			journal.syncedSequence = journal.sequence
 			if signedCount > 0 && n.core == core {
 				core.ConfirmSynced(signedCount)
 			}

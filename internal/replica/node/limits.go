@@ -81,7 +81,7 @@ const (
 	// maxBatchWeight limits the blocks under one certificate from a peer, until a refusal doubles it. It is also the
 	// weight of the verified blocks at which requests pause. A block weighs its payload and speculativeStateBytes.
 	maxBatchWeight        = 32 << 20
-	speculativeStateBytes = 32 << 10
+	speculativeStateBytes = 40 << 10
 	// heavyBatchRetryDelay gives the other peers the time to provide the same blocks under lighter certificates.
 	heavyBatchRetryDelay = 250 * time.Millisecond
 	// syncTimeout is the time after which a request without a response is repeated.

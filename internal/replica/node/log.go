@@ -141,7 +141,7 @@ func (n *Node) writeLog() {
 	if log.startedJob != log.finishedJob || log.writeAt.IsZero() || n.failure != nil || !n.isDue(log.writeAt) {
 		return
 	}
-	job := log.takeJob(n.journal.sequence)
+	job := log.takeJob(n.journal.syncedSequence)
 	n.runInBackground(func() func() {
 		err := job.writeRecords(log.records)
 		return func() {

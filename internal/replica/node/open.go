@@ -136,7 +136,7 @@ func (n *Node) checkJournal(content *logContent, loss error) error {
 			return err
 		}
 	}
-	if mark.isRetired {
+	if journal.syncedSequence = journal.sequence; mark.isRetired {
 		return nil
 	}
 	return retireMark(n.config.FS, n.config.Keys.Directory())
@@ -189,7 +189,7 @@ func (n *Node) setAside(paths []string) error {
 // and precedes Close. The caller first waits for the background jobs.
 func (n *Node) Flush() error {
 	n.log.requestSync()
-	return n.log.takeJob(n.journal.sequence).writeRecords(n.log.records)
+	return n.log.takeJob(n.journal.syncedSequence).writeRecords(n.log.records)
 }
 
 // Close closes the files. The caller first waits for the background jobs.

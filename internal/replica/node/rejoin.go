@@ -19,8 +19,8 @@ type recoveryState struct {
 	isChecked bool
 	check     startupCheck
 	nonce     certificate.Hash
-	// hasFloor is set once a nonce has committed.
-	hasFloor bool
+	// floorSequence is that of the journal record which ends the last rejoin, or 0.
+	floorSequence uint64
 }
 
 // startupCheck collects the replies of the current manager set.
@@ -35,6 +35,11 @@ type startupCheck struct {
 }
 
 func (n *Node) mustRejoin() bool { return n.journal.rejoinEpoch >= n.trust.Current().Epoch() }
+
+// isFinishingRejoin reports whether the floor of a rejoin is set, but is not durable or not behind the current view.
+func (n *Node) isFinishingRejoin() bool {
+	return n.recovery.floorSequence != 0 && (n.journal.syncedSequence < n.recovery.floorSequence || n.core.IsRecovering())
+}
 
 func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 	check := &n.recovery.check
@@ -101,7 +106,7 @@ func (n *Node) renewNonce() error {
 func (n *Node) finishRejoin(committedNonces []certificate.Hash) {
 	if n.isCoreCurrent() && n.journal.rejoinEpoch == n.trust.Current().Epoch() && slices.Contains(committedNonces, n.recovery.nonce) {
 		n.core.SetFloor()
-		n.journal.rejoinEpoch, n.recovery.isChecked, n.recovery.hasFloor = 0, true, true
+		n.journal.rejoinEpoch, n.recovery.isChecked, n.recovery.floorSequence = 0, true, n.journal.sequence+1
 		n.appendSummary()
 		n.stopOnError(n.renewNonce())
 	}

@@ -65,7 +65,7 @@ func (n *Node) getPhase() Phase {
 		return PhaseRetired
 	case n.signer.Index < 0:
 		return PhaseObserving
-	case n.mustRejoin() || n.recovery.hasFloor && n.core.IsRecovering():
+	case n.mustRejoin() || n.isFinishingRejoin():
 		return PhaseRejoining
 	case !n.maySign() || n.core.IsRecovering():
 		return PhaseStarting
