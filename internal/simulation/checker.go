@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
@@ -81,7 +83,8 @@ func (c *checker) recordFinal(checkpoint certificate.Checkpoint) {
 }
 
 // checkCommitted checks that each block is delivered once, in order, with a proof that a client would accept.
-func (c *checker) checkCommitted(p *process, block *consensus.Committed) {
+// verified is nil, or the proof of the block before, whose remainder needs no second verification.
+func (c *checker) checkCommitted(p *process, block *consensus.Committed, verified *api.CheckpointProof) {
 	if !p.machine.isHonest() {
 		return
 	}
@@ -97,6 +100,11 @@ func (c *checker) checkCommitted(p *process, block *consensus.Committed) {
 	if checkpoint.Height != expectedHeight || isSameEpoch && previous.Height > 0 && checkpoint.ParentHash != previous.Hash() {
 		c.world.reportViolation("%s committed height %d, which is not the child of its block at height %d", p.machine, checkpoint.Height, previous.Height)
 	}
+	c.recordFinal(checkpoint)
+	if ancestors := block.Proof.Ancestors; len(ancestors) > 0 && len(verified.GetAncestors()) == len(ancestors)+1 &&
+		&ancestors[0] == &verified.Ancestors[1] && block.Proof.Certificate == verified.Certificate && bytes.Equal(ancestors[0], checkpoint.Encode()) {
+		return
+	}
 	managers := requireValue(p.machine.keys.trust.GetManagers(checkpoint.Epoch))
 	_, proven, err := consensus.VerifyCommit(c.world.scheme, managers, block.Proof.Certificate)
 	if err == nil {
@@ -105,7 +113,6 @@ func (c *checker) checkCommitted(p *process, block *consensus.Committed) {
 	if err != nil || proven != checkpoint || len(block.Proof.Certificate.Signatures) != certificate.Quorum {
 		c.world.reportViolation("%s committed height %d without an exact proof: %v", p.machine, checkpoint.Height, err)
 	}
-	c.recordFinal(checkpoint)
 }
 
 func (c *checker) checkInstalled(p *process, checkpoint certificate.Checkpoint) {

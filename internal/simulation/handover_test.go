@@ -54,28 +54,31 @@ func TestHandoverThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 	s.waitForPhase(managerZ, node.PhaseRetired)
 }
 
-// Z completes the handover only at one manager and falls silent. C has seen nothing of the block.
+// Z completes the handover only at one manager and falls silent. Another has seen nothing of the block.
 func TestHandoverCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 	for _, replaced := range []int{managerA, managerZ, managerB, managerC} {
 		s := newScenario(t, 0)
 		s.prepareNewcomer()
-		// The restart makes B the leader.
+		// The restart ends the term of Z.
 		s.cutPower(managerZ)
 		s.startAll()
 		s.commitCommands(1, 0, 1, 2, 3)
+		s.runFor(time.Second)
+		leader := certificate.GetLeader(s.machines[managerA].running.committed.View)
+		isolated := managerB + managerC - leader
 		s.scriptLiar(func(peer int, message *api.PeerMessage) *api.PeerMessage {
 			if _, isEnding := findEndingVote(message); isEnding && peer == managerA {
 				return message
 			}
 			return nil
 		})
-		s.setCut(true, managerC, managerA, managerZ, managerB)
+		s.setCut(true, isolated, managerA, managerZ, leader)
 		s.network.filter = func(_, _ *machine, message *api.PeerMessage) bool {
 			return message.Commit == nil && message.Ping == nil
 		}
 		s.submitHandover(s.machines[newcomer], replaced)
 		s.waitUntil("A knows the handover", time.Second, func() bool { return s.machines[managerA].keys.trust.Current().Epoch() == 2 })
-		s.cutPower(managerA, managerB)
+		s.cutPower(managerA, leader)
 		s.healFaults()
 		s.requireLiveness()
 	}

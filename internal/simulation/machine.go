@@ -207,8 +207,10 @@ func (p *process) PublishStatus(status node.Status) {
 
 // Commit implements consensus.Application.
 func (p *process) Commit(blocks []consensus.Committed) {
+	var verified *api.CheckpointProof
 	for index := range blocks {
-		p.machine.world.checker.checkCommitted(p, &blocks[index])
+		p.machine.world.checker.checkCommitted(p, &blocks[index], verified)
+		verified = blocks[index].Proof
 		p.committed, p.committedState = blocks[index].Checkpoint, blocks[index].Execution.State
 	}
 	p.Application.Commit(blocks)

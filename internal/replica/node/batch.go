@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -12,9 +14,10 @@ type batchReader struct {
 	// batch is the one whose blocks are arriving, or nil. expectedHash is that of its next block.
 	batch        *finalBatch
 	expectedHash certificate.Hash
-	// refusalCount counts the batches that were too heavy since the manager last made progress. Each doubles the
-	// limit: a faulty peer could put all missing blocks under one certificate, but an honest one may have no other.
-	refusalCount int
+	// refusedAt is when a batch was too heavy, or zero if the manager has made good progress since. A faulty peer could
+	// put all missing blocks under one certificate, but an honest one may have no other, so the limit can be lifted.
+	refusedAt   time.Time
+	isUnlimited bool
 }
 
 // responseSize measures a response, or the part of it that was new.
@@ -48,9 +51,8 @@ func (n *Node) readEntries(source *syncSource, response *api.SyncResponse) (queu
 		case reader.batch != nil:
 			isValid = n.readBlock(reader, entry.GetBlock())
 		}
-		if reader.batch != nil && reader.batch.weight>>reader.refusalCount > maxBatchWeight {
-			reader.refusalCount++
-			isValid, source.retryAt = false, n.now.Add(heavyBatchRetryDelay)
+		if reader.batch != nil && reader.batch.weight > maxBatchWeight && !reader.isUnlimited {
+			isValid, reader.refusedAt = false, n.now
 		}
 		if !isValid {
 			reader.batch = nil
@@ -111,14 +113,23 @@ func (n *Node) queueBatch(reader *batchReader, queued *responseSize) bool {
 		return false
 	}
 	queued.addEntries(batch.entries...)
-	n.resetBatchLimits()
 	return true
 }
 
-func (n *Node) resetBatchLimits() {
+// forgetRefusals follows good progress, which shows that the manager does not depend on a heavy batch.
+func (n *Node) forgetRefusals() {
 	for peer := range n.peers {
-		if reader := &n.peers[peer].source.reader; reader.batch == nil {
-			reader.refusalCount = 0
+		n.peers[peer].source.reader.refusedAt = time.Time{}
+	}
+}
+
+// isHeavyBatchNeeded reports whether to ask again, without a limit, for the batch that reader has refused: because a
+// second peer has sent one too, or because the others have had their time.
+func (n *Node) isHeavyBatchNeeded(reader *batchReader) bool {
+	for peer := range n.peers {
+		if other := &n.peers[peer].source.reader; other != reader && !other.refusedAt.IsZero() {
+			return true
 		}
 	}
+	return n.isDue(reader.refusedAt.Add(heavyBatchDelay))
 }

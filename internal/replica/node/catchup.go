@@ -89,7 +89,11 @@ func (n *Node) buildSyncRequest(peer int) *api.SyncRequest {
 	}
 	height := n.getFetchedHeight()
 	// An observer gets no pings, so it polls.
-	if n.signer.Index >= 0 && source.claimedHeight <= height || n.catchUp.weight >= maxBatchWeight {
+	if n.signer.Index >= 0 && source.claimedHeight <= height {
+		return nil
+	}
+	if n.catchUp.weight >= maxBatchWeight {
+		n.forgetRefusals()
 		return nil
 	}
 	// A voter is often a few blocks behind a peer, and the votes in transit cure that.
@@ -97,6 +101,10 @@ func (n *Node) buildSyncRequest(peer int) *api.SyncRequest {
 		return nil
 	}
 	if peer != n.catchUp.preferredPeer && !n.isDue(n.catchUp.preferredUntil) {
+		return nil
+	}
+	reader := &source.reader
+	if reader.isUnlimited = !reader.refusedAt.IsZero(); reader.isUnlimited && !n.isHeavyBatchNeeded(reader) {
 		return nil
 	}
 	return &api.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
@@ -120,6 +128,9 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *api.
 	case n.core != nil:
 		source.offers = nil
 		progress := n.readEntries(source, response)
+		if progress.isHalfFull() {
+			n.forgetRefusals()
+		}
 		if isUseful = progress.entryCount > 0; source.reader.batch != nil {
 			source.requestedAt = arrivedAt
 			return

@@ -115,7 +115,7 @@ func (n *Node) receiveChunk(response *api.SyncResponse) bool {
 	if download.chunks[index] == nil {
 		download.chunks[index] = response.Chunk
 		download.missingCount--
-		n.resetBatchLimits()
+		n.forgetRefusals()
 		n.finishDownload()
 	}
 	return true

@@ -78,12 +78,12 @@ const (
 	// maxResponseEntries and maxResponseBytes end a response. One block may exceed the latter.
 	maxResponseEntries = 512
 	maxResponseBytes   = 1 << 20
-	// maxBatchWeight limits the blocks under one certificate from a peer, until a refusal doubles it. It is also the
+	// maxBatchWeight limits the blocks under one certificate from a peer, unless no peer has lighter ones. It is also the
 	// weight of the verified blocks at which requests pause. A block weighs its payload and speculativeStateBytes.
 	maxBatchWeight        = 32 << 20
 	speculativeStateBytes = 40 << 10
-	// heavyBatchRetryDelay gives the other peers the time to provide the same blocks under lighter certificates.
-	heavyBatchRetryDelay = 250 * time.Millisecond
+	// heavyBatchDelay gives the other peers the time to provide the same blocks under lighter certificates.
+	heavyBatchDelay = 2 * time.Second
 	// syncTimeout is the time after which a request without a response is repeated.
 	syncTimeout = 5 * time.Second
 	// maxPreferredTimeout is the longest time for which only one peer is asked.
@@ -91,7 +91,7 @@ const (
 	// lagTolerance is how long a voting manager may be below a peer's height before it asks for blocks.
 	lagTolerance = 50 * time.Millisecond
 
-	// A peer may fetch the retained log and twice the snapshot at once, or minServedBurstBytes if that is more. After
+	// A peer may fetch twice the snapshot and the retained log at once, or minServedBurstBytes if that is more. After
 	// that it gets the growth of the chain, plus one snapshot in snapshotServeInterval or minServedBytesPerSecond.
 	minServedBurstBytes     = 4 << 20
 	minServedBytesPerSecond = 128 << 10

@@ -52,8 +52,9 @@ type blockLog struct {
 	records *storage.Log
 	// final is a gapless part of the chain that ends at the last written block. Its elements never change, so
 	// background jobs may read a subslice.
-	final      []blockLocation
-	finalBytes uint64
+	final []blockLocation
+	// retainedBytes is the size of the part of final that is kept without a pin.
+	retainedBytes uint64
 	// last is the position of the newest block, written or not.
 	last Position
 
@@ -187,9 +188,9 @@ func (j *logJob) writeRecords(records *storage.Log) (err error) {
 // indexFinal adds the blocks of one certificate to l.final, which restarts after a gap.
 func (l *blockLog) indexFinal(locations []blockLocation) {
 	if len(l.final) > 0 && locations[0].height > l.final[len(l.final)-1].height+1 {
-		l.final, l.finalBytes = nil, 0
+		l.final, l.retainedBytes = nil, 0
 	}
-	l.finalBytes += sumSizes(locations)
+	l.retainedBytes += sumSizes(locations)
 	l.final = append(l.final, locations...)
 }
 
@@ -222,7 +223,7 @@ func (n *Node) compactLog(height uint64) {
 	if removedCount < 0 {
 		return
 	}
-	log.final, log.finalBytes = slices.Clone(log.final[removedCount:]), log.finalBytes-sumSizes(log.final[:removedCount])
+	log.final = slices.Clone(log.final[removedCount:])
 	oldest := slices.MinFunc(log.final, func(first, second blockLocation) int { return first.position.Compare(second.position) })
 	if oldest.position.Segment > log.firstSegment {
 		log.firstSegment, log.next.firstSegment = oldest.position.Segment, oldest.position.Segment

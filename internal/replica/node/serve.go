@@ -42,7 +42,7 @@ func (n *Node) hasSyncBudget(client *syncClient) bool {
 	snapshotBytes := float64(n.snapshots.getNewestSize())
 	bytesPerSecond := max(minServedBytesPerSecond, snapshotBytes/snapshotServeInterval.Seconds())
 	client.sentBytes, client.drainedAt = max(client.sentBytes-bytesPerSecond*n.now.Sub(client.drainedAt).Seconds(), 0), n.now
-	excess := client.sentBytes - max(minServedBurstBytes, 2*snapshotBytes+float64(n.log.finalBytes))
+	excess := client.sentBytes - max(minServedBurstBytes, 2*(snapshotBytes+float64(n.log.retainedBytes)))
 	if excess > 0 {
 		n.scheduleWake(n.now.Add(time.Millisecond + time.Duration(excess/bytesPerSecond*float64(time.Second))))
 	}

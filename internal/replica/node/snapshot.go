@@ -86,7 +86,9 @@ func (n *Node) addSnapshot(info *snapshotInfo) {
 	pinnedHeights := n.listPinnedHeights()
 	copy(store.recentHeights[:], store.recentHeights[1:])
 	store.recentHeights[len(store.recentHeights)-1] = info.checkpoint.Height
-	n.compactLog(slices.Min(append(pinnedHeights, store.recentHeights[:]...)))
+	retainedHeight := slices.Min(store.recentHeights[:])
+	n.log.retainedBytes = sumSizes(n.log.listFinalAbove(retainedHeight))
+	n.compactLog(slices.Min(append(pinnedHeights, retainedHeight)))
 	for index := len(store.stored) - retainedSnapshots - 1; index >= 0; index-- {
 		if height := store.stored[index].checkpoint.Height; !slices.Contains(pinnedHeights, height) {
 			store.stored = slices.Delete(store.stored, index, index+1)
