@@ -283,7 +283,7 @@ func TestCommandPastItsDeadlineWaitsForClusterTimeAndExpires(t *testing.T) {
 	pool.SetClock(func() time.Time { return time.UnixMilli(nowMs) })
 	command := chain.SignCommand(0, &api.Command{Sequence: 1, DeadlineAtMs: chain.State.TimeMs() + 60_000})
 	pool.Add([]*state.Command{command}, nil, time.Now())
-	if _, isPending := pool.GetOldestArrival(chain.State, nil); isPending || len(pool.Select(chain.State, api.MaxPayloadBytes)) > 0 {
+	if isPending := pool.HasRunnable(chain.State); isPending || len(pool.Select(chain.State, api.MaxPayloadBytes)) > 0 {
 		t.Fatal("the command is proposed at the cluster time from before the outage")
 	}
 	pool.SetClockLead(120_000)
