@@ -61,14 +61,14 @@ const (
 	maxThrottledRequestBytes = 4 << 10
 	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
 	freeBytesPerOrderGoroutine = 256 << 10
-	// A heartbeat reply that takes lateReplyDelay is late. The manager's link counts as overloaded if minLateWorkers, and
-	// 1/lateWorkerDivisor of the fleet, have reported a late reply within lateReportDuration. It also does if the
-	// last heartbeat of most workers, within lateMajorityDuration, has reported one.
-	lateReplyDelay       = time.Second
-	minLateWorkers       = 2
-	lateWorkerDivisor    = 8
-	lateReportDuration   = 5 * time.Second
-	lateMajorityDuration = 10 * time.Minute
+	// maxCommitStall is how long cluster time may stand still before the manager stops evaluating heartbeats. Without
+	// commits, a worker can lack a lease through no fault of its own.
+	maxCommitStall = 2 * time.Second
+	// The stream of a removed worker lasts removedWorkerStreamDuration, and is read at this rate.
+	removedWorkerStreamDuration    = 30 * time.Second
+	removedWorkerMessagesPerSecond = 20
+	// firstWorkerRequestTimeout bounds the wait for the request that identifies a stream's agent.
+	firstWorkerRequestTimeout = 30 * time.Second
 	// maxPushedShareBytes bounds the secrets that travel with one order. The worker requests the others.
 	maxPushedShareBytes = 64 << 10
 	// maxUnpacedSecretBytes is the size above which a requested secret waits for the pacer.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,13 +77,14 @@ type Manager struct {
 
 	clients *clientRegistry
 	workers *workerRegistry
+	// removedWorkerStreams maps a certificate.PublicKey to its only *transport.Stream.
+	removedWorkerStreams sync.Map
 
 	commits        commitQueue
 	changedWorkers workerSet
 	pacer          *pacer.Pacer
 	// largeSecretSlot admits one large secret at a time to the queue of pacer.
 	largeSecretSlot chan struct{}
-	replyDelays     replyDelayTable
 	// Each signal wakes one of the loops that Run starts.
 	receiptSignal, orderSignal, reportSignal, statusSignal wait.Signal
 }
@@ -183,6 +185,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 
 // runMaintenanceLoop does the periodic work, and tells clients at once when readiness changes.
 func (m *Manager) runMaintenanceLoop(ctx context.Context) {
+	var clusterTimeMs int64
+	var advancedAt time.Time
 	ticker := time.NewTicker(api.ReadinessInterval)
 	defer ticker.Stop()
 	for {
@@ -196,9 +200,13 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			m.history.prune(now)
 			m.backup.closeIfIdle(backupDuration)
 			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
-				m.detectOverload(committed, now)
-				m.witness.ScanWorkers(committed.state, now)
 				m.forwardLargeCommands(now)
+				if timeMs := committed.state.TimeMs(); timeMs != clusterTimeMs {
+					clusterTimeMs, advancedAt = timeMs, now
+				}
+				if now.Sub(advancedAt) < maxCommitStall && m.witness.ScanWorkers(committed.state, now) {
+					m.metrics.overloadedScans.Inc()
+				}
 				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
 					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))
 				}

@@ -15,7 +15,7 @@ type metrics struct {
 	commands *prometheus.CounterVec
 
 	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
-	reports, reportBytes, invalidGossip                          prometheus.Counter
+	reports, reportBytes, invalidGossip, duplicateAgents         prometheus.Counter
 	orderBytes, skippedOrders, assignmentReads, overloadedScans  prometheus.Counter
 	validationSeconds, executionSeconds                          prometheus.Histogram
 }
@@ -34,6 +34,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.assignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
 	m.orderBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
 	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that postponed claims of silence because heartbeat replies were late.")
+	m.duplicateAgents = m.addCounter("duplicate_agent_refusals_total", "Streams refused because another agent uses the worker's key.")
 	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
 	m.reads = m.addCounter("reads_total", "Query pages built.")
 	m.reports = m.addCounter("reports_total", "Reports signed.")

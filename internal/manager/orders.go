@@ -120,7 +120,9 @@ func (m *Manager) sendReadAnswer(worker *workerStream, heartbeat *api.Heartbeat)
 		if !worker.supportsDeltasAndProbes.Load() {
 			worker.sentSpecs = nil
 		}
-		m.sendOrder(worker, committed, &api.WorkerResponse{Heartbeat: reply})
+		m.sendOrder(worker, committed, &api.WorkerResponse{
+			Heartbeat: reply, StartedTaskIds: committed.state.Fleet().ListStartedTasks(worker.index, worker.lastStartedTaskID),
+		})
 		m.metrics.assignmentReads.Inc()
 	}
 }

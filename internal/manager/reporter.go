@@ -65,7 +65,8 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 func (m *Manager) publishReport(status replica.Status, report *api.Report) {
 	report.ClockMs = m.config.Now().UnixMilli()
 	report.FeatureLevel = state.FeatureLevel
-	report.SilentWorkers, report.HeardWorkers = m.witness.GetLiveness(time.Now())
+	liveness := m.witness.GetLiveness(time.Now())
+	report.SilentWorkers, report.HeardWorkers, report.WorkerConditions = liveness.SilentWorkers, liveness.HeardWorkers, liveness.Conditions
 	managers := status.Trust.Current()
 	signed := &api.SignedReport{Signer: uint32(status.Index), Report: api.Encode(report)}
 	signed.Signature = status.Keys.Signing.Sign(managers.Scope(certificate.DomainReport), signed.Report)

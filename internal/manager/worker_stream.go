@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/orderdelta"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/wait"
@@ -27,6 +28,8 @@ type workerStream struct {
 	index  uint32
 	epoch  uint64
 	relays relayTable
+	// instanceID is that of the api.AgentDescription.
+	instanceID uint64
 
 	supportsDeltasAndProbes atomic.Bool
 	// queuedRead is the read that has passed the read wait and waits for the pacer.
@@ -102,15 +105,58 @@ func (m *Manager) findWorker(key certificate.PublicKey) (uint32, error) {
 	return 0, fmt.Errorf("key %s is not the key of a worker", key)
 }
 
+// authorizeWorker sets the index of worker, or reports that it has been removed.
+func (m *Manager) authorizeWorker(worker *workerStream) (isRemoved bool, err error) {
+	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
+	key, readyError := worker.stream.PeerKey(), m.CheckReady()
+	if worker.index, err = m.findWorker(key); err != nil {
+		if committed := m.history.getLatest(); committed != nil && committed.state.Fleet().IsRemovedWorker(key) {
+			return true, nil
+		}
+		return false, cmp.Or(readyError, err)
+	}
+	if m.witness.GetStatusDelay(key, time.Now()) > 0 {
+		return false, errors.New("the worker has exceeded its rate of task facts")
+	}
+	return false, nil
+}
+
+// admitAgent returns the first request of the stream, unless another agent uses the worker's key.
+func (m *Manager) admitAgent(worker *workerStream) (*api.WorkerRequest, error) {
+	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
+	request, err := m.receiveWorkerRequest(worker.stream)
+	if err != nil {
+		return nil, err
+	}
+	worker.instanceID = request.Agent.GetInstanceId()
+	if err = m.witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now()); errors.Is(err, witness.ErrDuplicateAgent) {
+		m.metrics.duplicateAgents.Inc()
+		worker.stream.Send(&api.WorkerResponse{IsDuplicateAgent: true})
+	}
+	return request, err
+}
+
+func (m *Manager) receiveWorkerRequest(stream transport.Stream) (*api.WorkerRequest, error) {
+	request := &api.WorkerRequest{}
+	_, err := link.ReceiveBounded(stream, throttledRequest{request, m.decodeSemaphore})
+	return request, err
+}
+
 func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) error {
 	trust, key := m.replica.GetStatus().Trust, stream.PeerKey()
 	worker := &workerStream{stream: stream, epoch: trust.Current().Epoch()}
+	var isRemoved bool
 	if err := link.Accept(stream, trust, func() (err error) {
-		if worker.index, err = m.findWorker(key); err == nil && m.witness.GetStatusDelay(key, time.Now()) > 0 {
-			return errors.New("the worker has exceeded its rate of task facts")
-		}
+		isRemoved, err = m.authorizeWorker(worker)
 		return err
 	}); err != nil {
+		return err
+	}
+	if isRemoved {
+		return m.serveRemovedWorker(ctx, stream, worker.epoch)
+	}
+	request, err := m.admitAgent(worker)
+	if err != nil {
 		return err
 	}
 	m.workers.add(worker)
@@ -126,14 +172,13 @@ func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) erro
 	defer cancel()
 	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
 	for {
-		request := &api.WorkerRequest{}
-		if _, err := link.ReceiveBounded(stream, throttledRequest{request, m.decodeSemaphore}); err != nil {
-			return err
-		}
 		if err := m.handleWorkerRequest(worker, request, requests); err != nil {
 			return err
 		}
 		if err := cmp.Or(limiter.Wait(ctx), m.waitForFactRate(ctx, key, request.Status)); err != nil {
+			return err
+		}
+		if request, err = m.receiveWorkerRequest(stream); err != nil {
 			return err
 		}
 	}
@@ -169,8 +214,9 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		m.metrics.heartbeats.Inc()
-		m.witness.RecordHeartbeat(worker.stream.PeerKey(), time.Now())
-		m.replyDelays.recordDelay(worker.index, time.Duration(heartbeat.ReplyDelayMs)*time.Millisecond, time.Now())
+		if err := m.witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
+			return err
+		}
 		if heartbeat.AcceptsPush {
 			// The order may have to wait for the pacer, and the lease must not.
 			m.queueRequestedPush(worker)

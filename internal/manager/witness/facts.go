@@ -38,7 +38,8 @@ type Draft struct {
 // GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
 func GetSmallReportBytes(workerCount int) int {
 	const maxIndexBytes, maxScalarBytes = 3, 64
-	return smallReportFactBytes + maxIndexBytes*min(workerCount, 2*MaxReportWorkers) + maxScalarBytes
+	return smallReportFactBytes + maxIndexBytes*min(workerCount, 2*MaxReportWorkers) + maxScalarBytes +
+		api.MaxConditionBytes*min(workerCount, api.MaxReportConditions)
 }
 
 // factCollector accumulates the facts of one report.

@@ -28,8 +28,26 @@ const (
 	recentHeartbeatAge = 2 * api.HeartbeatInterval
 	// scanBatchWorkers is the number of workers that a scan visits between two calls of yieldMutex.
 	scanBatchWorkers = 256
-	// overloadSilenceTimeout replaces api.SilenceTimeout during an overload, and for api.SilenceTimeout after it.
-	overloadSilenceTimeout = 10 * time.Minute
+	// A heartbeat reply that takes lateReplyDelay is late. While the last reply to most workers was,
+	// overloadSilenceTimeout replaces api.SilenceTimeout. While that to minLateWorkers, and 1/lateWorkerDivisor of the
+	// fleet, was, lateGroupSilenceTimeout replaces it for those workers.
+	lateReplyDelay          = time.Second
+	overloadSilenceTimeout  = 10 * time.Minute
+	minLateWorkers          = 2
+	lateWorkerDivisor       = 8
+	lateGroupSilenceTimeout = time.Minute
+
+	// agentTakeoverDelay is how long an agent must have sent no heartbeat before another may use its key.
+	agentTakeoverDelay = api.LeaseDuration + api.HeartbeatInterval
+	// duplicateNoticeDuration is how long a worker's condition shows that a second agent was refused.
+	duplicateNoticeDuration = 10 * time.Minute
+	// missingLeaseTimeout is how long a connected worker lacks a lease before it gets no new tasks.
+	missingLeaseTimeout = 3 * time.Second
+	// minConditionInterval is the shortest time from one change of a worker's condition to the report of the next.
+	minConditionInterval = time.Second
+	// maxAgentDescriptionBytes keeps the resulting condition within api.MaxConditionBytes.
+	maxAgentDescriptionBytes = api.MaxConditionBytes - 38
+
 	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
 	// After a longer gap the manager was paused or not ready, so the silence may be its own.
 	maxScanGap = 2 * time.Second

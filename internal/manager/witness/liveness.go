@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -8,23 +9,30 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
+// Liveness is what a report says about workers.
+type Liveness struct {
+	// SilentWorkers are up and cannot act, and HeardWorkers are down and can.
+	SilentWorkers, HeardWorkers []uint32
+	Conditions                  []*api.WorkerCondition
+}
+
 type scannedWorker struct {
 	spec     *api.WorkerSpec
 	observed *observation
 }
 
-// ScanWorkers compares the workers of committed with their heartbeats. The manager calls it several times a
-// second, but only while it is ready. Calls must not overlap.
-func (w *Witness) ScanWorkers(committed *state.State, now time.Time) {
+// ScanWorkers compares the workers of committed with their heartbeats, and reports whether the manager's link is
+// overloaded. The manager calls it several times a second, but only while it is ready and the cluster commits.
+// Calls must not overlap.
+func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverloaded bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(w.scannedAt) > maxScanGap {
 		w.graceStartedAt = now
 	}
-	var silentWorkers, heardWorkers []uint32
-	isPastGrace := now.Sub(w.graceStartedAt) >= api.SilenceTimeout
-	silenceTimeout := w.getSilenceTimeout(now)
-	workers := committed.Fleet()
+	var result Liveness
+	workers, reporterMask, lateCount := committed.Fleet(), committed.GetRecentReporterMask(), 0
+	graceAge := now.Sub(w.graceStartedAt)
 	for index, spec := range workers.ListWorkers() {
 		if index%scanBatchWorkers == 0 {
 			w.yieldMutex()
@@ -33,16 +41,32 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) {
 		if observed.firstScanAt.IsZero() {
 			observed.firstScanAt = now
 		}
-		silence := now.Sub(observed.heardAt)
+		// A manager that the cluster does not hear either is no fault of the worker. Otherwise a faulty manager could
+		// evict any worker, by withholding its replies while an honest manager is down.
+		if permitsLease(observed.unresponsiveManagers & reporterMask) {
+			observed.reachedQuorumAt = now
+		}
+		observedAge, silence := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.heardAt)
+		if observed.hasLateReply && silence < overloadSilenceTimeout {
+			lateCount++
+		}
+		timeout := w.overload.getSilenceTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
-			if silence <= recentHeartbeatAge && len(heardWorkers) < MaxReportWorkers {
-				heardWorkers = append(heardWorkers, index)
+			if silence <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.HeardWorkers) < MaxReportWorkers {
+				result.HeardWorkers = append(result.HeardWorkers, index)
 			}
-		} else if isPastGrace && min(silence, now.Sub(observed.firstScanAt)) >= silenceTimeout && len(silentWorkers) < MaxReportWorkers {
-			silentWorkers = append(silentWorkers, index)
+		} else if min(observedAge, max(silence, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.SilentWorkers) < MaxReportWorkers {
+			result.SilentWorkers = append(result.SilentWorkers, index)
+		}
+		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < api.MaxReportConditions {
+			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == api.SilenceTimeout &&
+				min(observedAge, now.Sub(observed.leaseLostAt)) >= missingLeaseTimeout
+			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
+				result.Conditions = append(result.Conditions, condition)
+			}
 		}
 	}
-	w.scannedAt, w.silentWorkers, w.heardWorkers = now, silentWorkers, heardWorkers
+	w.scannedAt, w.liveness = now, result
 	if len(w.observations) > workers.CountWorkers() {
 		for key := range w.observations {
 			if _, found := workers.FindWorkerByKey(key); !found {
@@ -51,6 +75,12 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) {
 			}
 		}
 	}
+	return w.overload.recordLateWorkers(lateCount, workers.CountWorkers(), now)
+}
+
+// permitsLease reports whether a quorum remains without the managers in unresponsiveMask.
+func permitsLease(unresponsiveMask uint32) bool {
+	return bits.OnesCount32(unresponsiveMask) <= certificate.ManagerCount-certificate.Quorum
 }
 
 // getScannedObservation saves the lookup by key, and its cache misses, while a worker's spec is unchanged.
@@ -64,28 +94,12 @@ func (w *Witness) getScannedObservation(index uint32, spec *api.WorkerSpec) *obs
 	return w.scanned[index].observed
 }
 
-// GetLiveness returns the result of the newest scan: the indexes of the workers that are up and silent, and of
-// those that are down and heard. It returns none if that scan is outdated.
-func (w *Witness) GetLiveness(now time.Time) (silentWorkers, heardWorkers []uint32) {
+// GetLiveness returns the result of the newest scan, or nothing if that scan is outdated.
+func (w *Witness) GetLiveness(now time.Time) Liveness {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(w.scannedAt) > maxScanGap {
-		return nil, nil
+		return Liveness{}
 	}
-	return w.silentWorkers, w.heardWorkers
-}
-
-// RecordOverload notes that the manager's own link may be the cause of any silence at now.
-func (w *Witness) RecordOverload(now time.Time) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.overloadedAt = now
-}
-
-// getSilenceTimeout is finite during an overload too, because the evidence for one comes from workers.
-func (w *Witness) getSilenceTimeout(now time.Time) time.Duration {
-	if now.Sub(w.overloadedAt) < api.SilenceTimeout {
-		return overloadSilenceTimeout
-	}
-	return api.SilenceTimeout
+	return w.liveness
 }

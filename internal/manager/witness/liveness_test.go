@@ -1,28 +1,147 @@
 package witness
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/state"
 )
 
-func TestOverloadDelaysAClaimOfSilenceForABoundedTime(t *testing.T) {
-	for overloadDuration, expectedDelay := range map[time.Duration]time.Duration{
-		time.Minute: time.Minute + api.SilenceTimeout, time.Hour: overloadSilenceTimeout,
+// scannedFleet is a witness of workers whose agents all have instance ID 5.
+type scannedFleet struct {
+	*Witness
+	t     *testing.T
+	chain *managertest.Chain
+	keys  []certificate.PublicKey
+	now   time.Time
+}
+
+func newScannedFleet(t *testing.T, workerCount int) *scannedFleet {
+	f := &scannedFleet{Witness: New(), t: t, chain: managertest.NewChain(t), now: time.Now()}
+	for index := range workerCount {
+		f.keys = append(f.keys, addWorker(f.chain, fmt.Sprint("north-", index)))
+		require.NoError(t, f.BindAgent(f.keys[index], &api.AgentDescription{InstanceId: 5}, f.now))
+	}
+	return f
+}
+
+// runSecond records the heartbeats that getHeartbeat returns, and scans.
+func (f *scannedFleet) runSecond(getHeartbeat func(index int) *api.Heartbeat) Liveness {
+	f.now = f.now.Add(time.Second)
+	for index, key := range f.keys {
+		if heartbeat := getHeartbeat(index); heartbeat != nil {
+			require.NoError(f.t, f.RecordHeartbeat(key, 5, heartbeat, f.now))
+		}
+	}
+	f.ScanWorkers(f.chain.State, f.now)
+	return f.GetLiveness(f.now)
+}
+
+// executeReports runs a block, one second later, in which the first signerCount managers report conditions.
+func (f *scannedFleet) executeReports(signerCount int, conditions []*api.WorkerCondition) {
+	var reports []state.Report
+	for signer := range signerCount {
+		committed := f.chain.State
+		reports = append(reports, state.Report{Signer: signer, Body: &api.Report{
+			Sequence: committed.Height() + 1, Height: committed.Height(), ClockMs: committed.TimeMs() + 1000, WorkerConditions: conditions,
+		}})
+	}
+	f.chain.Execute(state.Block{Reports: reports})
+}
+
+func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
+	for _, test := range []struct {
+		// The workers from firstLate to lastLate, of 16, report late replies. Worker 0 sends only one heartbeat.
+		firstLate, lastLate         int
+		lateDuration, expectedDelay time.Duration
+	}{
+		{0, 0, time.Hour, api.SilenceTimeout},
+		{1, 2, time.Hour, api.SilenceTimeout},
+		{1, 8, time.Hour, api.SilenceTimeout},
+		{0, 1, time.Hour, lateGroupSilenceTimeout},
+		{1, 9, time.Minute, time.Minute + api.SilenceTimeout},
+		{1, 9, time.Hour, overloadSilenceTimeout},
 	} {
-		chain, witness, startedAt := managertest.NewChain(t), New(), time.Now()
-		addWorker(chain, "north-0")
-		for delay := time.Duration(0); delay <= expectedDelay; delay += time.Second {
-			now := startedAt.Add(delay)
-			if delay <= overloadDuration {
-				witness.RecordOverload(now)
+		f := newScannedFleet(t, 16)
+		for delay := time.Duration(0); delay <= test.expectedDelay; delay += time.Second {
+			silent := f.runSecond(func(index int) *api.Heartbeat {
+				switch {
+				case index == 0 && delay > 0:
+					return nil
+				case test.firstLate <= index && index <= test.lastLate && delay <= test.lateDuration:
+					return &api.Heartbeat{ReplyDelayMs: 1000}
+				}
+				return &api.Heartbeat{ReplyDelayMs: 999}
+			}).SilentWorkers
+			if slices.Equal(silent, []uint32{0}) != (delay == test.expectedDelay) {
+				t.Fatalf("%+v: workers %v are silent after %v", test, silent, delay)
 			}
-			witness.ScanWorkers(chain.State, now)
-			if silent, _ := witness.GetLiveness(now); (len(silent) == 1) != (delay == expectedDelay) {
-				t.Fatalf("with an overload of %v, workers %v are silent after %v", overloadDuration, silent, delay)
+		}
+	}
+}
+
+func TestWorkerWithoutALeaseIsSilentOnlyIfTheMissingManagersReport(t *testing.T) {
+	for reporterCount, expectedSilentCount := range map[int]int{4: 1, 3: 0} {
+		f := newScannedFleet(t, 1)
+		var liveness Liveness
+		for range 12 {
+			f.executeReports(reporterCount, liveness.Conditions)
+			liveness = f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{UnresponsiveManagers: 0b1100} })
+		}
+		isSchedulable := f.chain.State.Fleet().NeedsCondition(0, &api.WorkerCondition{LacksLease: true})
+		if len(liveness.SilentWorkers) != expectedSilentCount || isSchedulable {
+			t.Errorf("with %d reporting managers, workers %v are silent, and isSchedulable is %v", reporterCount, liveness.SilentWorkers, isSchedulable)
+		}
+	}
+}
+
+func TestCapacityNeedsTwoWitnesses(t *testing.T) {
+	f := newScannedFleet(t, 1)
+	require.NoError(t, f.BindAgent(f.keys[0], &api.AgentDescription{InstanceId: 5, MemoryMib: 8192}, f.now))
+	for signerCount, expected := range []uint32{1000, 1000, 8192} {
+		f.executeReports(signerCount, f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{} }).Conditions)
+		if spec := f.chain.State.Fleet().GetWorkerSpec(0); spec.MemoryMib != expected || spec.CpuMillis != 1000 {
+			t.Errorf("after %d reports the spec is %v, expected %d MiB", signerCount, spec, expected)
+		}
+	}
+}
+
+func TestSecondAgentIsAdmittedOnlyAfterTheFirstOnesLeaseHasExpired(t *testing.T) {
+	const never = time.Minute
+	for name, test := range map[string]struct {
+		heartbeat     *api.Heartbeat
+		instanceID    uint64
+		expectedDelay time.Duration
+		isDuplicate   bool
+	}{
+		"restart":                 {nil, 5, time.Second, false},
+		"reboot":                  {nil, 9, agentTakeoverDelay, false},
+		"copy":                    {&api.Heartbeat{}, 1, never, true},
+		"tie, with the higher ID": {&api.Heartbeat{UnresponsiveManagers: 0b1100}, 9, never, true},
+		"tie, with the lower ID":  {&api.Heartbeat{UnresponsiveManagers: 0b1100}, 1, time.Second + missingLeaseTimeout + api.LeaseDuration, true},
+	} {
+		f, delay := newScannedFleet(t, 1), time.Second
+		for confirmedAt := f.now; delay < never; delay += time.Second {
+			now := f.now.Add(delay)
+			if test.heartbeat != nil && f.RecordHeartbeat(f.keys[0], 5, test.heartbeat, now) == nil {
+				confirmedAt = now
 			}
+			if err := f.BindAgent(f.keys[0], &api.AgentDescription{InstanceId: test.instanceID}, now); !errors.Is(err, ErrDuplicateAgent) {
+				if test.instanceID != 5 && now.Sub(confirmedAt) < api.LeaseDuration {
+					t.Errorf("%s: admitted %v after the last confirmation of the first agent", name, now.Sub(confirmedAt))
+				}
+				break
+			}
+		}
+		if isDuplicate := !f.observations[f.keys[0]].duplicateSeenAt.IsZero(); delay != test.expectedDelay || isDuplicate != test.isDuplicate {
+			t.Errorf("%s: admitted after %v, expected %v; isDuplicate is %v", name, delay, test.expectedDelay, isDuplicate)
 		}
 	}
 }

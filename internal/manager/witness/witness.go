@@ -30,8 +30,8 @@ type pendingFact struct {
 
 // observation is what the manager has heard from one worker.
 type observation struct {
-	key     certificate.PublicKey
-	heardAt time.Time
+	key certificate.PublicKey
+	agentObservation
 	// firstScanAt starts the silence of a worker that has never been heard.
 	firstScanAt   time.Time
 	changeCounter uint64
@@ -58,8 +58,9 @@ type Witness struct {
 	// reports holds the uncommitted reports that carry facts, in rising order of sequence.
 	reports []sentReport
 
-	scannedAt, graceStartedAt, overloadedAt time.Time
-	silentWorkers, heardWorkers             []uint32
+	scannedAt, graceStartedAt time.Time
+	overload                  overload
+	liveness                  Liveness
 	// scanned is indexed by worker.
 	scanned []scannedWorker
 }
@@ -82,13 +83,6 @@ func (w *Witness) getObservation(key certificate.PublicKey) *observation {
 		w.observations[key] = observed
 	}
 	return observed
-}
-
-// RecordHeartbeat notes that the worker with key is up.
-func (w *Witness) RecordHeartbeat(key certificate.PublicKey, now time.Time) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.getObservation(key).heardAt = now
 }
 
 // GetStatusDelay returns how long the manager must not read from the worker with key, which has exceeded its rate of

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -76,11 +77,10 @@ func TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
 	scanFor := func(duration time.Duration) []uint32 {
 		for end := now.Add(duration); now.Before(end); {
 			now = now.Add(time.Second)
-			witness.RecordHeartbeat(heard, now)
+			require.NoError(t, witness.RecordHeartbeat(heard, 0, nil, now))
 			witness.ScanWorkers(chain.State, now)
 		}
-		silent, _ := witness.GetLiveness(now)
-		return silent
+		return witness.GetLiveness(now).SilentWorkers
 	}
 	for _, phase := range []string{"start", "pause"} {
 		if silent := scanFor(api.SilenceTimeout); len(silent) != 0 {
@@ -90,7 +90,7 @@ func TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
 			t.Errorf("after a %s: workers %v are silent, expected only 1", phase, silent)
 		}
 		now = now.Add(time.Minute)
-		if silent, _ := witness.GetLiveness(now); len(silent) != 0 {
+		if silent := witness.GetLiveness(now).SilentWorkers; len(silent) != 0 {
 			t.Errorf("an outdated scan still claims workers %v", silent)
 		}
 	}

@@ -86,3 +86,13 @@ func (w *worker) explainCondition() string {
 	}
 	return ""
 }
+
+// ListStartedTasks returns, in order, the IDs above afterID of the assigned tasks of a worker whose start is confirmed.
+func (f *Fleet) ListStartedTasks(index uint32, afterID uint64) (ids []uint64) {
+	for _, t := range f.workers.Get(index).tasks {
+		if t.id > afterID && t.started && !t.isStopping() {
+			ids = append(ids, t.id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,106 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+)
+
+// A manager answers the heartbeats of one agent for each key, and of another only after the first one's confirmations
+// have expired. Two leases would share an honest manager, so two agents never hold one at the same time.
+
+// ErrDuplicateAgent is the refusal of an agent whose key another agent uses.
+var ErrDuplicateAgent = errors.New("another agent uses the worker's key")
+
+// agentObservation is what the manager knows of the agent that is bound to a worker's key.
+type agentObservation struct {
+	// instanceID is 0 for an agent that does not send one. Such an agent counts as the same as any other.
+	instanceID uint64
+	// boundAt is when the agent was last selected. It is refused until previousLeaseEndsAt.
+	boundAt, previousLeaseEndsAt time.Time
+	// refusedAt is when another agent was last refused, and duplicateSeenAt when both were last seen running.
+	refusedAt, duplicateSeenAt time.Time
+
+	// These are of the last heartbeat.
+	heardAt              time.Time
+	unresponsiveManagers uint32
+	hasLateReply         bool
+	// leaseLostAt is the time of the first of the consecutive heartbeats that report no lease.
+	leaseLostAt time.Time
+	// reachedQuorumAt is the last scan at which the worker was not known to lack a lease by its own fault.
+	reachedQuorumAt time.Time
+
+	condition api.WorkerCondition
+	// isConditionReported is set while condition differs from the state, and conditionAppliedAt is when that last ended.
+	isConditionReported bool
+	conditionAppliedAt  time.Time
+}
+
+func (o *agentObservation) isBoundTo(instanceID uint64) bool {
+	return o.instanceID == instanceID || o.instanceID == 0 || instanceID == 0
+}
+
+// BindAgent admits the agent of a new stream with key, or returns why it does not. agent may be nil.
+func (w *Witness) BindAgent(key certificate.PublicKey, agent *api.AgentDescription, now time.Time) error {
+	if size := agent.SizeVT(); size > maxAgentDescriptionBytes {
+		return fmt.Errorf("the agent's description has %d bytes, limit %d", size, maxAgentDescriptionBytes)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	o, instanceID := w.getObservation(key), agent.GetInstanceId()
+	if !o.isBoundTo(instanceID) && min(now.Sub(o.heardAt), now.Sub(o.boundAt)) < agentTakeoverDelay {
+		// A machine that has rebooted is refused too, but its previous agent sends no heartbeat meanwhile.
+		if o.heardAt.After(o.refusedAt) && now.Sub(o.refusedAt) < agentTakeoverDelay {
+			o.duplicateSeenAt = now
+		}
+		o.refusedAt = now
+		// Two agents that start together can get two managers each. All managers then select the lower instance ID.
+		if instanceID < o.instanceID && !permitsLease(o.unresponsiveManagers) && now.Sub(o.leaseLostAt) >= missingLeaseTimeout {
+			o.instanceID, o.boundAt, o.previousLeaseEndsAt = instanceID, now, now.Add(api.LeaseDuration)
+		}
+		return ErrDuplicateAgent
+	}
+	if now.Before(o.previousLeaseEndsAt) {
+		return ErrDuplicateAgent
+	}
+	o.instanceID, o.boundAt = instanceID, now
+	o.condition = api.WorkerCondition{WorkerKey: o.key[:]}
+	if agent != nil {
+		o.condition.CpuMillis, o.condition.MemoryMib = agent.CpuMillis, agent.MemoryMib
+		o.condition.Address, o.condition.Runtime = agent.Address, agent.Runtime
+	}
+	return nil
+}
+
+// RecordHeartbeat notes that the worker with key is up, unless its key is now bound to another agent than instanceID.
+func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, heartbeat *api.Heartbeat, now time.Time) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	o := w.getObservation(key)
+	if !o.isBoundTo(instanceID) {
+		return ErrDuplicateAgent
+	}
+	if permitsLease(o.unresponsiveManagers) {
+		o.leaseLostAt = now
+	}
+	o.heardAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
+	o.hasLateReply = time.Duration(heartbeat.GetReplyDelayMs())*time.Millisecond >= lateReplyDelay
+	return nil
+}
+
+// findNewCondition returns the condition of the worker with index if a report should carry it, and otherwise nil.
+func (o *agentObservation) findNewCondition(workers *fleet.Fleet, index uint32, lacksLease bool, now time.Time) *api.WorkerCondition {
+	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
+	isNeeded := workers.NeedsCondition(index, &o.condition)
+	if o.isConditionReported && !isNeeded {
+		o.conditionAppliedAt = now
+	}
+	if o.isConditionReported = isNeeded && now.Sub(o.conditionAppliedAt) >= minConditionInterval; !o.isConditionReported {
+		return nil
+	}
+	return o.condition.CloneVT()
+}
