@@ -104,7 +104,7 @@ type workerHost struct {
 func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
 	var tasks fleetDriver = memory.New()
 	if driverName == DriverProcess {
-		processes, err := process.Open(process.Config{Directory: filepath.Join(h.directory, "tasks"), Logger: h.process.Logger})
+		processes, err := process.Open(process.Config{Directory: filepath.Join(h.directory, "tasks"), SkipsScanIfEmpty: true, Logger: h.process.Logger})
 		if err != nil {
 			return err
 		}

@@ -14,97 +14,84 @@ import (
 
 var errProcessGone = errors.New("the process no longer exists")
 
-// adoptTasks finds the process of each entry that has not exited. A task whose process is gone has failed.
+// adoptTasks finds the process or the outcome of each entry that has not exited, and the tasks that entries lacks.
 func (d *Driver) adoptTasks(entries map[uint64]entry) error {
-	// All tasks are known before the first write, because a write may compact the ledger.
+	if err := d.addUnrecordedEntries(entries); err != nil {
+		return err
+	}
+	probeTokens, orphanTokens := map[string]bool{}, map[string]bool{}
 	for id, stored := range entries {
 		t := &task{entry: stored, spec: &api.TaskSpec{}, exited: make(chan struct{})}
 		if err := t.spec.UnmarshalVT(stored.Spec); err != nil {
 			return fmt.Errorf("stored spec of task %d: %w", id, err)
 		}
-		d.tasks[id] = t
+		if d.tasks[id] = t; len(t.spec.GetHealthCheck().GetCommand()) > 0 {
+			probeTokens[t.getProbeToken()] = true
+		}
 	}
-	if err := d.killLeftoverProbes(); err != nil {
+	// The health probes of an earlier agent are killed before the first new one starts.
+	if err := killProcessesWithTokens(probeTokens); err != nil {
 		return err
 	}
-	var orphaned []*task
 	for _, t := range d.tasks {
 		if t.Exited {
 			continue
 		}
-		if t.BootID != d.bootID {
-			d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "the worker's machine has restarted"})
-		} else if err := d.adoptProcess(t, t.PID, t.StartTicks); errors.Is(err, errProcessGone) {
-			orphaned = append(orphaned, t)
-		} else if err != nil {
-			return err
-		}
-	}
-	if len(orphaned) == 0 {
-		return nil
-	}
-	processesByToken, err := listProcessesByToken()
-	if err != nil {
-		return err
-	}
-	for _, t := range orphaned {
-		if err := d.recoverTask(t, processesByToken[t.Token]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// recoverTask handles a task whose stored PID names no process of it. If the agent died before it could store the PID,
-// the oldest of processes is the main one. Otherwise they are descendants that have outlived it.
-func (d *Driver) recoverTask(t *task, processes []processStat) error {
-	if t.PID == 0 && len(processes) > 0 && processes[0].groupID == processes[0].pid {
-		err := d.adoptProcess(t, processes[0].pid, processes[0].startTicks)
-		if err == nil {
-			d.saveEntry(&t.entry)
-		}
-		if !errors.Is(err, errProcessGone) {
-			return err
-		}
-	}
-	killProcesses(processes)
-	d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "exited while the agent was not running"})
-	return nil
-}
-
-// killLeftoverProbes kills the health probes of an earlier agent. It must precede the first new probe.
-func (d *Driver) killLeftoverProbes() (err error) {
-	var processesByToken map[string][]processStat
-	for _, t := range d.tasks {
-		if len(t.spec.GetHealthCheck().GetCommand()) == 0 {
-			continue
-		}
-		if processesByToken == nil {
-			if processesByToken, err = listProcessesByToken(); err != nil {
+		outcome := exit{code: driver.ExitCodeUnknown, message: "the worker's machine has restarted"}
+		if t.BootID == d.bootID {
+			if err := d.adoptProcess(t); err == nil {
+				continue
+			} else if !errors.Is(err, errProcessGone) {
 				return err
 			}
+			outcome.message, orphanTokens[t.Token] = "exited while the agent was not running", true
 		}
-		killProcesses(processesByToken[t.getProbeToken()])
+		if recorded, found := d.findRecordedExit(t.Token); found {
+			outcome, t.Started = recorded, true
+		}
+		d.finishTask(t, outcome)
 	}
-	return nil
+	return killProcessesWithTokens(orphanTokens)
 }
 
-func killProcesses(processes []processStat) {
+// addUnrecordedEntries adds the running tasks whose process the ledger does not name: the agent died before it could
+// store the PID, or the ledger was truncated, deleted or replaced by an older copy.
+func (d *Driver) addUnrecordedEntries(entries map[uint64]entry) error {
+	if d.config.SkipsScanIfEmpty && len(entries) == 0 {
+		return nil
+	}
+	running, err := d.listRunningEntries()
+	for _, found := range running {
+		if stored := entries[found.ID]; stored.Token != found.Token || stored.PID == 0 && !stored.Exited {
+			d.config.Logger.Warn("adopting a running task that the ledger lacks", "task", found.ID, "service", found.Service)
+			entries[found.ID] = found
+			d.saveEntry(&found)
+		}
+	}
+	return err
+}
+
+func killProcessesWithTokens(tokens map[string]bool) error {
+	if len(tokens) == 0 {
+		return nil
+	}
+	processes, err := listProcessesWithTokens(tokens)
 	for _, stat := range processes {
 		if leftover, err := openProcess(stat.pid, stat.startTicks); err == nil {
 			_ = leftover.sendSignal(syscall.SIGKILL, 0)
 			leftover.release()
 		}
 	}
+	return err
 }
 
-func (d *Driver) adoptProcess(t *task, pid int, startTicks uint64) error {
-	process, err := openProcess(pid, startTicks)
+func (d *Driver) adoptProcess(t *task) error {
+	process, err := openProcess(t.PID, t.StartTicks)
 	if err != nil {
-		return fmt.Errorf("adopt process %d of task %d: %w", pid, t.ID, err)
+		return fmt.Errorf("adopt process %d of task %d: %w", t.PID, t.ID, err)
 	}
-	t.process, t.PID, t.StartTicks = process, pid, startTicks
-	d.superviseTask(t)
+	t.setProcess(process)
+	d.monitorTask(t)
 	d.background.Go(func() {
 		if outcome, err := process.waitForExit(); err == nil {
 			d.receiveExit(t, outcome)

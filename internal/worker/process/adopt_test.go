@@ -21,8 +21,11 @@ const (
 	probeFileVariable      = "QUORATE_TEST_PROBE_FILE"
 )
 
-// TestMain lets the test binary act as an agent that starts tasks and is then killed.
+// TestMain lets the test binary act as an agent that starts tasks and is then killed, or as a task that serves HTTP.
 func TestMain(m *testing.M) {
+	if port := os.Getenv(serverPortVariable); port != "" {
+		serveProbes(port)
+	}
 	directory := os.Getenv(crashDirectoryVariable)
 	if directory == "" {
 		os.Exit(m.Run())
@@ -105,7 +108,7 @@ func TestTasksOfKilledAgentAreAdoptedAndNeverRunTwice(t *testing.T) {
 	}
 }
 
-func TestProcessWithoutStoredPIDIsFoundByItsToken(t *testing.T) {
+func TestProcessWithoutStoredPIDIsFoundByItsRecord(t *testing.T) {
 	f := openFixture(t, Config{AllowCommands: true})
 	f.startTask(1, createScriptSpec("sleep 1000 & echo ready; wait"))
 	f.waitForLine(1)
@@ -132,7 +135,7 @@ func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 		f := openFixture(t, Config{})
 		f.startTask(1, &api.TaskSpec{})
 		require.NoError(t, f.StopAll(t.Context()))
-		f.editEntry(1, func(e *entry) { e.Exited, e.PID, e.StartTicks = false, stat.pid, stat.startTicks; edit(e) })
+		f.editEntry(1, func(e *entry) { e.Exited, e.Failure, e.PID, e.StartTicks = false, "", stat.pid, stat.startTicks; edit(e) })
 		f = f.reopen()
 		f.Stop(1)
 		f.expectExit(1, driver.ExitCodeUnknown, expected)
@@ -141,4 +144,70 @@ func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 	if err := bystander.Wait(); bystander.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGUSR1 {
 		t.Errorf("the other process ended with %v, expected the test's own signal", err)
 	}
+}
+
+func TestRunningTasksAreAdoptedWhateverBecameOfTheLedger(t *testing.T) {
+	for name, script := range map[string]string{
+		"truncated":   `truncate -s 600 "$0"/ledger/*.log`,
+		"deleted":     `rm -r "$0"`,
+		"rolled back": `rm -r "$0" && mv "$1" "$0"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, backup := openFixture(t, Config{AllowCommands: true}), filepath.Join(t.TempDir(), "backup")
+			f.startTask(1, &api.TaskSpec{})
+			require.NoError(t, os.CopyFS(backup, os.DirFS(f.config.Directory)))
+			// Like a server that sets its process title, this task has no token in its environment.
+			spec := createScriptSpec(`exec env -i sh -c 'trap "echo stopping; exit 7" TERM; echo ready; sleep 1000 & wait'`)
+			spec.Secrets = []*api.SecretReference{{Name: "key"}}
+			f.startTask(2, spec, []byte("value"))
+			f.startTask(3, &api.TaskSpec{})
+			f.waitForLine(2)
+			before := f.getEntry(2)
+			require.NoError(t, f.Close())
+			require.NoError(t, exec.Command("sh", "-c", script, f.config.Directory, backup).Run())
+
+			f = f.reopen()
+			if running := f.ListRunning(); !slices.Equal(running, []uint64{1, 2, 3}) || f.getEntry(2).PID != before.PID {
+				t.Fatalf("tasks %v run, and the entry of task 2 is %+v, expected process %d", running, f.getEntry(2), before.PID)
+			}
+			f.Stop(2)
+			f.expectExit(2, 7, "exited with code 7")
+			if _, err := os.Stat(before.SecretsPath); err == nil || !strings.HasSuffix(f.readLog(2), "stopping\n") {
+				t.Errorf("after the stop, the secrets directory gives %v, and the log is %q", err, f.readLog(2))
+			}
+		})
+	}
+}
+
+func TestExitWithoutAnAgentKeepsItsCodeAndErasesItsSecrets(t *testing.T) {
+	for _, test := range []struct {
+		signal       syscall.Signal
+		isShutdown   bool
+		expectedCode int32
+	}{{syscall.SIGTERM, false, 0}, {syscall.SIGUSR1, false, 3}, {syscall.SIGKILL, false, 137}, {syscall.SIGTERM, true, driver.ExitCodeUnknown}} {
+		f := openFixture(t, Config{AllowCommands: true})
+		spec := createScriptSpec(`trap "sleep 0.2; exit 0" TERM; trap "exit 3" USR1; echo $$; sleep 1000 & wait`)
+		spec.Secrets = []*api.SecretReference{{Name: "key"}}
+		f.startTask(1, spec, []byte("value"))
+		pid, stored := require.Value(strconv.Atoi(f.waitForLine(1))), f.getEntry(1)
+		require.NoError(t, f.Close())
+		if test.isShutdown {
+			require.NoError(t, syscall.Kill(stored.PID, syscall.SIGTERM))
+		}
+		require.NoError(t, syscall.Kill(pid, test.signal))
+		waitUntil(t, "the supervisor is reaped", func() bool { return syscall.Kill(stored.PID, 0) != nil })
+		if _, err := os.Stat(stored.SecretsPath); !os.IsNotExist(err) {
+			t.Errorf("after the exit, the secrets directory gives %v", err)
+		}
+		f.reopen().expectExit(1, test.expectedCode, "")
+	}
+}
+
+func TestKilledSupervisorLeavesNoProcessOfItsTask(t *testing.T) {
+	f := openFixture(t, Config{AllowCommands: true})
+	f.startTask(1, createScriptSpec("sleep 1000 & echo $$ $!; wait"))
+	pids := strings.Fields(f.waitForLine(1))
+	require.NoError(t, syscall.Kill(f.getEntry(1).PID, syscall.SIGKILL))
+	f.expectExit(1, 137, "killed")
+	waitUntil(t, "the task's processes exit", func() bool { return !slices.ContainsFunc(pids, isRunning) })
 }

@@ -3,15 +3,15 @@ package process
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/taskspec"
+	"github.com/quorate/quorate/internal/worker/process/supervisor"
 )
 
 const (
@@ -23,42 +23,39 @@ const (
 // sleepCommand runs for 68 years. Not every sleep accepts "infinity".
 var sleepCommand = []string{"sleep", "2147483647"}
 
-// command is a process to start.
-type command struct {
-	arguments        []string
-	environment      []string
-	workingDirectory string
-	// output receives stdout and stderr. If it is nil, they are discarded.
-	output *os.File
-}
-
-// startProcess writes the secrets of t and starts its main process.
-func (d *Driver) startProcess(t *task, secrets [][]byte) error {
-	if _, err := parseStopSignal(t.spec.StopSignal); err != nil {
-		return err
+// startProcess writes the secrets of t and starts its supervisor or its sleeping process. With an error, it may return a
+// process that exits by itself. It reads only the immutable fields of t, and initial, the task's first entry.
+func (d *Driver) startProcess(t *task, initial entry, secrets [][]byte) (pid int, err error) {
+	stopSignal, err := getStopSignal(t.spec)
+	if err != nil {
+		return 0, err
 	}
 	if err := writeSecrets(t.SecretsPath, t.spec.Secrets, secrets); err != nil {
-		return err
+		return 0, err
 	}
-	main := command{arguments: sleepCommand, environment: d.createEnvironment(t, t.Token)}
-	if t.RunsCommand {
-		output, err := d.createLog(d.getLogPath(t.Service, t.ID))
-		if err != nil {
-			return err
+	record, environment := processRecord{Entry: initial}, d.createEnvironment(t, t.Token)
+	if t.IsSupervised {
+		if record.Command, err = resolveCommand(t.spec.Command, environment, t.spec.WorkingDirectory); err != nil {
+			return 0, err
 		}
-		defer output.Close()
-		main.arguments, main.workingDirectory, main.output = t.spec.Command, t.spec.WorkingDirectory, output
+		record.Command.StopSignal, record.Command.SecretsPath = stopSignal, t.SecretsPath
+		record.Command.LogPath, record.Command.ExitPath = d.getLogPath(t.Service, t.ID), d.getExitPath(t.Token)
 	}
-	started, err := main.start(t.RunsCommand, func(outcome exit) { d.receiveExit(t, outcome) })
+	recordFile, err := d.createRecordFile(record)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	t.process = started
-	// If the process has already been reaped, receiveExit is waiting for the mutex, and the PID is not needed.
-	if stat, err := readProcessStat(started.pid); err == nil {
-		t.PID, t.StartTicks = started.pid, stat.startTicks
+	defer recordFile.Close()
+	if t.IsSupervised {
+		return startSupervisor(&initial, recordFile)
 	}
-	return nil
+	// The task's PATH must not select the sleeping process.
+	sleep, err := resolveCommand(sleepCommand, nil, "")
+	if err != nil {
+		return 0, err
+	}
+	sleep.Environment = environment
+	return sleep.Start(0, recordFile, nil, nil)
 }
 
 // createEnvironment takes nothing from the agent's own environment.
@@ -82,32 +79,18 @@ func setVariables(environment []string, entries ...string) []string {
 	return (&exec.Cmd{Env: slices.Concat(environment, entries)}).Environ()
 }
 
-// start starts the process. With usesOwnPath, the executable is found through the PATH of its own environment.
-func (c *command) start(usesOwnPath bool, onExit func(exit)) (*child, error) {
+// resolveCommand finds the executable through the PATH in environment.
+func resolveCommand(arguments, environment []string, workingDirectory string) (*supervisor.Command, error) {
 	searchPath := defaultSearchPath
-	for _, variable := range c.environment {
-		if value, found := strings.CutPrefix(variable, "PATH="); found && usesOwnPath {
+	for _, variable := range environment {
+		if value, found := strings.CutPrefix(variable, "PATH="); found {
 			searchPath = value
 		}
 	}
-	executable, err := findExecutable(c.arguments[0], searchPath)
-	if err != nil {
-		return nil, err
-	}
-	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer null.Close()
-	output, directory := cmp.Or(c.output, null), cmp.Or(c.workingDirectory, "/")
-	pid, err := syscall.ForkExec(executable, c.arguments, &syscall.ProcAttr{
-		Dir: directory, Env: c.environment, Files: []uintptr{null.Fd(), output.Fd(), output.Fd()},
-		Sys: &syscall.SysProcAttr{Setsid: true},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("execute %q in directory %q: %w", executable, directory, err)
-	}
-	return children.watchChild(pid, onExit), nil
+	executable, err := findExecutable(arguments[0], searchPath)
+	return &supervisor.Command{
+		Executable: executable, Arguments: arguments, Environment: environment, WorkingDirectory: cmp.Or(workingDirectory, "/"),
+	}, err
 }
 
 // findExecutable differs from exec.LookPath in that it does not search the agent's PATH.
@@ -123,13 +106,8 @@ func findExecutable(name, searchPath string) (string, error) {
 	return "", fmt.Errorf("executable %q is not in PATH %q", name, searchPath)
 }
 
-// parseStopSignal accepts a name with or without SIG, in either case, or a number. The default is SIGTERM.
-func parseStopSignal(name string) (syscall.Signal, error) {
-	if number, err := strconv.Atoi(name); err == nil && number >= 1 && number <= 64 {
-		return syscall.Signal(number), nil
-	}
-	if signal := unix.SignalNum("SIG" + strings.TrimPrefix(strings.ToUpper(cmp.Or(name, "TERM")), "SIG")); signal != 0 {
-		return signal, nil
-	}
-	return syscall.SIGTERM, fmt.Errorf("stop signal %q is unknown", name)
+// getStopSignal returns SIGTERM with an error.
+func getStopSignal(spec *api.TaskSpec) (syscall.Signal, error) {
+	signal, err := taskspec.ParseSignal(spec.StopSignal)
+	return cmp.Or(syscall.Signal(signal), syscall.SIGTERM), err
 }

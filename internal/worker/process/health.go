@@ -9,23 +9,35 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
-// runHealthCheck is driver.RunHealthCheck for a process. Network probes go to loopback.
-func runHealthCheck(ctx context.Context, spec *api.TaskSpec, environment []string, isHealthy bool, onHealthy func()) error {
+// runHealthCheck is driver.RunHealthCheck for the task of e. Network probes go to loopback.
+func runHealthCheck(ctx context.Context, e entry, spec *api.TaskSpec, environment []string, onHealthy func()) error {
 	check := spec.HealthCheck
 	return driver.RunHealthCheck(ctx, check, func(ctx context.Context) error {
-		if len(check.Command) == 0 {
-			return driver.ProbeNetwork(ctx, check, "127.0.0.1")
+		switch {
+		case len(check.Command) > 0:
+			return probeCommand(ctx, spec, environment)
+		case e.Healthy:
+			// The task has its port, and finding the owner takes a scan of all processes.
+			return driver.ProbeNetwork(ctx, check, probeAddress.String())
 		}
-		return probeCommand(ctx, command{arguments: check.Command, environment: environment, workingDirectory: spec.WorkingDirectory})
-	}, isHealthy, onHealthy)
+		return probeOwnListener(ctx, check, e.PID)
+	}, e.Healthy, func() {
+		e.Healthy = true
+		onHealthy()
+	})
 }
 
-func probeCommand(ctx context.Context, probe command) error {
-	exits := make(chan exit, 1)
-	started, err := probe.start(true, func(outcome exit) { exits <- outcome })
+func probeCommand(ctx context.Context, spec *api.TaskSpec, environment []string) error {
+	probe, err := resolveCommand(spec.HealthCheck.Command, environment, spec.WorkingDirectory)
 	if err != nil {
 		return err
 	}
+	pid, err := probe.Start(0, nil, nil, nil)
+	if err != nil {
+		return err
+	}
+	exits := make(chan exit, 1)
+	started := children.watchChild(pid, func(outcome exit) { exits <- outcome })
 	select {
 	case <-ctx.Done():
 		started.signal(syscall.SIGKILL)

@@ -1,53 +1,105 @@
 package process
 
 import (
+	"context"
+	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
+	"os/signal"
 	"path/filepath"
-	"sync/atomic"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
+const serverPortVariable = "QUORATE_TEST_SERVER_PORT"
+
+// serveProbes is a task that listens with SO_REUSEPORT and exits with 0 at SIGTERM. It responds with status 503 once its
+// working directory has a file named "failing", and closes its listener once it has one named "closed".
+func serveProbes(port string) {
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	}}
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	listener := require.Value(config.Listen(ctx, "tcp", "127.0.0.1:"+port))
+	go http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { //nolint:errcheck // It ends with the listener.
+		if _, err := os.Stat("failing"); err == nil || request.RequestURI != "/health?full=1" {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		// The probe passes only if it does not follow this.
+		http.Redirect(writer, request, "/elsewhere", http.StatusFound)
+	}))
+	for fmt.Println("ready"); ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		if _, err := os.Stat("closed"); err == nil {
+			listener.Close()
+		}
+	}
+	syscall.Exit(0)
+}
+
+// reservePort returns a loopback port on which only sockets with SO_REUSEPORT can listen until the test ends.
+func reservePort(t *testing.T) uint32 {
+	socket := require.Value(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	t.Cleanup(func() { require.NoError(t, unix.Close(socket)) })
+	require.NoError(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
+	require.NoError(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: probeAddress.As4()}))
+	return uint32(require.Value(unix.Getsockname(socket)).(*unix.SockaddrInet4).Port)
+}
+
+func createServerSpec(t *testing.T, port uint32, probe *api.HealthCheck) *api.TaskSpec {
+	probe.HttpPath, probe.IntervalMs, probe.Retries, probe.StartPeriodMs = "health?full=1", 20, 2, uint32(testTimeout.Milliseconds())
+	return &api.TaskSpec{
+		Command: []string{require.Value(os.Executable())}, WorkingDirectory: t.TempDir(), HealthCheck: probe,
+		Env: []string{"MODE=test", serverPortVariable + "=" + strconv.Itoa(int(port))},
+	}
+}
+
+func TestOldTaskDoesNotAnswerTheProbeOfANewOne(t *testing.T) {
+	f, port := openFixture(t, Config{AllowCommands: true}), reservePort(t)
+	for taskID := range uint64(2) {
+		f.startTask(taskID+1, createServerSpec(t, port, &api.HealthCheck{HttpPort: port}))
+		waitUntil(t, "the task is healthy", func() bool { return f.getStatus(taskID + 1).Healthy })
+	}
+	for index, probe := range []*api.HealthCheck{{TcpPort: port}, {HttpPort: port}} {
+		spec := createServerSpec(t, port, probe)
+		spec.Command, probe.StartPeriodMs = sleepCommand, 0
+		f.startTask(uint64(3+index), spec)
+		f.expectExit(uint64(3+index), 143, "does not belong to this task")
+	}
+
+	failing := createServerSpec(t, port, &api.HealthCheck{HttpPort: port})
+	require.NoError(t, os.WriteFile(filepath.Join(failing.WorkingDirectory, "failing"), nil, 0o600))
+	f.startTask(5, failing)
+	f.waitForLine(5)
+	for range 5 {
+		if err := probeOwnListener(t.Context(), failing.HealthCheck, f.getEntry(5).PID); err == nil || f.getStatus(5).Healthy {
+			t.Fatal("a task that shares its port and responds with status 503 has passed a probe")
+		}
+	}
+}
+
 func TestTaskIsStoppedAndFailsWhenItsProbeFails(t *testing.T) {
-	for kind, createProbe := range map[string]func(*testing.T) (probe *api.HealthCheck, breakProbe func(), cause string){
-		"command": func(t *testing.T) (*api.HealthCheck, func(), string) {
-			marker := filepath.Join(t.TempDir(), "broken")
-			probe := &api.HealthCheck{Command: []string{"sh", "-c", `[ "$MODE" = test -a ! -e ` + marker + " ]"}}
-			return probe, func() { require.NoError(t, os.WriteFile(marker, nil, 0o600)) }, "exited with code 1"
-		},
-		"HTTP": func(t *testing.T) (*api.HealthCheck, func(), string) {
-			var isBroken atomic.Bool
-			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				if isBroken.Load() || request.RequestURI != "/health?full=1" {
-					writer.WriteHeader(http.StatusServiceUnavailable)
-					return
-				}
-				// The probe passes only if it does not follow this.
-				http.Redirect(writer, request, "/elsewhere", http.StatusFound)
-			}))
-			t.Cleanup(server.Close)
-			probe := &api.HealthCheck{HttpPort: uint32(server.Listener.Addr().(*net.TCPAddr).Port), HttpPath: "health?full=1"}
-			return probe, func() { isBroken.Store(true) }, "HTTP status 503"
-		},
-		"TCP": func(t *testing.T) (*api.HealthCheck, func(), string) {
-			server := httptest.NewServer(http.NotFoundHandler())
-			t.Cleanup(server.Close)
-			return &api.HealthCheck{TcpPort: uint32(server.Listener.Addr().(*net.TCPAddr).Port)}, server.Close, "dial tcp"
-		},
+	port := reservePort(t)
+	for kind, test := range map[string]struct {
+		probe         *api.HealthCheck
+		marker, cause string
+	}{
+		"command": {&api.HealthCheck{Command: []string{"sh", "-c", `[ "$MODE" = test -a ! -e failing ]`}}, "failing", "exited with code 1"},
+		"HTTP":    {&api.HealthCheck{HttpPort: port}, "failing", "HTTP status 503"},
+		"TCP":     {&api.HealthCheck{TcpPort: port}, "closed", "dial tcp"},
 	} {
 		t.Run(kind, func(t *testing.T) {
-			probe, breakProbe, cause := createProbe(t)
-			probe.IntervalMs, probe.Retries = 20, 2
 			// The task exits with code 0 when it is stopped, and must fail all the same.
-			spec := createScriptSpec(`trap "exit 0" TERM; echo ready; while :; do sleep 0.05; done`)
-			spec.Env, spec.HealthCheck = []string{"MODE=test"}, probe
+			spec := createServerSpec(t, port, test.probe)
 			f := openFixture(t, Config{AllowCommands: true})
 			if f.startTask(1, spec).Healthy {
 				t.Fatal("the task is healthy before its first probe")
@@ -56,8 +108,8 @@ func TestTaskIsStoppedAndFailsWhenItsProbeFails(t *testing.T) {
 			waitUntil(t, "the task is healthy", func() bool { return f.getStatus(1).Healthy })
 			// The probes go on after a restart.
 			f = f.reopen()
-			breakProbe()
-			f.expectExit(1, driver.ExitCodeUnknown, cause)
+			require.NoError(t, os.WriteFile(filepath.Join(spec.WorkingDirectory, test.marker), nil, 0o600))
+			f.expectExit(1, driver.ExitCodeUnknown, test.cause)
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,8 +28,10 @@ type entry struct {
 	Spec        []byte `json:"spec,omitzero"`
 	RunsCommand bool   `json:"runs_command,omitzero"`
 	SecretsPath string `json:"secrets_path,omitzero"`
+	// IsSupervised is set if PID is that of a supervisor. It differs from RunsCommand for a task of an earlier release.
+	IsSupervised bool `json:"is_supervised,omitzero"`
 
-	// Token is random and is in the environment of the task's processes. It finds those whose PID is not stored.
+	// Token is random and is in the environment of the task's processes. It finds those that have outlived the main one.
 	Token string `json:"token,omitzero"`
 	// BootID, PID and StartTicks together identify the main process, even after its PID has been reused.
 	BootID     string `json:"boot_id,omitzero"`
@@ -39,6 +43,8 @@ type entry struct {
 	Exited   bool   `json:"exited,omitzero"`
 	ExitCode int32  `json:"exit_code,omitzero"`
 	Message  string `json:"message,omitzero"`
+	// Failure, if set, is why the driver stopped the task by itself. The task then fails whatever its exit code.
+	Failure string `json:"failure,omitzero"`
 }
 
 // getProbeToken returns the token of the task's health probes, which recovery must not mistake for its main process.
@@ -55,17 +61,26 @@ func (e *entry) getRecord() driver.Record {
 	return driver.Record{Identity: identity, Status: e.getStatus()}
 }
 
-// ledger is the append-only log of entries.
+// ledger is the append-only log of entries. It is safe for concurrent use.
 type ledger struct {
-	directory   string
+	directory string
+	// queue holds the entries that wait for mutex.
+	queueMutex sync.Mutex
+	queue      []entry
+
+	// mutex guards all fields below. It is held during a sync.
+	mutex       sync.Mutex
 	log         *storage.Log
+	entries     map[uint64]entry
 	recordCount int
+	needsSync   bool
 	// hasFailed is set by a failed write, after which log accepts no more.
 	hasFailed bool
 }
 
 func openLedger(directory string) (*ledger, map[uint64]entry, error) {
-	opened, entries := &ledger{directory: directory}, map[uint64]entry{}
+	entries := map[uint64]entry{}
+	opened := &ledger{directory: directory, entries: entries}
 	var err error
 	opened.log, err = storage.OpenLog(vfs.Default, directory, func(_ storage.Position, record []byte) error {
 		var decoded entry
@@ -85,12 +100,12 @@ func openLedger(directory string) (*ledger, map[uint64]entry, error) {
 		opened.log, err = storage.ResetLog(vfs.Default, directory)
 	}
 	if errors.Is(err, storage.ErrDamaged) {
-		err = fmt.Errorf("%w; drain this worker, end its tasks' processes, and delete the directory", err)
+		err = fmt.Errorf("%w; delete the directory: the agent then adopts the running tasks without it", err)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the task ledger %s: %w", directory, err)
 	}
-	return opened, entries, nil
+	return opened, maps.Clone(entries), nil
 }
 
 func (l *ledger) append(e *entry) (storage.Position, error) {
@@ -103,8 +118,8 @@ func (l *ledger) append(e *entry) (storage.Position, error) {
 	return l.log.Append(record)
 }
 
-// compact rewrites the entries of tasks in a new segment, after reopening the log if a write has failed.
-func (l *ledger) compact(tasks map[uint64]*task) error {
+// compact rewrites the entries in a new segment, after reopening the log if a write has failed.
+func (l *ledger) compact() error {
 	if l.hasFailed {
 		l.log.Close()
 		reopened, _, err := openLedger(l.directory)
@@ -119,9 +134,9 @@ func (l *ledger) compact(tasks map[uint64]*task) error {
 	l.recordCount = 0
 	// Task IDs start at 1. The removal of task 0 marks the start of the segment, even if there is no task.
 	start, err := l.append(&entry{Removed: true})
-	for _, t := range tasks {
+	for _, e := range l.entries {
 		if err == nil {
-			_, err = l.append(&t.entry)
+			_, err = l.append(&e)
 		}
 	}
 	if err != nil {
@@ -130,21 +145,59 @@ func (l *ledger) compact(tasks map[uint64]*task) error {
 	return l.log.RemoveBefore(start)
 }
 
-func (l *ledger) close() error { return errors.Join(l.log.Sync(), l.log.Close()) }
+func (l *ledger) close() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return errors.Join(l.flushQueue(true), l.log.Close())
+}
 
-// writeEntry appends e. Without isDurable, it survives a crash of the agent but not a power loss.
-func (d *Driver) writeEntry(e *entry, isDurable bool) error {
-	var err error
-	if d.ledger.hasFailed || d.ledger.recordCount > 4*len(d.tasks)+maxObsoleteRecords {
-		err = d.ledger.compact(d.tasks)
+// writeEntry appends e. With isDurable, concurrent calls share one sync. Without it, the call waits for no sync, and
+// the entry survives a crash of the agent once that sync has ended, but not a power loss.
+func (l *ledger) writeEntry(e entry, isDurable bool) (err error) {
+	l.queueMutex.Lock()
+	l.queue = append(l.queue, e)
+	l.queueMutex.Unlock()
+	if isDurable {
+		l.mutex.Lock()
+		err = l.flushQueue(true)
+		l.mutex.Unlock()
 	}
-	if err == nil {
-		_, err = d.ledger.append(e)
+	// If the mutex is taken, its holder runs this loop afterwards.
+	for l.hasQueuedEntries() && l.mutex.TryLock() {
+		err = errors.Join(err, l.flushQueue(false))
+		l.mutex.Unlock()
 	}
-	if err == nil && isDurable {
-		err = d.ledger.log.Sync()
+	return err
+}
+
+func (l *ledger) hasQueuedEntries() bool {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	return len(l.queue) > 0
+}
+
+func (l *ledger) flushQueue(isDurable bool) (err error) {
+	l.queueMutex.Lock()
+	queue := l.queue
+	l.queue = nil
+	l.queueMutex.Unlock()
+	l.needsSync = l.needsSync || len(queue) > 0
+	if l.hasFailed || l.recordCount > 4*len(l.entries)+maxObsoleteRecords {
+		err = l.compact()
 	}
-	if d.ledger.hasFailed = err != nil; err != nil {
+	for _, e := range queue {
+		if l.entries[e.ID] = e; e.Removed {
+			delete(l.entries, e.ID)
+		}
+		if err == nil {
+			_, err = l.append(&e)
+		}
+	}
+	if err == nil && isDurable && l.needsSync {
+		err = l.log.Sync()
+		l.needsSync = err != nil
+	}
+	if l.hasFailed = err != nil; err != nil {
 		return fmt.Errorf("write the task ledger: %w", err)
 	}
 	return nil
@@ -152,7 +205,7 @@ func (d *Driver) writeEntry(e *entry, isDurable bool) error {
 
 // saveEntry appends an entry whose loss is safe: the task's first entry still prevents a second run.
 func (d *Driver) saveEntry(e *entry) {
-	if err := d.writeEntry(e, false); err != nil {
+	if err := d.ledger.writeEntry(*e, false); err != nil {
 		d.config.Logger.Error("cannot record the state of a task", "task", e.ID, "error", err)
 	}
 }

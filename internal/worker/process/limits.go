@@ -6,13 +6,16 @@ const (
 	// killTimeout bounds the wait for tasks that StopAll has sent SIGKILL.
 	killTimeout = 5 * time.Second
 
-	// maxLogBytes is how much of a task's newest output is retained.
-	maxLogBytes = 8 << 20
-	// maxRetiredLogs is how many logs of removed tasks are retained.
-	maxRetiredLogs = 32
-	// A log is trimmed at the idle interval, and at the busy interval while it has older output to discard.
-	idleTrimInterval = 500 * time.Millisecond
-	busyTrimInterval = 20 * time.Millisecond
+	// maxSharedPortAttempts is how many connections one probe opens to reach its task on a port with other listeners.
+	maxSharedPortAttempts = 32
+	// acceptPollInterval is the time between two checks of whether such a connection has been accepted.
+	acceptPollInterval = 10 * time.Millisecond
+
+	// maxRetiredLogBytes bounds the logs of removed tasks. Each counts as at least minRetiredLogBytes.
+	maxRetiredLogBytes = 256 << 20
+	minRetiredLogBytes = 1 << 20
+	// trimInterval is the time between two trims of a log that no supervisor writes.
+	trimInterval = 250 * time.Millisecond
 
 	// maxObsoleteRecords is how many records the ledger may hold, beyond four per task, before it is compacted.
 	maxObsoleteRecords = 1024

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,29 +9,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"golang.org/x/sys/unix"
+	"strings"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/worker/process/supervisor"
 )
-
-// A task appends straight to its log file, so it neither blocks nor loses output while no agent runs. Old output is
-// discarded by punching a hole, which frees the disk blocks and keeps every offset, and thus every reader's cursor.
 
 // getLogPath includes the service, so that a reader who may see one service cannot name another's log.
 func (d *Driver) getLogPath(service string, taskID uint64) string {
 	serviceHash := certificate.HashTagged("quorate/log-file/v1", []byte(service))
 	return filepath.Join(d.config.Directory, "logs", fmt.Sprintf("%020d-%x.log", taskID, serviceHash[:16]))
 }
-
-// createLog takes path out of the retired logs, because a restored cluster reuses task IDs.
-func (d *Driver) createLog(path string) (*os.File, error) {
-	d.retiredLogs = slices.DeleteFunc(d.retiredLogs, func(retired string) bool { return retired == path })
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o600)
-}
-
-func getOldestOffset(size int64) int64 { return max(0, size-maxLogBytes) }
 
 // ReadLog implements driver.Driver. A task without a log has no output.
 func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes int) ([]byte, int64, error) {
@@ -50,10 +40,10 @@ func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes i
 	case offset < 0:
 		offset += size
 	case offset > size:
-		// The task has truncated its output, as `echo > /dev/stdout` does.
+		// The log was emptied or replaced.
 		offset = 0
 	}
-	offset = max(offset, getOldestOffset(size))
+	offset = max(offset, supervisor.GetOldestOffset(size))
 	data := make([]byte, min(int64(maxBytes), size-offset))
 	count, err := file.ReadAt(data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -63,76 +53,71 @@ func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes i
 	if size, err = file.Seek(0, io.SeekEnd); err != nil {
 		return nil, 0, err
 	}
-	lostBytes := min(max(0, getOldestOffset(size)-offset), int64(count))
+	lostBytes := min(max(0, supervisor.GetOldestOffset(size)-offset), int64(count))
 	return data[lostBytes:count], offset + lostBytes, nil
 }
 
+// trimLogPeriodically is for a task of an earlier release, which has no supervisor and writes to its log itself.
 func (d *Driver) trimLogPeriodically(ctx context.Context, path string) {
-	timer := time.NewTimer(busyTrimInterval)
-	defer timer.Stop()
-	for previousOffset := int64(0); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
-		interval := idleTrimInterval
-		if info, err := os.Stat(path); err == nil && getOldestOffset(info.Size()) != previousOffset {
-			previousOffset, interval = getOldestOffset(info.Size()), busyTrimInterval
-			d.trimLog(path)
-		}
-		timer.Reset(interval)
+	for wait.Sleep(ctx, trimInterval) == nil {
+		d.trimLog(path)
 	}
 }
 
-// trimLog frees the disk blocks of all but the newest maxLogBytes.
 func (d *Driver) trimLog(path string) {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && getOldestOffset(size) > 0 {
-		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, getOldestOffset(size))
-	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		err = file.Truncate(0)
-	}
-	if err != nil {
+	if err := supervisor.TrimLog(file); err != nil {
 		d.config.Logger.Error("cannot trim a task's log", "path", path, "error", err)
 	}
 }
 
-// loadRetiredLogs creates the log directory, and retires the logs that belong to no task, in the order of task IDs.
-func (d *Driver) loadRetiredLogs() error {
-	directory := filepath.Dir(d.getLogPath("", 0))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	files, err := os.ReadDir(directory)
-	if err != nil {
-		return err
-	}
-	isInUse := map[string]bool{}
-	for _, t := range d.tasks {
-		isInUse[d.getLogPath(t.Service, t.ID)] = true
-	}
-	for _, file := range files {
-		if path := filepath.Join(directory, file.Name()); !isInUse[path] {
-			d.retireLog(path)
-		}
-	}
-	return nil
+// retiredLog is the log of a task that has been removed.
+type retiredLog struct {
+	path string
+	// serviceKey is the same for all logs of one service.
+	serviceKey string
+	size       int64
 }
 
-// retireLog keeps the log of a removed task until maxRetiredLogs newer ones have been retired.
+// loadRetiredLogs creates the log directory, and retires the logs that belong to no task, in the order of task IDs.
+func (d *Driver) loadRetiredLogs() error {
+	paths, err := d.listUnusedFiles(filepath.Dir(d.getLogPath("", 0)), func(t *task) string { return d.getLogPath(t.Service, t.ID) })
+	for _, path := range paths {
+		d.retireLog(path)
+	}
+	return err
+}
+
+func (d *Driver) forgetRetiredLog(path string) {
+	d.retiredLogs = slices.DeleteFunc(d.retiredLogs, func(retired retiredLog) bool { return retired.path == path })
+}
+
+// retireLog keeps the log of a removed task. Above a limit, it removes the oldest log of the service that uses most of
+// that limit, so that one service in a crash loop does not displace the logs of the others.
 func (d *Driver) retireLog(path string) {
-	if d.retiredLogs = append(d.retiredLogs, path); len(d.retiredLogs) <= maxRetiredLogs {
+	info, err := os.Stat(path)
+	if err != nil {
 		return
 	}
-	if err := os.Remove(d.retiredLogs[0]); err != nil && !errors.Is(err, os.ErrNotExist) {
-		d.config.Logger.Error("cannot remove a task's log", "error", err)
+	_, serviceKey, _ := strings.Cut(filepath.Base(path), "-")
+	d.retiredLogs = append(d.retiredLogs, retiredLog{path, serviceKey, max(min(info.Size(), supervisor.MaxLogBytes), minRetiredLogBytes)})
+	for {
+		totalBytes, serviceBytes := int64(0), map[string]int64{}
+		for _, retired := range d.retiredLogs {
+			totalBytes += retired.size
+			serviceBytes[retired.serviceKey] += retired.size
+		}
+		if totalBytes <= maxRetiredLogBytes {
+			return
+		}
+		oldest := slices.MaxFunc(d.retiredLogs, func(a, b retiredLog) int { return cmp.Compare(serviceBytes[a.serviceKey], serviceBytes[b.serviceKey]) })
+		if err := os.Remove(oldest.path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			d.config.Logger.Error("cannot remove a task's log", "error", err)
+		}
+		d.forgetRetiredLog(oldest.path)
 	}
-	d.retiredLogs = d.retiredLogs[1:]
 }

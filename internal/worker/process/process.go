@@ -1,4 +1,5 @@
-// Package process is a driver that runs each task as a child process, in a session of its own. It needs Linux 5.10.
+// Package process is a driver that runs each task as a process, in a session of its own. A task with a command runs
+// under a supervisor. The driver needs Linux 5.10.
 //
 // It is no sandbox: tasks run as the agent's user, and reservations are not enforced.
 package process
@@ -10,13 +11,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/secret/memlock"
+	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -29,6 +35,10 @@ type Config struct {
 	AllowCommands bool
 	// SecretsDirectory is where the tasks' secret directories are created. It must be on tmpfs. Default: /dev/shm.
 	SecretsDirectory string
+	// SkipsScanIfEmpty makes Open take an empty ledger as proof that no task runs. It saves one system call for each
+	// process of the machine, but a deleted ledger then orphans its tasks. Set it only to open thousands of new
+	// directories on one machine (journal/task-supervisor.md).
+	SkipsScanIfEmpty bool
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -37,7 +47,7 @@ type Config struct {
 type Driver struct {
 	config Config
 	bootID string
-	// background counts the goroutines that probe tasks, trim logs and watch adopted processes.
+	// background counts the goroutines that start and probe tasks, trim logs and watch adopted processes.
 	background sync.WaitGroup
 
 	// mutex guards all fields below, and the tasks.
@@ -45,7 +55,7 @@ type Driver struct {
 	isClosed    bool
 	ledger      *ledger
 	tasks       map[uint64]*task
-	retiredLogs []string
+	retiredLogs []retiredLog
 	report      func(driver.Status)
 }
 
@@ -54,12 +64,11 @@ type task struct {
 	entry
 	spec    *api.TaskSpec
 	process processGroup
-	// stopSupervision ends the task's goroutines. It is nil if there are none.
-	stopSupervision context.CancelFunc
+	// stopMonitoring ends the task's goroutines. It is nil if there are none.
+	stopMonitoring context.CancelFunc
 	// killTimer is set once the stop signal has been sent.
-	killTimer *time.Timer
-	// failure, if set, is why the driver stopped the task by itself. The task then fails whatever its exit code.
-	failure string
+	killTimer     *time.Timer
+	lockedSecrets memlock.Files
 	// exited is closed at the exit.
 	exited chan struct{}
 }
@@ -91,6 +100,13 @@ func Open(config Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := storage.CreateDirectory(vfs.Default, config.Directory); err != nil {
+		return nil, err
+	}
+	// The path names the tasks' records, so it must not depend on the link through which it is reached.
+	if config.Directory, err = filepath.EvalSymlinks(config.Directory); err != nil {
+		return nil, err
+	}
 	d := &Driver{config: config, bootID: bootID, tasks: map[uint64]*task{}}
 	var entries map[uint64]entry
 	if d.ledger, entries, err = openLedger(filepath.Join(config.Directory, "ledger")); err != nil {
@@ -98,7 +114,7 @@ func Open(config Config) (*Driver, error) {
 	}
 	d.mutex.Lock()
 	if err = d.adoptTasks(entries); err == nil {
-		err = d.loadRetiredLogs()
+		err = errors.Join(d.loadRetiredLogs(), d.removeUnusedExitFiles())
 	}
 	d.mutex.Unlock()
 	if err != nil {
@@ -118,10 +134,9 @@ func (d *Driver) Close() error {
 	for _, t := range d.tasks {
 		t.releaseProcess()
 	}
-	err := d.ledger.close()
 	d.mutex.Unlock()
 	d.background.Wait()
-	return err
+	return d.ledger.close()
 }
 
 // Attach implements driver.Driver.
@@ -175,22 +190,57 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 		// Other users can list this name, so it is not the token.
 		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, "quorate-"+rand.Text())
 	}
-	d.tasks[t.ID] = t
-	err := d.writeEntry(&t.entry, true)
+	d.tasks[t.ID], t.IsSupervised = t, t.RunsCommand
+	if t.RunsCommand {
+		// A restored cluster reuses task IDs.
+		d.forgetRetiredLog(d.getLogPath(t.Service, t.ID))
+	}
+	d.background.Add(1)
+	defer d.background.Done()
+
+	initial := t.entry
+	d.mutex.Unlock()
+	var stat processStat
+	pid, err := 0, d.ledger.writeEntry(initial, true)
 	if err == nil {
-		err = d.startProcess(t, request.Secrets)
+		pid, err = d.startProcess(t, initial, request.Secrets)
+	}
+	if err == nil {
+		// Without a stored PID, the next Open finds the process by its record.
+		stat, _ = readProcessStat(pid)
+	}
+	d.mutex.Lock()
+
+	if pid != 0 {
+		// After a failed start, the child must still be reaped.
+		t.setProcess(children.watchChild(pid, func(outcome exit) {
+			if err == nil {
+				d.receiveExit(t, outcome)
+			}
+		}))
 	}
 	if err != nil {
 		d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "cannot start: " + err.Error()})
-		return t.getStatus()
+	} else if !d.isClosed {
+		t.PID, t.StartTicks = stat.pid, stat.startTicks
+		d.monitorTask(t)
+		d.saveEntry(&t.entry)
 	}
-	d.superviseTask(t)
-	d.saveEntry(&t.entry)
 	return t.getStatus()
 }
 
-// superviseTask marks t as started, and starts its health check and the trimming of its log.
-func (d *Driver) superviseTask(t *task) {
+// monitorTask marks t as started, and starts its health check.
+func (d *Driver) monitorTask(t *task) {
+	if t.SecretsPath != "" && memlock.CanSwap() {
+		var err error
+		if t.lockedSecrets, err = memlock.LockDirectory(t.SecretsPath); err != nil {
+			d.config.Logger.Warn("cannot lock the secrets of a task in memory, so they can reach swap", "task", t.ID, "error", err)
+		}
+	}
+	if t.Failure != "" {
+		// An earlier agent was stopping the task.
+		d.stopTask(t, t.Failure)
+	}
 	// A sleeping process is not the program that the health check was written for.
 	check := t.spec.HealthCheck
 	isProbed := t.RunsCommand && d.config.AllowCommands && check != nil && !check.Disabled && !check.ImageCommand
@@ -199,12 +249,14 @@ func (d *Driver) superviseTask(t *task) {
 		return
 	}
 	var ctx context.Context
-	ctx, t.stopSupervision = context.WithCancel(context.Background())
-	d.background.Go(func() { d.trimLogPeriodically(ctx, d.getLogPath(t.Service, t.ID)) })
+	ctx, t.stopMonitoring = context.WithCancel(context.Background())
+	if !t.IsSupervised {
+		d.background.Go(func() { d.trimLogPeriodically(ctx, d.getLogPath(t.Service, t.ID)) })
+	}
 	if isProbed {
-		isHealthy, environment := t.Healthy, d.createEnvironment(t, t.getProbeToken())
+		probed, environment := t.entry, d.createEnvironment(t, t.getProbeToken())
 		d.background.Go(func() {
-			err := runHealthCheck(ctx, t.spec, environment, isHealthy, func() { d.markHealthy(t) })
+			err := runHealthCheck(ctx, probed, t.spec, environment, func() { d.markHealthy(t) })
 			if err != nil {
 				d.mutex.Lock()
 				defer d.mutex.Unlock()
@@ -237,15 +289,26 @@ func (d *Driver) stopTask(t *task, failure string) {
 		return
 	}
 	// startProcess has validated the signal.
-	stopSignal, _ := parseStopSignal(t.spec.StopSignal)
+	stopSignal, _ := getStopSignal(t.spec)
 	gracePeriod := driver.GetStopGracePeriod(t.spec)
 	process := t.process
+	if t.Failure = failure; failure != "" {
+		d.saveEntry(&t.entry)
+	}
 	process.signal(stopSignal)
-	t.failure, t.killTimer = failure, time.AfterFunc(gracePeriod, func() { process.signal(syscall.SIGKILL) })
+	t.killTimer = time.AfterFunc(gracePeriod, func() { process.signal(syscall.SIGKILL) })
 }
 
-// receiveExit is called when the main process of t has exited.
+// receiveExit is called when the process of t has exited with outcome.
 func (d *Driver) receiveExit(t *task, outcome exit) {
+	if t.IsSupervised {
+		// A supervisor that was killed has recorded nothing, and has left the descendants of the main process.
+		if recorded, found := d.findRecordedExit(t.Token); found {
+			outcome = recorded
+		} else if err := killProcessesWithTokens(map[string]bool{t.Token: true}); err != nil {
+			d.config.Logger.Error("cannot find the remaining processes of a task", "task", t.ID, "error", err)
+		}
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.isClosed {
@@ -255,13 +318,13 @@ func (d *Driver) receiveExit(t *task, outcome exit) {
 
 func (d *Driver) finishTask(t *task, outcome exit) {
 	t.releaseProcess()
-	if t.failure != "" {
-		outcome = exit{code: cmp.Or(outcome.code, driver.ExitCodeUnknown), message: t.failure}
+	if t.Failure != "" {
+		outcome = exit{code: cmp.Or(outcome.code, driver.ExitCodeUnknown), message: t.Failure}
 	}
 	if err := removeSecrets(t.SecretsPath); err != nil {
 		d.config.Logger.Error("cannot remove the secrets of a task", "task", t.ID, "error", err)
 	}
-	if t.RunsCommand {
+	if t.RunsCommand && !t.IsSupervised {
 		d.trimLog(d.getLogPath(t.Service, t.ID))
 	}
 	t.Exited, t.ExitCode, t.Message, t.Spec = true, outcome.code, outcome.message, nil
@@ -270,12 +333,13 @@ func (d *Driver) finishTask(t *task, outcome exit) {
 }
 
 func (t *task) releaseProcess() {
+	t.lockedSecrets.Unlock()
 	if t.process != nil {
 		t.process.release()
 		t.process = nil
 	}
-	if t.stopSupervision != nil {
-		t.stopSupervision()
+	if t.stopMonitoring != nil {
+		t.stopMonitoring()
 	}
 	if t.killTimer != nil {
 		t.killTimer.Stop()
@@ -301,6 +365,8 @@ func (d *Driver) Remove(taskID uint64) {
 	d.saveEntry(&entry{ID: taskID, Removed: true})
 	if t.RunsCommand {
 		d.retireLog(d.getLogPath(t.Service, t.ID))
+		// The next Open removes a file that remains.
+		_ = os.Remove(d.getExitPath(t.Token))
 	}
 }
 

@@ -18,6 +18,12 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/process/supervisor"
+)
+
+const (
+	maxLogBytes    = supervisor.MaxLogBytes
+	maxRetiredLogs = maxRetiredLogBytes / minRetiredLogBytes
 )
 
 func TestWorkerWithoutCommandsRunsNothingFromTheSpec(t *testing.T) {
@@ -184,8 +190,27 @@ func TestLedgerIsCompactedAndRecoversFromFailedWrite(t *testing.T) {
 	if running := f.ListRunning(); !slices.Equal(running, []uint64{1, 9001}) || len(f.tasks) != 3 || f.ledger.recordCount > 20 {
 		t.Errorf("tasks %v run, of %d, and the ledger has %d records", running, len(f.tasks), f.ledger.recordCount)
 	}
-	if logs, err := os.ReadDir(filepath.Dir(f.getLogPath("", 0))); err != nil || len(logs) != maxRetiredLogs {
-		t.Errorf("there are %d logs (error %v), expected %d", len(logs), err, maxRetiredLogs)
+}
+
+func TestCrashLoopDisplacesOnlyItsOwnRetiredLogs(t *testing.T) {
+	f := openFixture(t, Config{})
+	require.NoError(t, os.WriteFile(f.getLogPath("web", 1), []byte("replaced\n"), 0o600))
+	for index := range uint64(2 * maxRetiredLogs) {
+		require.NoError(t, os.WriteFile(f.getLogPath("crashing", 2+index), []byte("crashed\n"), 0o600))
+	}
+	f = f.reopen()
+	logs := require.Value(os.ReadDir(filepath.Dir(f.getLogPath("", 0))))
+	if _, err := os.Stat(f.getLogPath("crashing", 2*maxRetiredLogs+1)); err != nil || len(logs) != maxRetiredLogs || f.readLog(1) != "replaced\n" {
+		t.Errorf("there are %d logs, expected %d with the oldest and the newest (error %v)", len(logs), maxRetiredLogs, err)
+	}
+}
+
+func TestWriteToDevStderrKeepsEarlierOutput(t *testing.T) {
+	f := openFixture(t, Config{AllowCommands: true})
+	f.startTask(1, createScriptSpec("echo first; echo second > /dev/stderr; printf third > /dev/stdout"))
+	f.expectExit(1, 0, "")
+	if output := f.readLog(1); output != "first\nsecond\nthird" {
+		t.Errorf("the output is %q", output)
 	}
 }
 
@@ -251,10 +276,10 @@ func TestLogIsBoundedAndKeepsOffsetsAcrossRestart(t *testing.T) {
 	require.NoError(t, os.WriteFile(gate, nil, 0o600))
 	var stat unix.Stat_t
 	waitUntil(t, "all is written", func() bool { return unix.Stat(f.getLogPath("web", 1), &stat) == nil && stat.Size == size })
+	if stat.Blocks*512 >= maxLogBytes*3/2 {
+		t.Errorf("without an agent, the log takes %d bytes on disk, expected about %d", stat.Blocks*512, maxLogBytes)
+	}
 	f = f.reopen()
-	waitUntil(t, "the log is trimmed", func() bool {
-		return unix.Stat(f.getLogPath("web", 1), &stat) == nil && stat.Blocks*512 < maxLogBytes*3/2
-	})
 	for _, test := range []struct {
 		service                string
 		offset, expectedOffset int64
@@ -294,10 +319,15 @@ func TestLogOfAReusedTaskIDIsNoLongerRetired(t *testing.T) {
 }
 
 // BenchmarkSleepingTasks starts b.N tasks, adopts them and stops them. Run it with -benchtime=15000x.
-func BenchmarkSleepingTasks(b *testing.B) {
-	f := openFixture(b, Config{})
+func BenchmarkSleepingTasks(b *testing.B) { benchmarkTasks(b, &api.TaskSpec{}) }
+
+// BenchmarkSupervisedTasks does the same with a command. Run it with -benchtime=500x.
+func BenchmarkSupervisedTasks(b *testing.B) { benchmarkTasks(b, &api.TaskSpec{Command: sleepCommand}) }
+
+func benchmarkTasks(b *testing.B, spec *api.TaskSpec) {
+	f := openFixture(b, Config{AllowCommands: true})
 	for taskID := uint64(1); b.Loop(); taskID++ {
-		if status := f.startTask(taskID, &api.TaskSpec{}); !status.Started {
+		if status := f.startTask(taskID, spec); !status.Started {
 			b.Fatal(status.Message)
 		}
 	}

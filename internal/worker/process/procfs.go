@@ -17,10 +17,10 @@ func readBootID() (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
-// processStat holds fields 1, 5, 22 and 52 of /proc/PID/stat.
+// processStat holds fields 1, 4, 6, 22 and 52 of /proc/PID/stat.
 type processStat struct {
-	pid, groupID int
-	startTicks   uint64
+	pid, parentID, sessionID int
+	startTicks               uint64
 	// exitStatus is meaningful for a zombie.
 	exitStatus syscall.WaitStatus
 }
@@ -36,42 +36,43 @@ func readProcessStat(pid int) (processStat, error) {
 	if len(fields) <= 52-firstField {
 		return processStat{}, fmt.Errorf("/proc/%d/stat has %d fields, expected at least 52", pid, len(fields)+firstField-1)
 	}
-	groupID, groupError := strconv.Atoi(fields[5-firstField])
+	parentID, parentError := strconv.Atoi(fields[4-firstField])
+	sessionID, sessionError := strconv.Atoi(fields[6-firstField])
 	startTicks, startError := strconv.ParseUint(fields[22-firstField], 10, 64)
 	exitStatus, exitError := strconv.Atoi(fields[52-firstField])
-	stat := processStat{pid: pid, groupID: groupID, startTicks: startTicks, exitStatus: syscall.WaitStatus(exitStatus)}
-	return stat, errors.Join(groupError, startError, exitError)
+	stat := processStat{pid: pid, parentID: parentID, sessionID: sessionID, startTicks: startTicks, exitStatus: syscall.WaitStatus(exitStatus)}
+	return stat, errors.Join(parentError, sessionError, startError, exitError)
 }
 
-// listProcessesByToken returns the processes that have a task token in their environment, oldest first.
-func listProcessesByToken() (map[string][]processStat, error) {
+// listProcesses returns the processes for which isSelected holds, oldest first.
+func listProcesses(isSelected func(pid int) bool) (processes []processStat, err error) {
 	directories, err := os.ReadDir("/proc")
-	if err != nil {
-		return nil, err
-	}
-	processesByToken := map[string][]processStat{}
 	for _, directory := range directories {
-		pid, err := strconv.Atoi(directory.Name())
-		if err != nil {
-			continue
-		}
-		// The start time is read first, so that it is never that of a later owner of the PID.
-		stat, statError := readProcessStat(pid)
-		environment, environmentError := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
-		if statError != nil || environmentError != nil {
-			// The process has exited, or is another user's.
-			continue
-		}
-		for variable := range bytes.SplitSeq(environment, []byte{0}) {
-			if token, found := bytes.CutPrefix(variable, []byte(tokenVariable+"=")); found {
-				processesByToken[string(token)] = append(processesByToken[string(token)], stat)
+		if pid, err := strconv.Atoi(directory.Name()); err == nil && isSelected(pid) {
+			// The process may have exited.
+			if stat, err := readProcessStat(pid); err == nil {
+				processes = append(processes, stat)
 			}
 		}
 	}
-	for _, processes := range processesByToken {
-		slices.SortFunc(processes, func(a, b processStat) int {
-			return cmp.Or(cmp.Compare(a.startTicks, b.startTicks), cmp.Compare(a.pid, b.pid))
-		})
-	}
-	return processesByToken, nil
+	slices.SortFunc(processes, func(a, b processStat) int {
+		return cmp.Or(cmp.Compare(a.startTicks, b.startTicks), cmp.Compare(a.pid, b.pid))
+	})
+	return processes, err
+}
+
+// listProcessesWithTokens returns the processes that have one of tokens in their environment.
+func listProcessesWithTokens(tokens map[string]bool) ([]processStat, error) {
+	// The start times are read first, so that none is that of a later owner of the PID.
+	processes, err := listProcesses(func(int) bool { return true })
+	return slices.DeleteFunc(processes, func(stat processStat) bool {
+		// The environment of a process that has exited, or is another user's, cannot be read.
+		environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", stat.pid))
+		for variable := range bytes.SplitSeq(environment, []byte{0}) {
+			if token, found := bytes.CutPrefix(variable, []byte(tokenVariable+"=")); found && tokens[string(token)] {
+				return false
+			}
+		}
+		return true
+	}), err
 }
