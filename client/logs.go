@@ -136,7 +136,7 @@ func (r *logReader) renewGrant(ctx context.Context) error {
 
 // listTasks updates r.tasks from the certified state. A task that has left the list is kept for one last read.
 func (r *logReader) listTasks(ctx context.Context, isFirst bool) error {
-	infos, err := r.client.ListTasks(ctx, r.service)
+	result, _, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: r.service, IncludeStoppedTasks: true})
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (r *logReader) listTasks(ctx context.Context, isFirst bool) error {
 			task.hasEnded, r.tasks[id] = true, task
 		}
 	}
-	for _, info := range infos {
+	for _, info := range result.Tasks {
 		if info.Id == 0 || info.Worker == "" || r.options.TaskID != 0 && info.Id != r.options.TaskID {
 			continue
 		}

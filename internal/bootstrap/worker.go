@@ -1,12 +1,18 @@
 package bootstrap
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"math/bits"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,70 +42,132 @@ func LoadWorker(directory string) (worker.Identity, error) {
 
 // JoinWorker enrols a worker with spec, unless the managers already accept the key in directory. A new key is saved
 // before the command is sent, so a join whose outcome was unknown can be repeated. An existing key is kept, and with
-// it the worker's tasks.
-func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSpec, options ...client.Option) error {
+// it the worker's tasks. A removed worker joins again only with a token that it has not used before, and with a new key.
+func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSpec, enrolment worker.Enrolment, options ...client.Option) error {
 	joiner, err := client.ParseJoinToken(token)
 	if err != nil {
 		return err
 	}
-	marker := filepath.Join(directory, joiningFile)
-	identity, err := worker.LoadIdentity(directory)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	switch {
-	case isNew:
-		identity = worker.Identity{Name: spec.Name, Key: certificate.GenerateKey(), Trust: joiner.Trust}
+	tokenKey, marker := joiner.Key.Public(), filepath.Join(directory, joiningFile)
+	identity, status, err := checkEnrolment(ctx, directory, joiner)
+	if err != nil {
+		return err
+	}
+	if status == statusNeedsKey {
+		identity = worker.Identity{Name: spec.Name, Key: certificate.GenerateKey(), Trust: identity.Trust}
 		if err := storage.CreateDirectory(vfs.Default, directory); err != nil {
 			return err
 		}
 		if err := storage.WriteFile(vfs.Default, marker, nil); err != nil {
 			return err
 		}
-		err = worker.SaveIdentity(directory, identity)
-	case err == nil:
-		identity.Trust, err = selectTrust(identity.Trust, joiner.Trust)
+		if err := worker.SaveIdentity(directory, identity); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	if isNew || !isEnrolled(ctx, identity) {
+	if status == statusNeedsKey || status == statusUnknownKey || status == statusNoResponse {
 		publicKey := identity.Key.Public()
 		spec = spec.CloneVT()
-		spec.Key, identity.Name = publicKey[:], spec.Name
+		spec.Key, identity.Name, identity.Enrolment = publicKey[:], spec.Name, enrolment
 		if _, outcome := client.JoinWorker(ctx, token, spec, options...); outcome.Err != nil {
 			return outcome.Err
 		}
 	}
+	identity.JoinTokenKey = tokenKey[:]
 	if err := worker.SaveIdentity(directory, identity); err != nil {
 		return err
 	}
 	return os.RemoveAll(marker)
 }
 
-// isEnrolled reports whether two managers, and so an honest one, accept a worker stream from identity.
-func isEnrolled(ctx context.Context, identity worker.Identity) bool {
+// enrolmentStatus is the membership status of a worker's key.
+type enrolmentStatus int
+
+const (
+	statusNoResponse enrolmentStatus = iota
+	statusEnrolled
+	statusRemoved
+	statusUnknownKey
+	// statusNeedsKey is that of a directory without a key, or with one that may be replaced.
+	statusNeedsKey
+)
+
+// checkEnrolment returns the identity in directory, with the trust chain to use, and its status in the cluster of joiner.
+func checkEnrolment(ctx context.Context, directory string, joiner client.Config) (worker.Identity, enrolmentStatus, error) {
+	identity, err := worker.LoadIdentity(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return worker.Identity{Trust: joiner.Trust}, statusNeedsKey, nil
+	} else if err != nil {
+		return identity, 0, err
+	}
+	_, loadError := LoadWorker(directory)
+	hasJoined := loadError == nil && identity.Trust.ClusterID() == joiner.Trust.ClusterID()
+	if identity.Trust, err = selectTrust(identity.Trust, joiner.Trust); err != nil {
+		return identity, 0, err
+	}
+	if tokenKey := joiner.Key.Public(); hasJoined && bytes.Equal(identity.JoinTokenKey, tokenKey[:]) {
+		// If the worker has been removed since, its agent learns so.
+		return identity, statusEnrolled, nil
+	}
+	instanceID, err := worker.GetInstanceID(directory)
+	if err != nil {
+		return identity, 0, err
+	}
+	switch status := probeEnrolment(ctx, identity, instanceID); {
+	case !hasJoined || status == statusEnrolled:
+		return identity, status, nil
+	case status == statusNoResponse:
+		return identity, 0, errors.New("fewer than two managers say whether this worker is still enrolled")
+	case identity.JoinTokenKey == nil:
+		return identity, 0, fmt.Errorf("this worker has been removed; to enrol the machine again, delete identity.json in %s", directory)
+	}
+	return identity, statusNeedsKey, nil
+}
+
+// probeEnrolment returns the status on which two managers, and so an honest one, agree. A key is unknown only if three
+// say so, because an honest manager may lag.
+func probeEnrolment(ctx context.Context, identity worker.Identity, instanceID uint64) (agreed enrolmentStatus) {
 	ctx, cancel := context.WithTimeout(ctx, enrolmentProbeTimeout)
 	defer cancel()
-	accepted := make(chan int, certificate.ManagerCount)
-	go func() {
-		defer close(accepted)
-		link.Maintain(ctx, link.Config{
-			Network: transport.NewNetwork(nil),
-			Channel: transport.ChannelWorker,
-			GetKey:  func() *certificate.PrivateKey { return identity.Key },
-			Trust:   identity.Trust,
-			Serve: func(ctx context.Context, _ *certificate.Managers, index int, _ transport.Stream) {
-				accepted <- index
-				<-ctx.Done()
-			},
-		})
-	}()
-	witnesses := map[int]bool{}
-	for index := range accepted {
-		if witnesses[index] = true; len(witnesses) == certificate.Witnesses {
+	var mutex sync.Mutex
+	managerMasks := map[enrolmentStatus]uint{}
+	recordStatus := func(index int, status enrolmentStatus, requiredCount int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if managerMasks[status] |= 1 << index; bits.OnesCount(managerMasks[status]) == requiredCount {
+			agreed = status
 			cancel()
 		}
 	}
-	return len(witnesses) >= certificate.Witnesses
+	link.Maintain(ctx, link.Config{
+		Network: transport.NewNetwork(nil),
+		Channel: transport.ChannelWorker,
+		GetKey:  func() *certificate.PrivateKey { return identity.Key },
+		Trust:   identity.Trust,
+		Serve: func(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
+			stream.Send(&api.WorkerRequest{
+				Agent:     &api.AgentDescription{InstanceId: instanceID},
+				Heartbeat: &api.Heartbeat{Number: 1, UnresponsiveManagers: 1<<certificate.ManagerCount - 1},
+			})
+			// A manager that is not current drops the heartbeat, so the next stream repeats it.
+			defer time.AfterFunc(time.Second, stream.Close).Stop()
+			response, status := &api.WorkerResponse{}, statusEnrolled
+			if _, err := link.ReceiveBounded(stream, response); err != nil {
+				return
+			}
+			if response.Heartbeat.GetChangeCounter() == math.MaxUint64 {
+				status = statusRemoved
+			}
+			recordStatus(index, status, certificate.Witnesses)
+			<-ctx.Done()
+		},
+		OnError: func(index int, err error) {
+			if refusal, isRefusal := errors.AsType[*link.RefusalError](err); isRefusal && strings.HasSuffix(refusal.Reason, link.UnknownWorkerReason) {
+				recordStatus(index, statusUnknownKey, certificate.Quorum)
+			}
+		},
+	})
+	return agreed
 }
 
 // PinWorkerTrust points the stopped worker in directory at trust: a restored cluster, or a newer manager set of its

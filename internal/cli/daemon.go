@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/internal/secret/memlock"
 )
 
 // daemonOptions are the logging and monitoring flags of a manager or worker.
@@ -52,6 +54,11 @@ func (a *app) openDaemon(options *daemonOptions) (*daemon, error) {
 	d := &daemon{logger: slog.New(slog.NewTextHandler(a.stderr, handlerOptions)), registry: prometheus.NewRegistry(), options: options}
 	if a.useJSON {
 		d.logger = slog.New(slog.NewJSONHandler(a.stderr, handlerOptions))
+	}
+	if memlock.CanSwap() {
+		if err := memlock.LockProcess(); err != nil {
+			d.logger.Warn("cannot lock memory, so keys and secrets can reach swap", "error", err)
+		}
 	}
 	d.registry.MustRegister(
 		collectors.NewGoCollector(),

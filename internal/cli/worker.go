@@ -17,6 +17,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -24,7 +25,10 @@ import (
 	"github.com/quorate/quorate/internal/worker/process"
 )
 
-const defaultWorkerDataDirectory = "/var/lib/quorate/worker"
+const (
+	defaultWorkerDataDirectory = "/var/lib/quorate/worker"
+	defaultWorkerRegion        = "default"
+)
 
 // workerOptions are the flags of `quorate worker`.
 type workerOptions struct {
@@ -38,7 +42,7 @@ func (a *app) newWorkerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run a worker",
-		Long: "Run a worker. The first start needs a join token; the name, region, address and capacity are stated then.\n" +
+		Long: "Run a worker. The first start needs a join token; the name and region are fixed then, and later starts may change the address and capacity.\n" +
 			"Tasks keep running when the worker exits, and its next start adopts them.",
 		Args: cobra.NoArgs,
 	}
@@ -50,7 +54,7 @@ func (a *app) newWorkerCommand() *cobra.Command {
 	flags.StringVar(&options.trustPath, "trust", "", "trust `file` of a restored cluster or a newer manager set, for an enrolled worker")
 	command.MarkFlagsMutuallyExclusive("join", "join-file", "trust")
 	flags.StringVar(&options.spec.Name, "name", "", "worker name (default: the host name)")
-	flags.StringVar(&options.spec.Region, "region", "default", "region, unless the token fixes one")
+	flags.StringVar(&options.spec.Region, "region", defaultWorkerRegion, "region, unless the token fixes one")
 	flags.StringVar(&options.spec.Address, "address", "", "`host` at which the tasks are reachable (default: the host name)")
 	cpuValue.bind(flags, "cpus", "CPUs that tasks may reserve (default: all)", func(millis uint32) { options.spec.CpuMillis = millis })
 	memoryValue.bind(flags, "memory", "memory that tasks may reserve (default: all)", func(size uint32) { options.spec.MemoryMib = size })
@@ -72,14 +76,16 @@ func (a *app) newWorkerCommand() *cobra.Command {
 }
 
 func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) (err error) {
+	_, loadErr := bootstrap.LoadWorker(options.dataDirectory)
 	if options.tokenPath != "" {
+		// An enrolled worker's token may have been deleted.
 		token, err := a.readInput(options.tokenPath, maxTokenBytes)
-		if err != nil {
+		if err != nil && (loadErr != nil || !errors.Is(err, fs.ErrNotExist)) {
 			return err
 		}
 		options.token = string(token)
 	}
-	if _, err := bootstrap.LoadWorker(options.dataDirectory); errors.Is(err, fs.ErrNotExist) && options.token == "" {
+	if errors.Is(loadErr, fs.ErrNotExist) && options.token == "" {
 		return fmt.Errorf("%s holds no enrolled worker; pass a token from `quorate join-token create` in --join or --join-file", options.dataDirectory)
 	}
 	// The driver locks the directory, so it opens before anything there changes.
@@ -93,7 +99,12 @@ func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) 
 		return err
 	}
 	logger := d.logger.With("worker", identity.Name)
+	stated, err := getStatedSpec(options.spec, identity, logger)
+	if err != nil {
+		return err
+	}
 	agent, err := worker.New(worker.Config{
+		CPUMillis: stated.CpuMillis, MemoryMiB: stated.MemoryMib, Address: stated.Address,
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
 		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry,
 	})
@@ -101,7 +112,35 @@ func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) 
 		return err
 	}
 	logger.Info("starting", "version", getVersion(), "cluster", identity.Trust.ClusterID(), "allow_commands", options.allowCommands)
-	return d.run(ctx, agent)
+	if err = d.run(ctx, agent); errors.Is(err, worker.ErrRemoved) || errors.Is(err, worker.ErrDuplicateAgent) {
+		return &exitError{exitNotRestartable, err}
+	}
+	return err
+}
+
+// exitNotRestartable is EX_CONFIG of sysexits.h. It tells a service manager that a restart does not help.
+const exitNotRestartable = 78
+
+// getStatedSpec returns the capacity and address that replace those of the enrolled worker. A zero value replaces nothing.
+func getStatedSpec(flags *api.WorkerSpec, identity worker.Identity, logger *slog.Logger) (*api.WorkerSpec, error) {
+	if flags.Name != "" && flags.Name != identity.Name {
+		logger.Warn("--name is ignored: an enrolled worker keeps its name", "name", flags.Name)
+	}
+	if identity.Region != "" && flags.Region != identity.Region && flags.Region != defaultWorkerRegion {
+		logger.Warn("--region is ignored: an enrolled worker keeps its region", "region", flags.Region)
+	}
+	key, stated := identity.Key.Public(), flags.CloneVT()
+	if err := setHostDefaults(stated); err != nil {
+		return nil, err
+	}
+	stated.Name, stated.Key, stated.Address = identity.Name, key[:], flags.Address
+	if !identity.DetectsCPU {
+		stated.CpuMillis = flags.CpuMillis
+	}
+	if !identity.DetectsMemory {
+		stated.MemoryMib = flags.MemoryMib
+	}
+	return spec.NormalizeWorker(stated)
 }
 
 func openDriver(options *workerOptions, logger *slog.Logger) (_ driver.Driver, closeDriver func() error, _ error) {
@@ -137,17 +176,19 @@ func (a *app) enrolWorker(ctx context.Context, options *workerOptions, logger *s
 	if options.token == "" {
 		return bootstrap.LoadWorker(directory)
 	}
-	existing, loadErr := bootstrap.LoadWorker(directory)
-	if options.spec.Name == "" {
-		options.spec.Name = existing.Name
-	}
-	if err := setHostDefaults(options.spec); err != nil {
+	// Without an enrolment there is no name to keep.
+	existing, _ := bootstrap.LoadWorker(directory)
+	joining := options.spec.CloneVT()
+	joining.Name = cmp.Or(joining.Name, existing.Name)
+	enrolment := worker.Enrolment{Region: joining.Region, DetectsCPU: joining.CpuMillis == 0, DetectsMemory: joining.MemoryMib == 0}
+	if err := setHostDefaults(joining); err != nil {
 		return worker.Identity{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
-	err := bootstrap.JoinWorker(ctx, directory, options.token, options.spec,
+	err := bootstrap.JoinWorker(ctx, directory, options.token, joining, enrolment,
 		client.WithSessionLifetime(client.OneShotSessionLifetime), client.WithLogger(logger))
+	identity, loadErr := bootstrap.LoadWorker(directory)
 	if err != nil && loadErr != nil {
 		return worker.Identity{}, fmt.Errorf("join: %w", err)
 	}
@@ -155,7 +196,7 @@ func (a *app) enrolWorker(ctx context.Context, options *workerOptions, logger *s
 		// A service unit keeps its token. Neither an outage nor the token's expiry may stop an enrolled worker.
 		logger.Warn("the join token was not used; continuing with the existing enrolment", "error", err)
 	}
-	return bootstrap.LoadWorker(directory)
+	return identity, loadErr
 }
 
 // setHostDefaults fills the fields of spec that no flag has set.

@@ -25,6 +25,9 @@ func (e *RefusalError) Error() string { return "refused the connection: " + Quot
 // UnknownKeyReason ends the refusal of a client's key by a manager that has caught up.
 const UnknownKeyReason = "is not the key of an operator or of a valid join token"
 
+// UnknownWorkerReason ends the refusal of a key that is not a worker's.
+const UnknownWorkerReason = "is not the key of a worker"
+
 // HandoverError reports that the dialed manager set has been replaced.
 type HandoverError struct {
 	// Trust extends the dialer's chain by the verified handovers.

@@ -102,7 +102,7 @@ func (m *Manager) findWorker(key certificate.PublicKey) (uint32, error) {
 			return index, nil
 		}
 	}
-	return 0, fmt.Errorf("key %s is not the key of a worker", key)
+	return 0, fmt.Errorf("key %s %s", key, link.UnknownWorkerReason)
 }
 
 // authorizeWorker sets the index of worker, or reports that it has been removed.

@@ -47,12 +47,19 @@ func (r *LineReader) AddChunk(chunk *api.LogChunk) (lines []string, hasGap, atEn
 	}
 	hasEarlierOutput := r.skipsLine && int64(len(r.partial)) >= r.tailWindow
 	lines = r.splitLines()
-	if len(lines) < r.tailLines && hasEarlierOutput && r.tailWindow < MaxBacklogBytes {
+	// A last line without a terminator counts, although it is returned later.
+	completeCount := r.tailLines
+	if completeCount == 0 {
+		r.partial = nil
+	} else if len(r.partial) > 0 && !r.skipsLine {
+		completeCount--
+	}
+	if len(lines) < completeCount && hasEarlierOutput && r.tailWindow < MaxBacklogBytes {
 		*r = *newTailReader(r.tailLines, 4*r.tailWindow)
 		return nil, false, false
 	}
 	r.tailWindow = 0
-	return lines[max(0, len(lines)-r.tailLines):], false, chunk.AtEnd
+	return lines[max(0, len(lines)-completeCount):], false, chunk.AtEnd
 }
 
 // splitLines removes the complete lines from r.partial. It splits a line longer than maxLineBytes.

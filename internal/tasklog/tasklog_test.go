@@ -154,6 +154,10 @@ func TestLinesDoNotDependOnChunkSize(t *testing.T) {
 		{"a\nb\nc\n", 2, []string{"b", "c"}},
 		{"a\nb\n", 5, []string{"a", "b"}},
 		{"a\nb\n", 0, nil},
+		{"one\ntwo\nthree", 1, []string{"three"}},
+		{"one\ntwo\nthree", 2, []string{"two", "three"}},
+		{"one\ntwo", 0, nil},
+		{"a\n" + long + "y", 1, []string{long + "y"}},
 		{"", 3, nil},
 		{strings.Repeat(long+"\n", 9) + "end\n", 6, append(slices.Repeat([]string{long}, 5), "end")},
 	} {

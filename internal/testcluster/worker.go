@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"github.com/quorate/quorate/api"
@@ -87,7 +88,13 @@ func (w *Worker) Start() {
 		Logger:        c.options.Logger.With("node", w.Spec.Name),
 	})
 	require.NoError(c.t, err)
-	w.stop = c.runInBackground(w.Spec.Name, w.Run)
+	agent := w.Agent
+	w.stop = c.runInBackground(w.Spec.Name, func(ctx context.Context) error {
+		if err := agent.Run(ctx); !errors.Is(err, worker.ErrRemoved) {
+			return err
+		}
+		return nil
+	})
 }
 
 // Stop stops the agent and waits for it. Its tasks keep running.

@@ -2,7 +2,7 @@
 //
 // guard.go decides which assignment is authorized, and only reconcile.go and launch.go stop or start a task.
 // The other files move messages: session.go those of one manager, heartbeat.go the lease and reads, status.go task
-// facts, secrets.go secret shares, and logs.go log requests.
+// facts, secrets.go secret shares, and logs.go log requests. peer.go bounds what each manager can cost the agent.
 //
 // An idle agent has one timer, and one goroutine per manager besides the caller of Run.
 package worker
@@ -38,6 +38,9 @@ type Config struct {
 	DataDirectory string
 	Driver        driver.Driver
 	Network       transport.Network
+	// CPUMillis, MemoryMiB and Address, unless zero, replace the values in the worker's spec.
+	CPUMillis, MemoryMiB uint32
+	Address              string
 	// Logger is optional.
 	Logger *slog.Logger
 	// Metrics is optional.
@@ -49,7 +52,10 @@ type Config struct {
 
 // Agent connects one worker to its managers.
 type Agent struct {
-	config Config
+	config      Config
+	description *api.AgentDescription
+	// endRun makes Run return its argument.
+	endRun context.CancelCauseFunc
 	// background counts the goroutines that reconcile, that prepare or start a task, and that write the mark.
 	background sync.WaitGroup
 
@@ -62,6 +68,7 @@ type Agent struct {
 	// sessions holds the open streams by manager index, and dialErrors why the others are nil.
 	sessions   [certificate.ManagerCount]*session
 	dialErrors [certificate.ManagerCount]error
+	peers      [certificate.ManagerCount]peer
 
 	heartbeatTimer    *time.Timer
 	heartbeatInterval time.Duration
@@ -106,6 +113,12 @@ func New(config Config) (*Agent, error) {
 	agent := &Agent{config: config, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
 	agent.guard = guard{workerKey: config.Key.Public(), managers: config.Trust.Current()}
 	agent.launcher.traits = config.Driver.GetTraits()
+	for index := range agent.peers {
+		agent.peers[index] = newPeer()
+	}
+	if agent.description, err = describeAgent(&config); err != nil {
+		return nil, fmt.Errorf("identify this agent: %w", err)
+	}
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(newCollector(agent)); err != nil {
 			return nil, fmt.Errorf("register the worker's metrics: %w", err)
@@ -115,8 +128,10 @@ func New(config Config) (*Agent, error) {
 }
 
 // Run adopts the driver's tasks and follows the assignment until ctx ends. It then returns nil and leaves the tasks
-// running. It may be called once.
+// running. It returns earlier with ErrRemoved or ErrDuplicateAgent. It may be called once.
 func (a *Agent) Run(ctx context.Context) error {
+	ctx, a.endRun = context.WithCancelCause(ctx)
+	defer a.endRun(nil)
 	mark, err := a.openMark()
 	if err != nil {
 		return err
@@ -157,6 +172,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.discardFetches(nil)
 	a.mutex.Unlock()
 	a.saveMark()
+	if cause := context.Cause(ctx); errors.Is(cause, ErrRemoved) || errors.Is(cause, ErrDuplicateAgent) {
+		return cause
+	}
 	return nil
 }
 
@@ -195,6 +213,9 @@ func (a *Agent) checkReadyLocked(now time.Time) error {
 	if !a.running {
 		return errors.New("the agent is not running")
 	}
+	if a.guard.assignment.GetRemoved() {
+		return errors.New("this worker has been removed, and is stopping its tasks")
+	}
 	err := a.guard.checkLease(now)
 	if err == nil {
 		return nil
@@ -206,7 +227,7 @@ func (a *Agent) checkReadyLocked(now time.Time) error {
 			causes = append(causes, fmt.Sprintf("manager %q at %q: %v", manager.Name, manager.Address, dialError))
 		}
 	}
-	if len(causes) > certificate.ManagerCount-certificate.Quorum {
+	if len(causes) > certificate.ManagerCount-certificate.Quorum && !errors.Is(errors.Join(a.dialErrors[:]...), ErrDuplicateAgent) {
 		causes = append(causes, rejoinAdvice)
 	}
 	if len(causes) == 0 {
@@ -215,5 +236,5 @@ func (a *Agent) checkReadyLocked(now time.Time) error {
 	return fmt.Errorf("%w; %s", err, strings.Join(causes, "; "))
 }
 
-const rejoinAdvice = "if this worker was removed, these managers were all replaced, or the cluster was restored " +
+const rejoinAdvice = "if these managers were all replaced, or the cluster was restored " +
 	"from a backup, restart the worker with a new join token: it keeps its key and its tasks"

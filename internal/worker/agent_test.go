@@ -288,7 +288,7 @@ func TestLoadIdentityTellsMissingFromDamaged(t *testing.T) {
 	} {
 		directory := t.TempDir()
 		path := filepath.Join(directory, damage.file)
-		err := errors.Join(SaveIdentity(directory, Identity{"worker", workerKey, newAuthority("main").trust}), os.Remove(path))
+		err := errors.Join(SaveIdentity(directory, Identity{Name: "worker", Key: workerKey, Trust: newAuthority("main").trust}), os.Remove(path))
 		if err == nil && damage.content != "" {
 			err = os.WriteFile(path, []byte(damage.content), 0o600)
 		}

@@ -50,20 +50,51 @@ func TestRebuiltOrderIsVerifiedLikeAWholeOne(t *testing.T) {
 	}
 }
 
-func TestFloodOfDeltasAndProbesIsRateLimited(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		const limit = (deltaBurstBytes+deltaBytesPerSecond/10)/deltaOverheadBytes + 1
-		c.sendDeltas(3, func(*api.OrderDelta) {})
+func TestFloodOfAnyMessageIsRateLimited(t *testing.T) {
+	const budget = workBurstBytes + workBytesPerSecond/10
+	for name, test := range map[string]struct {
+		hasOrder, usesDeltas bool
+		paddingBytes, cost   int
+	}{
+		"probes":              {cost: messageOverheadBytes},
+		"unrequested secrets": {paddingBytes: 512 << 10, cost: 512 << 10},
+		"stale deltas":        {hasOrder: true, usesDeltas: true, cost: messageOverheadBytes * unexpectedOrderCostFactor},
+		"stale whole orders":  {hasOrder: true, cost: messageOverheadBytes * unexpectedOrderCostFactor},
+		"padded whole orders": {hasOrder: true, paddingBytes: 64 << 10, cost: 64 << 10 * unexpectedOrderCostFactor},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				if test.usesDeltas {
+					c.sendDeltas(3, func(*api.OrderDelta) {})
+				}
+				c.startAgent()
+				response := &api.WorkerResponse{Probe: 7, Secret: &api.SecretReply{Share: make([]byte, test.paddingBytes)}}
+				if test.hasOrder {
+					response.Order = c.managers[3].order
+				}
+				limit := budget/test.cost + 2
+				for range limit + 20 {
+					c.configure(func() { c.managers[3].send(response) })
+				}
+				advanceClock(100 * time.Millisecond)
+				replies := slices.DeleteFunc(c.listRequests(3), func(request *api.WorkerRequest) bool { return request.ProbeReply != 7 })
+				if len(replies) < limit/2 || len(replies) > limit {
+					t.Errorf("the agent handled %d messages in 100 ms, expected %d to %d", len(replies), limit/2, limit)
+				}
+				c.commit(1)
+				c.expectStarts(1)
+			})
+		})
+	}
+}
+
+func TestCopiesOfChangesAreNotRateLimited(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
-		for range limit + 100 {
-			c.configure(func() { c.managers[3].send(&api.WorkerResponse{Order: c.managers[3].order, Probe: 7}) })
+		for range 4 * workBurstBytes / (messageOverheadBytes * unexpectedOrderCostFactor) {
+			c.pushFromLiar(c.commitTasks(nil, 0, 1, 2))
 		}
-		advanceClock(100 * time.Millisecond)
-		replies := slices.DeleteFunc(c.listRequests(3), func(request *api.WorkerRequest) bool { return request.ProbeReply != 7 })
-		if len(replies) < limit/2 || len(replies) > limit {
-			t.Errorf("the agent answered %d probes in 100 ms, expected %d to %d", len(replies), limit/2, limit)
-		}
-		c.commit(1)
+		c.commitTasks(createTasks(1), 3)
 		c.expectStarts(1)
 	})
 }

@@ -41,7 +41,11 @@ func decodeOrder(order *api.Order) (unverifiedOrder, error) {
 		return unverifiedOrder{}, fmt.Errorf("assignment has %d bytes, limit %d", size, maxAssignmentBytes)
 	}
 	assignment := &api.Assignment{}
-	if err := assignment.UnmarshalVT(order.GetAssignment()); err != nil {
+	err := api.CheckFieldCount(order.GetAssignment(), assignment, maxAssignmentFields)
+	if err == nil {
+		err = assignment.UnmarshalVT(order.GetAssignment())
+	}
+	if err != nil {
 		return unverifiedOrder{}, fmt.Errorf("assignment: %w", err)
 	}
 	for _, task := range assignment.Tasks {

@@ -14,14 +14,20 @@ type sentHeartbeat struct {
 	read   bool
 }
 
-func (s *session) createHeartbeat(read bool, now time.Time) *api.Heartbeat {
+func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *api.Heartbeat {
 	s.lastHeartbeatNumber++
 	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{number: s.lastHeartbeatNumber, sentAt: now, read: read}
 	if s.waitingSince.IsZero() {
 		s.waitingSince = now
 	}
 	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), maxReportedReplyDelay)
-	return &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
+	heartbeat := &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
+	for index, confirmedAt := range a.guard.confirmedAt {
+		if getAge(confirmedAt, now) >= api.LeaseDuration {
+			heartbeat.UnresponsiveManagers |= 1 << index
+		}
+	}
+	return heartbeat
 }
 
 // receiveHeartbeatReply returns the heartbeat that reply answers. Each can be answered once. reply may be nil.
@@ -31,7 +37,7 @@ func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now
 	if sent.number == 0 || sent.number != reply.GetNumber() {
 		return sentHeartbeat{}, false
 	}
-	*slot = sentHeartbeat{}
+	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
 	a.guard.recordHeartbeatReply(s.index, reply, sent.sentAt, now)
@@ -53,7 +59,7 @@ func (a *Agent) sendHeartbeats() {
 		}
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
 		lacksOrder := s.claimedCounter > a.guard.assignment.GetChangeCounter()
-		heartbeat := s.createHeartbeat(lacksOrder || a.guard.needsRead(s.index, now), now)
+		heartbeat := a.createHeartbeat(s, lacksOrder || a.guard.needsRead(s.index, now), now)
 		heartbeat.AcceptsPush = lacksOrder && leaseError == nil
 		s.stream.Send(&api.WorkerRequest{Heartbeat: heartbeat})
 	}

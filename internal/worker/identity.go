@@ -25,12 +25,25 @@ type Identity struct {
 	Name  string
 	Key   *certificate.PrivateKey
 	Trust *certificate.Trust
+	Enrolment
+}
+
+// Enrolment describes how a worker has joined. It is zero for one that an administrator has added.
+type Enrolment struct {
+	// JoinTokenKey is the public key of the last join token that the worker was started with while it was enrolled.
+	JoinTokenKey []byte `json:"join_token_key,omitzero"`
+	// Region is what the worker stated. Its token may have fixed another.
+	Region string `json:"region,omitzero"`
+	// DetectsCPU and DetectsMemory are set if the capacity was the machine's, and therefore follows the machine's.
+	DetectsCPU    bool `json:"detects_cpu,omitzero"`
+	DetectsMemory bool `json:"detects_memory,omitzero"`
 }
 
 type identityFile struct {
 	FormatVersion int    `json:"format_version"`
 	Name          string `json:"name"`
 	KeySeed       []byte `json:"key_seed"`
+	Enrolment
 }
 
 // SaveIdentity stores identity durably in directory, which it creates if necessary.
@@ -43,7 +56,7 @@ func SaveIdentity(directory string, identity Identity) error {
 		return err
 	}
 	seed := identity.Key.Seed()
-	encoded, err := json.Marshal(identityFile{FormatVersion: identityVersion, Name: identity.Name, KeySeed: seed[:]})
+	encoded, err := json.Marshal(identityFile{FormatVersion: identityVersion, Name: identity.Name, KeySeed: seed[:], Enrolment: identity.Enrolment})
 	if err != nil {
 		return err
 	}
@@ -76,7 +89,7 @@ func LoadIdentity(directory string) (Identity, error) {
 		return Identity{}, err
 	}
 	key := certificate.NewKeyFromSeed([certificate.SeedSize]byte(file.KeySeed))
-	return Identity{Name: file.Name, Key: key, Trust: trust}, nil
+	return Identity{Name: file.Name, Key: key, Trust: trust, Enrolment: file.Enrolment}, nil
 }
 
 // SaveTrust replaces the trust chain in directory. Called while the agent is stopped, it points the worker at a

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (a *Agent) admitTask(assignment *api.Assignment, identity driver.Identity, 
 // createRequest returns the task without its secrets, or why this worker must not run it.
 func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (driver.Task, error) {
 	request := driver.Task{Identity: identity, Spec: &api.TaskSpec{}}
-	if err := request.Spec.UnmarshalVT(encodedSpec); err != nil {
+	if err := cmp.Or(a.checkFirstRun(identity.ID), request.Spec.UnmarshalVT(encodedSpec)); err != nil {
 		return request, err
 	}
 	if actual, expected := a.launcher.traits.Runtime, request.Spec.GetRuntime(); actual != expected {
@@ -138,6 +139,11 @@ func (a *Agent) prepareTask(assignment *api.Assignment, t *task, request driver.
 // startTask runs Start in the background, unless too many are in progress. It reports whether assignment stayed authorized.
 func (a *Agent) startTask(assignment *api.Assignment, t *task) bool {
 	if a.launcher.startingCount == maxConcurrentStarts {
+		return true
+	}
+	// Another agent may have used the key since the task was prepared.
+	if err := a.checkFirstRun(t.ID); err != nil {
+		a.failLaunch(t, err)
 		return true
 	}
 	t.phase = phaseStarting

@@ -13,10 +13,18 @@ const (
 	maxStreamSpecBytes = api.MaxMessageBytes
 	// invalidOrderPenalty is how long a stream is not read after an invalid order, which no honest manager sends.
 	invalidOrderPenalty = time.Second
-	// A stream's deltas rebuild at most deltaBytesPerSecond. Each delta or probe is also charged deltaOverheadBytes.
-	deltaBytesPerSecond = 8 << 20
-	deltaBurstBytes     = 4 * maxAssignmentBytes
-	deltaOverheadBytes  = 8 << 10
+	// maxAssignmentFields admits 4,096 tasks, with room for further fields of each.
+	maxAssignmentFields = 1 << 16
+	// One manager's messages are read at workBytesPerSecond. Each is charged its decoded size and messageOverheadBytes,
+	// and an order that nothing explains unexpectedOrderCostFactor times as much.
+	workBytesPerSecond        = 8 << 20
+	workBurstBytes            = api.MaxMessageBytes
+	messageOverheadBytes      = 8 << 10
+	unexpectedOrderCostFactor = 32
+	// maxExpectedCopies is how many orders a manager may lag behind the others without that factor.
+	maxExpectedCopies = 64
+	// duplicateAgentTimeout is how long two managers refuse an agent as a duplicate before it exits.
+	duplicateAgentTimeout = 15 * time.Second
 
 	// heartbeatWindow is how many of a stream's newest heartbeats can still be answered.
 	heartbeatWindow = 8
@@ -36,4 +44,7 @@ const (
 
 	// logRequestsPerSecond bounds the log requests that one manager may relay. It is also the burst size.
 	logRequestsPerSecond = 50
+	// logBytesPerSecond bounds the replies to them, because a manager can repeat a request while its grant lasts.
+	logBytesPerSecond = 2 << 20
+	logBurstBytes     = 16 << 20
 )

@@ -5,29 +5,25 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/tasklog"
 )
 
 // receiveLogRequest answers an operator's request that the manager of s has relayed. It runs on that stream's
-// goroutine, so a flood or a slow disk delays only that manager's messages.
-func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) {
+// goroutine, so a flood or a slow disk delays only that manager's messages. It returns the size of the reply.
+func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) int {
 	reply := &api.RelayMessage{Id: request.Id}
 	var err error
 	if reply.Body, err = a.answerLogRequest(s, request.Body); err != nil {
 		reply.Error = err.Error()
 	}
 	s.stream.Send(&api.WorkerRequest{Relay: reply})
+	return reply.SizeVT()
 }
 
 func (a *Agent) answerLogRequest(s *session, request []byte) ([]byte, error) {
-	if s.logLimiter == nil {
-		s.logLimiter = rate.NewLimiter(logRequestsPerSecond, logRequestsPerSecond)
-	}
-	if !s.logLimiter.Allow() {
+	if !a.peers[s.index].logRequestLimiter.Allow() {
 		return nil, errors.New("the worker receives too many log requests through this manager")
 	}
 	a.mutex.Lock()

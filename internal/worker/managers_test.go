@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -26,6 +27,8 @@ type fakeCluster struct {
 	directory string
 	agent     *Agent
 	stopAgent func()
+	// expectedRunError is set before the agent starts.
+	expectedRunError error
 
 	// mutex guards the managers.
 	mutex     sync.Mutex
@@ -100,8 +103,8 @@ func (c *fakeCluster) startAgent() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
-		if err := agent.Run(ctx); err != nil {
-			c.t.Error(err)
+		if err := agent.Run(ctx); !errors.Is(err, c.expectedRunError) {
+			c.t.Errorf("Run returned %v, expected %v", err, c.expectedRunError)
 		}
 	})
 	c.agent, c.stopAgent = agent, func() { cancel(); group.Wait() }

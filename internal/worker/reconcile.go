@@ -31,6 +31,8 @@ type task struct {
 	cancelPrepare context.CancelFunc
 	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
 	isOmitted, isStopping bool
+	// stopAt is the end of the stop delay of an omitted task.
+	stopAt time.Time
 }
 
 // slotKey identifies one replica of a service.
@@ -83,6 +85,9 @@ func (a *Agent) reconcile() {
 		height := a.guard.mark.height
 		hasActed := err == nil && a.applyAssignment(assignment)
 		a.sendStatus()
+		if hasActed && assignment.Removed && len(a.tasks) == 0 {
+			a.endRun(ErrRemoved)
+		}
 		if hasActed && a.config.OnOrder != nil {
 			a.mutex.Unlock()
 			a.config.OnOrder(height)
@@ -133,11 +138,12 @@ func (a *Agent) stopOmittedTasks(assignment *api.Assignment) bool {
 		if hasIdentity && !known.isOmitted {
 			continue
 		}
-		known.isOmitted = true
+		a.markOmitted(known)
 		if known.phase == phasePreparing {
 			known.cancelPrepare()
 		}
-		if known.phase == phaseLaunched && !known.Status.Exited && !known.isStopping && !unpreparedSlots[known.getSlot()] {
+		if known.phase == phaseLaunched && !known.Status.Exited && !known.isStopping && !unpreparedSlots[known.getSlot()] &&
+			!time.Now().Before(known.stopAt) {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Stop(id) }) {
 				return false
 			}
@@ -154,6 +160,20 @@ func (a *Agent) stopOmittedTasks(assignment *api.Assignment) bool {
 		}
 	}
 	return true
+}
+
+// markOmitted starts the stop delay of t, in which clients learn that it has left the endpoints. A task that has never
+// been healthy was no endpoint.
+func (a *Agent) markOmitted(t *task) {
+	if !t.isOmitted && t.StopDelay > 0 && t.Status.Healthy && !t.Status.Exited {
+		t.stopAt = time.Now().Add(t.StopDelay)
+		time.AfterFunc(t.StopDelay, func() {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.requestReconcile()
+		})
+	}
+	t.isOmitted = true
 }
 
 // getUnpreparedSlots returns the slots whose assigned container is not ready to start. Its predecessor keeps running

@@ -158,6 +158,10 @@ func (a *Agent) receiveSecretReply(s *session, reply *api.SecretReply) {
 
 // addShare completes fetch once two shares are valid. It releases the mutex while it hashes and decrypts.
 func (a *Agent) addShare(fetch *secretFetch, index int, claimedPayload *api.SecretPayload, share []byte) {
+	// An empty share would not count as the manager's one attempt, and each attempt hashes the payload.
+	if len(share) == 0 {
+		return
+	}
 	if fetch.payload == nil {
 		a.mutex.Unlock()
 		digest := secret.Digest(claimedPayload)

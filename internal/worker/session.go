@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -39,36 +38,45 @@ type session struct {
 	clockMs         int64
 	clockReceivedAt time.Time
 
-	// deltaBase and deltaLimiter belong to the stream's goroutine.
-	deltaBase    orderdelta.Base
-	deltaLimiter *rate.Limiter
-	// logLimiter is created by the first log request.
-	logLimiter *rate.Limiter
+	// deltaBase belongs to the stream's goroutine.
+	deltaBase orderdelta.Base
 	// hasWarned limits the log to one line about invalid orders per stream.
 	hasWarned bool
 }
 
 // serveManager handles the messages of manager index, whose key package link has checked.
 func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
-	s := &session{index: index, stream: stream, deltaLimiter: rate.NewLimiter(deltaBytesPerSecond, deltaBurstBytes)}
+	s := &session{index: index, stream: stream}
 	a.openSession(s)
 	defer a.closeSession(s)
 	for {
 		response := &api.WorkerResponse{}
-		if _, err := link.ReceiveBounded(stream, response); err != nil {
+		size, err := link.ReceiveBounded(stream, response)
+		if err != nil {
+			// A message that cannot be decoded is charged to the next stream.
+			a.peers[index].workLimiter.ReserveN(time.Now(), size)
 			return
 		}
-		err := s.receiveDeltaAndProbe(ctx, response)
-		if ctx.Err() != nil {
+		if response.IsDuplicateAgent {
+			a.recordDuplicateRefusal(index)
 			return
-		} else if err == nil {
-			err = a.receiveOrderAndHeartbeat(s, response)
+		}
+		isExpected := true
+		if err = s.receiveDeltaAndProbe(response); err == nil {
+			isExpected, err = a.receiveOrderAndHeartbeat(s, response)
 		}
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
 		}
-		if response.Relay != nil {
-			a.receiveLogRequest(s, response.Relay)
+		if response.Relay != nil && waitForBudget(ctx, a.peers[index].logByteLimiter, a.receiveLogRequest(s, response.Relay)) != nil {
+			return
+		}
+		cost := estimateCost(response, size)
+		if !isExpected {
+			cost *= unexpectedOrderCostFactor
+		}
+		if waitForBudget(ctx, a.peers[index].workLimiter, cost) != nil {
+			return
 		}
 		switch {
 		case errors.Is(err, errEpochEnded):
@@ -76,7 +84,6 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			return
 		case err != nil:
 			a.recordInvalidOrder(s, err)
-			// Not reading the stream makes a flood cost its sender, through flow control, and not this worker.
 			if wait.Sleep(ctx, invalidOrderPenalty) != nil {
 				return
 			}
@@ -84,19 +91,13 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 	}
 }
 
-// receiveDeltaAndProbe replaces the delta of response with the whole order, and echoes its probe. Both let a few bytes
-// cause work, so both are rate-limited.
-func (s *session) receiveDeltaAndProbe(ctx context.Context, response *api.WorkerResponse) error {
-	isLimited := response.OrderDelta != nil || response.Probe != 0
-	if err := s.deltaBase.Expand(response, maxAssignmentBytes); err != nil || !isLimited {
-		return err
-	}
-	if response.Probe != 0 {
+// receiveDeltaAndProbe replaces the delta of response with the whole order, and echoes its probe.
+func (s *session) receiveDeltaAndProbe(response *api.WorkerResponse) error {
+	err := s.deltaBase.Expand(response, maxAssignmentBytes)
+	if err == nil && response.Probe != 0 {
 		s.stream.Send(&api.WorkerRequest{ProbeReply: response.Probe})
 	}
-	order := response.Order
-	rebuiltBytes := len(order.GetAssignment()) + len(order.GetPath().GetSiblings()) + len(order.GetCertificate().GetCheckpoint())
-	return s.deltaLimiter.WaitN(ctx, min(deltaOverheadBytes+rebuiltBytes, deltaBurstBytes))
+	return err
 }
 
 func (a *Agent) openSession(s *session) {
@@ -105,8 +106,13 @@ func (a *Agent) openSession(s *session) {
 	now := time.Now()
 	// Batched facts go to the other streams first, so that this one gets none that its complete status already has.
 	a.sendStatus()
-	a.sessions[s.index], a.dialErrors[s.index] = s, nil
-	s.stream.Send(&api.WorkerRequest{Heartbeat: s.createHeartbeat(true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true})
+	// The refusal of a duplicate follows the opening of the stream, so only a heartbeat reply disproves it.
+	if a.sessions[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
+		a.dialErrors[s.index] = nil
+	}
+	s.stream.Send(&api.WorkerRequest{
+		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true, Agent: a.description,
+	})
 	if err := a.guard.checkLease(now); err != nil {
 		a.retrySoon()
 	}
@@ -122,19 +128,19 @@ func (a *Agent) closeSession(s *session) {
 }
 
 // receiveOrderAndHeartbeat passes the order and the heartbeat reply of response to the guard.
-// It returns errEpochEnded, or why the order is invalid.
-func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerResponse) error {
+// It reports whether an honest manager could have sent response. The error is errEpochEnded, or why the order is invalid.
+func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerResponse) (isExpected bool, _ error) {
 	var order *unverifiedOrder
 	specs := s.specs
 	if response.Order != nil {
 		decoded, err := decodeOrder(response.Order)
 		if err != nil {
-			return err
+			return false, err
 		}
 		order = &decoded
 		// The manager will not repeat these specs, so they are kept whatever becomes of the order.
 		if specs, err = collectSpecs(s.specs, order); err != nil {
-			return err
+			return false, err
 		}
 	}
 
@@ -145,13 +151,18 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 	previous := a.guard.assignment
 	before, _ := a.guard.authorizeAction(now)
 	var err error
-	if sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now); found && sent.read && order != nil {
+	sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now)
+	answersRead := found && sent.read && order != nil
+	if answersRead {
+		a.peers[s.index].startedTaskIDs = slices.Clone(response.StartedTaskIds[:min(len(response.StartedTaskIds), maxAssignmentFields)])
 		err = a.guard.acceptRead(s.index, order, sent.sentAt, now)
 	} else if order != nil {
 		err = a.guard.acceptOrder(order, false)
 	}
 	after, _ := a.guard.authorizeAction(now)
-	if a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter() {
+	isChange := a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter()
+	isExpected = order == nil || answersRead && !isChange || a.countOrder(s.index, isChange)
+	if isChange {
 		a.orderSpecs = specs
 		if after == nil {
 			a.retrySoon()
@@ -169,7 +180,7 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerRespons
 		s.orderCounter = order.assignment.ChangeCounter
 		a.receivePushedShares(s, response.Shares)
 	}
-	return err
+	return isExpected, err
 }
 
 // collectSpecs returns the specs that order refers to, from among its own and those of the previous order.

@@ -1,0 +1,83 @@
+package worker
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// This file handles what ends an agent's right to its key, and the tasks that an earlier user of the key has started.
+
+// The errors of Agent.Run after which a restart does not help.
+var (
+	ErrRemoved = errors.New("this worker has been removed from the cluster, and its tasks have stopped; " +
+		"to enrol the machine again, with a new key, start it with a new join token")
+	ErrDuplicateAgent = errors.New("another agent uses this worker's key, so one data directory is a copy of the other; " +
+		"on the copy, delete " + identityFileName + " and join under another name")
+)
+
+var errRecordLost = errors.New("the task has run before, and this worker has no record of it: its data directory was deleted, restored or copied")
+
+// GetInstanceID returns the api.AgentDescription.instance_id of an agent in dataDirectory. A copy of the directory has
+// another path, or is on another machine or in another container.
+func GetInstanceID(dataDirectory string) (uint64, error) {
+	path, err := filepath.Abs(dataDirectory)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	bootID, bootError := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	pidNamespace, namespaceError := os.Readlink("/proc/self/ns/pid")
+	hash := certificate.HashTagged("quorate/agent-instance/v1", []byte(strings.Join([]string{string(bootID), pidNamespace, path}, "\x00")))
+	return binary.BigEndian.Uint64(hash[:]), errors.Join(err, bootError, namespaceError)
+}
+
+func describeAgent(config *Config) (*api.AgentDescription, error) {
+	instanceID, err := GetInstanceID(config.DataDirectory)
+	return &api.AgentDescription{
+		InstanceId: instanceID, CpuMillis: config.CPUMillis, MemoryMib: config.MemoryMiB, Address: config.Address,
+		Runtime: new(config.Driver.GetTraits().Runtime),
+	}, err
+}
+
+// recordDuplicateRefusal ends the agent once two managers, and so an honest one, have kept refusing it for longer than
+// the agent before a reboot can explain.
+func (a *Agent) recordDuplicateRefusal(index int) {
+	a.recordDialError(index, ErrDuplicateAgent)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	now, refusing := time.Now(), &a.peers[index]
+	if now.Sub(refusing.lastRefusalAt) > api.LeaseDuration {
+		refusing.firstRefusalAt = now
+	}
+	refusing.lastRefusalAt = now
+	refusalCount := 0
+	for index := range a.peers {
+		if p := &a.peers[index]; now.Sub(p.lastRefusalAt) <= api.LeaseDuration && p.lastRefusalAt.Sub(p.firstRefusalAt) >= duplicateAgentTimeout {
+			refusalCount++
+		}
+	}
+	if refusalCount >= certificate.Witnesses {
+		a.endRun(ErrDuplicateAgent)
+	}
+}
+
+// checkFirstRun fails if two managers, and so an honest one, say that the task has already been started.
+func (a *Agent) checkFirstRun(taskID uint64) error {
+	claimCount := 0
+	for index := range a.peers {
+		if _, found := slices.BinarySearch(a.peers[index].startedTaskIDs, taskID); found {
+			claimCount++
+		}
+	}
+	if claimCount >= certificate.Witnesses {
+		return errRecordLost
+	}
+	return nil
+}

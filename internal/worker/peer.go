@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/api"
+)
+
+// peer is what the agent keeps about one manager across its streams, so that a reconnection renews no allowance.
+// Agent.mutex guards all but the limiters.
+type peer struct {
+	// workLimiter counts the cost of the manager's messages, in bytes.
+	workLimiter *rate.Limiter
+	// logRequestLimiter and logByteLimiter count relayed requests and the bytes of their replies.
+	logRequestLimiter, logByteLimiter *rate.Limiter
+	// expectedCopies is the number of accepted changes of which the manager may still send its own copy.
+	expectedCopies int
+
+	// startedTaskIDs is from the manager's last answer to a read.
+	startedTaskIDs []uint64
+	// These bound the manager's consecutive refusals of the agent as a duplicate.
+	firstRefusalAt, lastRefusalAt time.Time
+}
+
+func newPeer() peer {
+	return peer{
+		workLimiter:       rate.NewLimiter(workBytesPerSecond, workBurstBytes),
+		logRequestLimiter: rate.NewLimiter(logRequestsPerSecond, logRequestsPerSecond),
+		logByteLimiter:    rate.NewLimiter(logBytesPerSecond, logBurstBytes),
+	}
+}
+
+// estimateCost returns the work that response has caused. Its encoding had size bytes, before a delta was expanded.
+func estimateCost(response *api.WorkerResponse, size int) int {
+	order := response.GetOrder()
+	itemCount := len(order.GetSpecs()) + len(order.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
+	return messageOverheadBytes + api.EstimateMemory(max(size, order.SizeVT()), itemCount)
+}
+
+// countOrder reports whether manager index had a reason to send an order: it changed the assignment,
+// or can be that manager's copy of such an order.
+func (a *Agent) countOrder(index int, isChange bool) (isExpected bool) {
+	if isChange {
+		for other := range a.peers {
+			a.peers[other].expectedCopies = min(a.peers[other].expectedCopies+1, maxExpectedCopies)
+		}
+	}
+	sender := &a.peers[index]
+	isExpected, sender.expectedCopies = sender.expectedCopies > 0, max(0, sender.expectedCopies-1)
+	return isExpected
+}
+
+// waitForBudget blocks until limiter covers cost. Not reading a stream makes a flood cost its sender, through flow control.
+func waitForBudget(ctx context.Context, limiter *rate.Limiter, cost int) error {
+	for ; cost > 0; cost -= limiter.Burst() {
+		if err := limiter.WaitN(ctx, min(cost, limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
