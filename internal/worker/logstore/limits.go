@@ -1,8 +1,11 @@
 package logstore
 
+import "github.com/quorate/quorate/internal/worker/logstore/logfile"
+
 const (
 	// MaxLogBytes is how much of a task's newest output is retained.
-	MaxLogBytes = 8 << 20
-	// MaxRetiredLogs is how many logs of removed tasks are retained.
-	MaxRetiredLogs = 32
+	MaxLogBytes = logfile.MaxBytes
+	// MaxRetiredLogs is how many small logs of removed tasks are retained, and maxRetiredBytes bounds larger ones.
+	MaxRetiredLogs  = 256
+	maxRetiredBytes = 256 << 20
 )

@@ -5,18 +5,19 @@
 package logstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/logstore/logfile"
 )
 
 // Store is a directory of logs. It is safe for concurrent use.
@@ -24,8 +25,8 @@ type Store struct {
 	directory string
 
 	mutex sync.Mutex
-	// retiredPaths lists the logs of removed tasks, oldest first.
-	retiredPaths []string
+	// retired lists the logs of removed tasks, oldest first.
+	retired []retiredLog
 }
 
 // Open creates directory if necessary, and retires the logs that belong to none of tasks, in the order of task IDs.
@@ -59,27 +60,53 @@ func (s *Store) Claim(task driver.Identity) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	path := s.GetPath(task.Service, task.ID)
-	s.retiredPaths = slices.DeleteFunc(s.retiredPaths, func(retired string) bool { return retired == path })
+	s.forgetPath(path)
 	return path
 }
 
-// Retire keeps the log of a removed task until MaxRetiredLogs newer ones have been retired.
+func (s *Store) forgetPath(path string) {
+	s.retired = slices.DeleteFunc(s.retired, func(log retiredLog) bool { return log.path == path })
+}
+
+// retiredLog is the log of a task that has been removed.
+type retiredLog struct {
+	path string
+	// serviceKey is the same for all logs of one service.
+	serviceKey string
+	size       int64
+}
+
+// Retire keeps the log of a removed task. Above maxRetiredBytes, it removes the oldest log of the service that has the
+// most bytes, so that one service in a crash loop does not displace the logs of the others.
 func (s *Store) Retire(task driver.Identity) error {
 	return s.retirePath(s.GetPath(task.Service, task.ID))
 }
 
 func (s *Store) retirePath(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.retiredPaths = append(s.retiredPaths, path); len(s.retiredPaths) <= MaxRetiredLogs {
-		return nil
+	_, serviceKey, _ := strings.Cut(filepath.Base(path), "-")
+	s.retired = append(s.retired, retiredLog{path, serviceKey, max(min(info.Size(), MaxLogBytes), maxRetiredBytes/MaxRetiredLogs)})
+	for {
+		totalBytes, serviceBytes := int64(0), map[string]int64{}
+		for _, log := range s.retired {
+			totalBytes += log.size
+			serviceBytes[log.serviceKey] += log.size
+		}
+		if totalBytes <= maxRetiredBytes {
+			return err
+		}
+		oldest := slices.MaxFunc(s.retired, func(a, b retiredLog) int { return cmp.Compare(serviceBytes[a.serviceKey], serviceBytes[b.serviceKey]) })
+		err = errors.Join(err, os.RemoveAll(oldest.path))
+		s.forgetPath(oldest.path)
 	}
-	oldest := s.retiredPaths[0]
-	s.retiredPaths = s.retiredPaths[1:]
-	return os.RemoveAll(oldest)
 }
-
-func getOldestOffset(size int64) int64 { return max(0, size-MaxLogBytes) }
 
 // Read is driver.Driver's ReadLog. A task without a log has no output.
 func (s *Store) Read(service string, taskID uint64, offset int64, maxBytes int) ([]byte, int64, error) {
@@ -102,7 +129,7 @@ func (s *Store) Read(service string, taskID uint64, offset int64, maxBytes int) 
 		// The log has been truncated.
 		offset = 0
 	}
-	offset = max(offset, getOldestOffset(size))
+	offset = max(offset, logfile.GetOldestOffset(size))
 	data := make([]byte, min(int64(maxBytes), size-offset))
 	count, err := file.ReadAt(data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -112,19 +139,9 @@ func (s *Store) Read(service string, taskID uint64, offset int64, maxBytes int) 
 	if size, err = file.Seek(0, io.SeekEnd); err != nil {
 		return nil, 0, err
 	}
-	lostBytes := min(max(0, getOldestOffset(size)-offset), int64(count))
+	lostBytes := min(max(0, logfile.GetOldestOffset(size)-offset), int64(count))
 	return data[lostBytes:count], offset + lostBytes, nil
 }
 
-// Trim frees the disk blocks of all but the newest MaxLogBytes of a log. On a file system without holes, it empties a
-// log that is larger.
-func Trim(file *os.File) error {
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && getOldestOffset(size) > 0 {
-		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, getOldestOffset(size))
-	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		err = file.Truncate(0)
-	}
-	return err
-}
+// Trim is logfile.Trim, which the writer of a log calls.
+func Trim(file *os.File) error { return logfile.Trim(file) }

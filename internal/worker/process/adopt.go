@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/logstore"
 )
 
 var errProcessGone = errors.New("the process no longer exists")
@@ -17,6 +19,14 @@ var errProcessGone = errors.New("the process no longer exists")
 // adoptTasks finds the process or the outcome of each entry that has not exited, and the tasks that entries lacks.
 func (d *Driver) adoptTasks(entries map[uint64]entry) error {
 	if err := d.addUnrecordedEntries(entries); err != nil {
+		return err
+	}
+	var identities []driver.Identity
+	for _, stored := range entries {
+		identities = append(identities, stored.getRecord().Identity)
+	}
+	var err error
+	if d.logs, err = logstore.Open(filepath.Join(d.config.Directory, "logs"), identities); err != nil {
 		return err
 	}
 	probeTokens, orphanTokens := map[string]bool{}, map[string]bool{}

@@ -135,7 +135,10 @@ func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 		f := openFixture(t, Config{})
 		f.startTask(1, &api.TaskSpec{})
 		require.NoError(t, f.StopAll(t.Context()))
-		f.editEntry(1, func(e *entry) { e.Exited, e.Failure, e.PID, e.StartTicks = false, "", stat.pid, stat.startTicks; edit(e) })
+		f.editEntry(1, func(e *entry) {
+			e.Exited, e.Failure, e.PID, e.StartTicks = false, "", stat.pid, stat.startTicks
+			edit(e)
+		})
 		f = f.reopen()
 		f.Stop(1)
 		f.expectExit(1, driver.ExitCodeUnknown, expected)

@@ -24,6 +24,7 @@ import (
 	"github.com/quorate/quorate/internal/secret/memlock"
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/logstore"
 )
 
 // Config configures a Driver.
@@ -47,16 +48,16 @@ type Config struct {
 type Driver struct {
 	config Config
 	bootID string
+	logs   *logstore.Store
 	// background counts the goroutines that start and probe tasks, trim logs and watch adopted processes.
 	background sync.WaitGroup
 
 	// mutex guards all fields below, and the tasks.
-	mutex       sync.Mutex
-	isClosed    bool
-	ledger      *ledger
-	tasks       map[uint64]*task
-	retiredLogs []retiredLog
-	report      func(driver.Status)
+	mutex    sync.Mutex
+	isClosed bool
+	ledger   *ledger
+	tasks    map[uint64]*task
+	report   func(driver.Status)
 }
 
 // task is a ledger entry and, until it exits, its process.
@@ -114,7 +115,7 @@ func Open(config Config) (*Driver, error) {
 	}
 	d.mutex.Lock()
 	if err = d.adoptTasks(entries); err == nil {
-		err = errors.Join(d.loadRetiredLogs(), d.removeUnusedExitFiles())
+		err = d.removeUnusedExitFiles()
 	}
 	d.mutex.Unlock()
 	if err != nil {
@@ -192,8 +193,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	}
 	d.tasks[t.ID], t.IsSupervised = t, t.RunsCommand
 	if t.RunsCommand {
-		// A restored cluster reuses task IDs.
-		d.forgetRetiredLog(d.getLogPath(t.Service, t.ID))
+		d.logs.Claim(request.Identity)
 	}
 	d.background.Add(1)
 	defer d.background.Done()
@@ -364,7 +364,9 @@ func (d *Driver) Remove(taskID uint64) {
 	delete(d.tasks, taskID)
 	d.saveEntry(&entry{ID: taskID, Removed: true})
 	if t.RunsCommand {
-		d.retireLog(d.getLogPath(t.Service, t.ID))
+		if err := d.logs.Retire(t.getRecord().Identity); err != nil {
+			d.config.Logger.Error("cannot remove a task's log", "error", err)
+		}
 		// The next Open removes a file that remains.
 		_ = os.Remove(d.getExitPath(t.Token))
 	}

@@ -18,12 +18,12 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/process/supervisor"
+	"github.com/quorate/quorate/internal/worker/logstore"
 )
 
 const (
-	maxLogBytes    = supervisor.MaxLogBytes
-	maxRetiredLogs = maxRetiredLogBytes / minRetiredLogBytes
+	maxLogBytes    = logstore.MaxLogBytes
+	maxRetiredLogs = logstore.MaxRetiredLogs
 )
 
 func TestWorkerWithoutCommandsRunsNothingFromTheSpec(t *testing.T) {

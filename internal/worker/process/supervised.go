@@ -66,27 +66,18 @@ func (d *Driver) findRecordedExit(token string) (_ exit, found bool) {
 
 // removeUnusedExitFiles creates the directory of exit files, and removes those that belong to no task.
 func (d *Driver) removeUnusedExitFiles() error {
-	paths, err := d.listUnusedFiles(d.getExitPath(""), func(t *task) string { return d.getExitPath(t.Token) })
-	for _, path := range paths {
-		err = errors.Join(err, os.Remove(path))
-	}
-	return err
-}
-
-// listUnusedFiles creates directory, and returns the sorted paths in it that getPath returns for no task.
-func (d *Driver) listUnusedFiles(directory string, getPath func(*task) string) (paths []string, err error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
+	if err := os.MkdirAll(d.getExitPath(""), 0o700); err != nil {
+		return err
 	}
 	isInUse := map[string]bool{}
 	for _, t := range d.tasks {
-		isInUse[getPath(t)] = true
+		isInUse[t.Token] = true
 	}
-	files, err := os.ReadDir(directory)
+	files, err := os.ReadDir(d.getExitPath(""))
 	for _, file := range files {
-		if path := filepath.Join(directory, file.Name()); !isInUse[path] {
-			paths = append(paths, path)
+		if !isInUse[file.Name()] {
+			err = errors.Join(err, os.Remove(d.getExitPath(file.Name())))
 		}
 	}
-	return paths, err
+	return err
 }

@@ -3,8 +3,6 @@ package supervisor
 import "time"
 
 const (
-	// MaxLogBytes is how much of a task's newest output is retained.
-	MaxLogBytes = 8 << 20
 	// trimIntervalBytes is the output between two trims of a log.
 	trimIntervalBytes = 256 << 10
 	// readBufferBytes is the default capacity of a pipe.

@@ -1,15 +1,13 @@
 package supervisor
 
 import (
-	"errors"
 	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
-)
 
-// Old output is discarded by punching a hole, which frees the disk blocks and keeps every offset, and thus every
-// reader's cursor.
+	"github.com/quorate/quorate/internal/worker/logstore/logfile"
+)
 
 // logWriter appends a task's output to its log file.
 type logWriter struct {
@@ -43,23 +41,7 @@ func (w *logWriter) copyFrom(output io.Reader) {
 		_, _ = w.file.Write(buffer[:count])
 		if w.untrimmedBytes += count; w.untrimmedBytes >= trimIntervalBytes {
 			w.untrimmedBytes = 0
-			_ = TrimLog(w.file)
+			_ = logfile.Trim(w.file)
 		}
 	}
-}
-
-// GetOldestOffset returns the offset of the oldest retained byte in a log of size bytes.
-func GetOldestOffset(size int64) int64 { return max(0, size-MaxLogBytes) }
-
-// TrimLog frees the disk blocks of all but the newest MaxLogBytes of file. On a file system without holes, it empties
-// a file that is larger.
-func TrimLog(file *os.File) error {
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && GetOldestOffset(size) > 0 {
-		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, GetOldestOffset(size))
-	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		err = file.Truncate(0)
-	}
-	return err
 }
