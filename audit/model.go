@@ -20,6 +20,8 @@ type execution struct {
 	before, after    services
 	expectedCode     api.ResultCode
 	expectedVersions []uint64
+	// removedVersion is the highest version of a service that has been removed, this command included.
+	removedVersion uint64
 }
 
 func compareResults(a, b *api.Result) int {
@@ -35,10 +37,10 @@ func replayCommands(commands []*command) []execution {
 		}
 	}
 	slices.SortStableFunc(executions, func(a, b execution) int { return compareResults(a.Result, b.Result) })
-	state := services{}
+	state, removedVersion := services{}, uint64(0)
 	for index := range executions {
-		executions[index].execute(state)
-		state = executions[index].after
+		executions[index].execute(state, removedVersion)
+		state, removedVersion = executions[index].after, executions[index].removedVersion
 	}
 	earliest := time.Duration(1<<63 - 1)
 	for index := range slices.Backward(executions) {
@@ -48,8 +50,8 @@ func replayCommands(commands []*command) []execution {
 	return executions
 }
 
-func (e *execution) execute(before services) {
-	e.before, e.after = before, before
+func (e *execution) execute(before services, removedVersion uint64) {
+	e.before, e.after, e.removedVersion = before, before, removedVersion
 	if e.Result.Code == api.ResultCode_RESULT_CODE_EXPIRED {
 		e.expectedCode = e.Result.Code
 		return
@@ -57,17 +59,20 @@ func (e *execution) execute(before services) {
 	after := maps.Clone(before)
 	var versions []uint64
 	for _, operation := range e.Operations {
-		if e.expectedCode = after.apply(operation); e.expectedCode != api.ResultCode_RESULT_CODE_APPLIED {
+		if operation.Kind == operationRemove {
+			removedVersion = max(removedVersion, after[operation.Service].Version)
+		}
+		if e.expectedCode = after.apply(operation, removedVersion); e.expectedCode != api.ResultCode_RESULT_CODE_APPLIED {
 			return
 		}
 		if operation.Kind != operationRemove {
 			versions = append(versions, after[operation.Service].Version)
 		}
 	}
-	e.after, e.expectedVersions = after, versions
+	e.after, e.expectedVersions, e.removedVersion = after, versions, removedVersion
 }
 
-func (s services) apply(o operation) api.ResultCode {
+func (s services) apply(o operation, removedVersion uint64) api.ResultCode {
 	old, exists := s[o.Service]
 	switch {
 	case !exists && o.Kind != operationDeploy:
@@ -79,6 +84,9 @@ func (s services) apply(o operation) api.ResultCode {
 		return api.ResultCode_RESULT_CODE_APPLIED
 	}
 	next := old
+	if !exists {
+		next.Version = removedVersion
+	}
 	if o.Kind == operationDeploy {
 		next.Token, next.Release = o.Token, o.Release
 	}

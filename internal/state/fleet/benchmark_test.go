@@ -229,12 +229,14 @@ func BenchmarkSelectWorker(b *testing.B) {
 		pickService := func() *service { return f.services.Get(w.random.Uint32N(uint32(len(w.services)))) }
 		b.Run("bitmaps", func(b *testing.B) {
 			for b.Loop() {
-				f.newTargetSelector(pickService()).peek()
+				s := pickService()
+				f.newTargetSelector(s, s.config.parsedRevision).peek()
 			}
 		})
 		b.Run("naive", func(b *testing.B) {
 			for b.Loop() {
-				selectNaively(f, pickService(), false)
+				s := pickService()
+				selectNaively(f, s, s.config.parsedRevision, false)
 			}
 		})
 	})

@@ -10,17 +10,13 @@ func (f *Fleet) describeService(s *service) *api.ServiceInfo {
 		CreatedAtMs: s.createdAtMs, UpdatedAtMs: s.updatedAtMs,
 		DesiredTasks: s.getDesiredCount(), PendingTasks: s.getPendingCount(), PendingReason: f.explainPending(s),
 		RolloutState: s.rollout.state, RolloutMessage: s.rollout.message,
-		StoppingTasks: uint32(s.stoppingTasks.Len()), LastFailure: s.lastFailure,
+		RunningTasks: uint32(s.tasks.running), UpdatedTasks: s.getUpdatedCount(), StartingTasks: uint32(s.tasks.starting),
+		StoppingTasks: f.getStoppingCount(s.tasks), LostTasks: uint32(s.tasks.lost), RestartingTasks: s.phaseCounts[phaseDelayed],
+		CompletedTasks: s.getCompletedCount(), FailedTasks: s.failedCount, LastFailure: s.lastFailure,
 		Rebalancing: !s.isGlobal() && s.scan.cause != nil,
 	}
 	if !s.isGlobal() {
 		info.Spec.Replicas = new(s.replicas)
-	}
-	for _, use := range s.uses {
-		info.RunningTasks += uint32(use.running)
-		if use.template.hash == s.config.template.hash {
-			info.UpdatedTasks = uint32(use.running)
-		}
 	}
 	return info
 }
@@ -49,13 +45,17 @@ func (f *Fleet) describeTask(t *task) *api.TaskInfo {
 
 // describePendingTask describes the task that a slot waits for, or with slot 0 a replica that has no slot.
 func describePendingTask(s *service, slotNumber uint32, cause *api.Cause, reason string) *api.TaskInfo {
+	r := s.getNewSlotRevision()
+	if slotNumber != 0 {
+		r = s.getSlotRevision(s.getSlot(slotNumber))
+	}
 	if s.isGlobal() {
 		slotNumber = 0
 	}
 	return &api.TaskInfo{
-		Service: s.getName(), Slot: slotNumber, Image: s.config.template.spec.GetImage(), Revision: s.config.revision,
+		Service: s.getName(), Slot: slotNumber, Image: r.template.spec.GetImage(), Revision: r.revision,
 		State: api.TaskState_TASK_STATE_PENDING, Message: reason, Cause: cause, UpdatedAtMs: s.updatedAtMs,
-		Runtime: s.config.template.spec.GetRuntime(),
+		Runtime: r.template.spec.GetRuntime(),
 	}
 }
 

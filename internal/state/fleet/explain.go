@@ -26,6 +26,14 @@ func (f *Fleet) explainPending(s *service) string {
 	if number, unplaced := s.findFirstSlot(phaseUnplaced); unplaced != nil {
 		return f.explainUnplaced(s, number)
 	}
+	if _, vacant := s.findFirstSlot(phaseVacant); vacant != nil {
+		return f.explainUnschedulable(s.getSlotRevision(vacant))
+	}
+	return f.explainUnschedulable(s.getNewSlotRevision())
+}
+
+// explainUnschedulable says why a task of r fits on no worker.
+func (f *Fleet) explainUnschedulable(r *parsedRevision) string {
 	if f.workers.Len() == 0 {
 		return "the cluster has no workers"
 	}
@@ -37,20 +45,20 @@ func (f *Fleet) explainPending(s *service) string {
 	}
 	var arena wordArena
 	remaining := f.allWorkers
-	for _, constraint := range s.config.placement.Constraints {
+	for _, constraint := range r.placement.Constraints {
 		admitted := f.filterByTerm(&arena, remaining, constraint.Term, constraint.Negated)
 		addReason("constraint "+spec.Quote(constraint.Expression)+" not satisfied", remaining.Count()-admitted.Count())
 		remaining = admitted
 	}
 	available := arena.intersect(remaining, f.schedulable)
 	var counts [shortageKindCount]int
-	candidates, demand := slices.Clone(available), s.config.template.demand
+	candidates, demand := slices.Clone(available), r.template.demand
 	f.filterByResources(candidates, resources{cpuMillis: demand.cpuMillis})
 	counts[shortageCPU] = available.Count() - candidates.Count()
 	f.filterByResources(candidates, demand)
 	counts[shortageMemory] = available.Count() - counts[shortageCPU] - candidates.Count()
 	for index := range candidates.All() {
-		counts[f.workers.Get(index).findShortage(s.config, 0)]++
+		counts[f.findShortage(f.workers.Get(index), r, 0)]++
 	}
 	if counts[shortageNone] > 0 {
 		return "waiting for the scheduler"
@@ -65,7 +73,7 @@ func (f *Fleet) explainPending(s *service) string {
 // explainUnplaced says why a slot of a global service has no task.
 func (f *Fleet) explainUnplaced(s *service, number uint32) string {
 	w := f.workers.Get(number - 1)
-	if kind := w.findShortage(s.config, number); kind != shortageNone {
+	if kind := f.findShortage(w, s.getGlobalSlotRevision(s.getSlot(number), w), number); kind != shortageNone {
 		return fmt.Sprintf("%s on worker %s", shortageDescriptions[kind], w.spec.GetName())
 	}
 	return fmt.Sprintf("worker %s is unavailable", w.spec.GetName())
@@ -82,28 +90,42 @@ func (f *Fleet) explainSlot(s *service, number uint32) string {
 		return f.explainUnplaced(s, number)
 	case phaseVacant:
 		if s.blocked {
-			return f.explainPending(s)
+			return f.explainUnschedulable(s.getSlotRevision(sl))
 		}
 	case phaseAwaitingExit:
 		return fmt.Sprintf("task %d has not stopped yet", sl.predecessorID)
 	case phaseDisplaced:
 		return fmt.Sprintf("the disruption budget of %d is in use", spec.GetDisruptionBudget(s.config.spec, s.replicas))
 	case phaseStarting:
-		state := "has not started"
-		if f.findTask(sl.taskID).started {
-			state = "has not passed its health check"
-		}
-		return fmt.Sprintf("task %d on worker %s %s", sl.taskID, f.workers.Get(getWorkerIndex(sl.taskID)).spec.GetName(), state)
+		return f.explainUnreadyTask(f.findTask(sl.taskID))
 	}
 	return "waiting for the scheduler"
 }
 
-// explainStalledRollout says what the first slot of the current batch waits for.
+func (f *Fleet) explainUnreadyTask(t *task) string {
+	state := "has not started"
+	if t.isReady() {
+		state = "is unreachable"
+	} else if t.started {
+		state = "has not passed its health check"
+	}
+	return fmt.Sprintf("task %d on worker %s %s", t.id, f.workers.Get(getWorkerIndex(t.id)).spec.GetName(), state)
+}
+
+// explainStalledRollout says what the first slot of the current batch waits for, or else an unready slot outside it.
 func (f *Fleet) explainStalledRollout(s *service) string {
 	for key := range s.unsteadySlots.Ascend(makePhaseKey(phaseUnplaced)) {
 		if number := getSlotNumber(key); s.rollout.waitsFor(s.getSlot(number)) {
 			return f.explainSlot(s, number)
 		}
+	}
+	if key, _, found := s.unreadySlots.Max(); found && !f.isLevel1() {
+		number := getSlotNumber(key)
+		reason := f.explainSlot(s, number)
+		if id := s.getSlot(number).taskID; id != 0 {
+			reason = f.explainUnreadyTask(f.findTask(id))
+		}
+		return "unready replicas use up the update parallelism: " + reason
 	}
 	return "waiting for the scheduler"
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
 )
 
 // ApplyFact applies a confirmed fact. It ignores an unknown task, and forgets one that has exited.
@@ -35,14 +34,19 @@ func (f *Fleet) ApplyFact(fact *api.TaskFact) {
 
 // completeSlot stops the predecessor of a task that has become ready, and lets the next move or batch begin.
 func (f *Fleet) completeSlot(s *service, t *task) {
+	if !f.isLevel1() {
+		if f.IsWorkerDown(getWorkerIndex(t.id)) {
+			// The review that follows the worker's return calls completeSlot again.
+			return
+		}
+		f.wakeRollout(s)
+	}
 	next := *s.getSlot(t.slot)
 	if next.taskID != t.id || next.predecessorID == 0 && next.rollout == 0 {
 		return
 	}
 	f.stopTask(next.predecessorID, deferCause(t.cause))
-	if s.rollout.waitsFor(&next) {
-		s.rollout.progressClockMs = f.clockMs
-	}
+	f.recordProgress(s, &next, true)
 	next.predecessorID, next.moving, next.rollout = 0, false, 0
 	if next.phase == phaseStarting {
 		next.phase = phaseSteady
@@ -60,70 +64,34 @@ func (f *Fleet) applyExit(t *task, fact *api.TaskFact) {
 	f.recordChange(t, false, cause)
 	f.enqueueService(s)
 
-	previous := s.getSlot(t.slot)
-	if previous.predecessorID == t.id {
-		f.dropPredecessor(s, t.slot)
-		return
-	}
-	next := previous.vacate(cause)
-	next.rollout = 0
-	next.restart, next.phase = f.planRestart(s, t, previous.restart, fact.GetExitCode())
-	next.moving = next.moving && next.phase == phaseDelayed
-	f.writeSlot(s, t.slot, next)
-
-	if s.rollout.waitsFor(previous) {
-		s.rollout.progressClockMs = f.clockMs
-	}
 	// A task that is meant to run to completion has not failed by doing so.
 	completed := fact.GetExitCode() == 0 && s.config.spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
-	if !completed && f.isMonitored(s, t, previous) {
-		f.countRolloutFailure(s, description)
-	}
-}
-
-// planRestart applies the restart policy to the exit of t, and returns the slot's next restart state and phase.
-func (f *Fleet) planRestart(s *service, t *task, previous *restartState, exitCode int32) (*restartState, phase) {
-	policy, next := s.config.spec.GetRestart(), restartState{windowClockMs: f.clockMs}
-	if t.template.hash == s.config.template.hash {
-		if previous != nil {
-			next = *previous
-		}
-		next.exitRollout = s.rollout.number
-	}
-	if windowMs := int64(policy.GetWindowMs()); windowMs != 0 && f.clockMs-next.windowClockMs >= windowMs {
-		next.windowClockMs, next.windowAttempts = f.clockMs, 0
-	}
-	if t.isReady() && f.clockMs-t.runningClockMs >= backoffResetMs {
-		next.consecutiveExits = 0
-	}
-	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
-		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
-		policy.GetMaxAttempts() != 0 && next.windowAttempts >= policy.GetMaxAttempts() {
-		return &next, phaseFinished
-	}
-	next.dueClockMs = f.clockMs + computeBackoffMs(spec.GetRestartDelayMs(policy), next.consecutiveExits)
-	next.windowAttempts++
-	next.consecutiveExits++
-	return &next, phaseDelayed
-}
-
-// computeBackoffMs returns the restart delay of a slot whose tasks have exited earlierExits times in a row before.
-func computeBackoffMs(delayMs int64, earlierExits uint32) int64 {
-	const maxDoublings = 16
-	if earlierExits == 0 {
-		return delayMs
-	}
-	return max(delayMs, min(max(delayMs, minBackoffMs)<<min(earlierExits, maxDoublings), maxBackoffMs))
-}
-
-// releaseDueRestarts makes the slots vacant whose restart timer has expired.
-func (f *Fleet) releaseDueRestarts(s *service) {
-	for f.hasBudget() {
-		number, first := s.findFirstSlot(phaseDelayed)
-		if first == nil || first.restart.dueClockMs > f.clockMs {
+	previous := *s.getSlot(t.slot)
+	if previous.predecessorID == t.id {
+		if !completed || t.template.hash != s.getSlotRevision(&previous).template.hash || f.isLevel1() {
+			f.dropPredecessor(s, t.slot)
 			return
 		}
-		f.writeSlot(s, number, first.vacate(first.cause))
+		// The task has done its work during a move, so its replacement is the one that must stop.
+		previous.predecessorID = previous.taskID
+	}
+	next := previous.vacate(cause)
+	next.rollout, next.evicted = 0, false
+	next.restart, next.phase = f.planRestart(s, t, previous.restart, fact.GetExitCode())
+	next.moving = next.moving && next.phase == phaseDelayed
+	if !f.isLevel1() {
+		if next.phase == phaseFinished && next.predecessorID != 0 && (completed || f.workers.Get(getWorkerIndex(next.predecessorID)).evicted) {
+			f.stopTask(next.predecessorID, cause)
+			next.predecessorID = 0
+		}
+		s.proven = s.proven || !s.rollout.isActive() && !s.rollout.isPaused() && f.provesRevision(s, t)
+		f.emitFailureEvent(s, next, description)
+	}
+	f.writeSlot(s, t.slot, next)
+
+	f.recordProgress(s, &previous, completed)
+	if !completed && f.isMonitored(s, t, &previous) {
+		f.countRolloutFailure(s, description)
 	}
 }
 

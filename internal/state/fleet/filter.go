@@ -36,8 +36,8 @@ func (f *Fleet) filterByTerm(arena *wordArena, workers bitmap.Set, term string, 
 	return arena.intersect(workers, members)
 }
 
-func (f *Fleet) filterByConstraints(arena *wordArena, workers bitmap.Set, c *config) bitmap.Set {
-	for _, constraint := range c.placement.Constraints {
+func (f *Fleet) filterByConstraints(arena *wordArena, workers bitmap.Set, r *parsedRevision) bitmap.Set {
+	for _, constraint := range r.placement.Constraints {
 		workers = f.filterByTerm(arena, workers, constraint.Term, constraint.Negated)
 	}
 	return workers
@@ -69,12 +69,15 @@ const (
 	shortageKindCount
 )
 
-// findShortage checks whether a task of c fits on w. The ports of a stopping task of the same service in
-// slotNumber are no conflict, because the worker waits for its exit. slotNumber is 0 to make no such exception.
-func (w *worker) findShortage(c *config, slotNumber uint32) shortage {
-	requested, limit := c.template, c.spec.GetPlacement().GetMaxReplicasPerWorker()
+// findShortage checks whether a task of r fits on w. A stopping task holds its ports and counts as a replica, unless
+// it is of the same service and in slotNumber: the worker waits for its exit. slotNumber is 0 to make no such exception.
+func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) shortage {
+	requested, limit := r.template, r.spec.GetPlacement().GetMaxReplicasPerWorker()
 	isReplaced := func(t *task) bool {
 		return t.isStopping() && t.slot == slotNumber && t.template.serviceID == requested.serviceID
+	}
+	isReplica := func(t *task) bool {
+		return t.template.serviceID == requested.serviceID && (!t.isStopping() || !isReplaced(t) && !f.isLevel1())
 	}
 	switch {
 	case w.free.cpuMillis < requested.demand.cpuMillis:
@@ -83,7 +86,7 @@ func (w *worker) findShortage(c *config, slotNumber uint32) shortage {
 		return shortageMemory
 	case slices.ContainsFunc(requested.ports, func(port string) bool { return w.usesPort(port, isReplaced) }):
 		return shortagePort
-	case limit != 0 && w.countAssignedTasks(requested.serviceID) >= limit:
+	case limit != 0 && w.countTasks(isReplica) >= limit:
 		return shortageReplicaLimit
 	case len(w.tasks) >= MaxWorkerTasks || w.free.specKiB < requested.demand.specKiB:
 		return shortageTaskLimit
@@ -91,19 +94,23 @@ func (w *worker) findShortage(c *config, slotNumber uint32) shortage {
 	return shortageNone
 }
 
-func (w *worker) hasRoomFor(c *config, slotNumber uint32) bool {
-	return w.findShortage(c, slotNumber) == shortageNone
+func (f *Fleet) hasRoom(w *worker, r *parsedRevision, slotNumber uint32) bool {
+	return f.findShortage(w, r, slotNumber) == shortageNone
 }
 
-// acceptsInSlot reports whether a slot that is tied to w may start a task of c there. A paused worker still
-// updates and restarts its global tasks, which have nowhere else to go.
-func (w *worker) acceptsInSlot(c *config, slotNumber uint32) bool {
-	return (w.isSchedulable() || c.template.global && w.keepsTasks()) && c.placement.Admits(w.terms) && w.hasRoomFor(c, slotNumber)
+// acceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still
+// updates and restarts the global tasks that it has, which have nowhere else to go.
+func (f *Fleet) acceptsInSlot(w *worker, r *parsedRevision, slotNumber uint32) bool {
+	return (w.isSchedulable() || r.template.global && !w.down && !f.releasesGlobalSlots(w)) && r.placement.Admits(w.terms) && f.hasRoom(w, r, slotNumber)
 }
 
-func (w *worker) countAssignedTasks(serviceID uint64) (count uint32) {
+func (w *worker) countTasks(selects func(*task) bool) (count uint32) {
 	for _, t := range w.tasks {
-		count += uint32(countIf(t.template.serviceID == serviceID && !t.isStopping()))
+		count += uint32(countIf(selects(t)))
 	}
 	return count
+}
+
+func (w *worker) countAssignedTasks(serviceID uint64) uint32 {
+	return w.countTasks(func(t *task) bool { return t.template.serviceID == serviceID && !t.isStopping() })
 }

@@ -32,11 +32,15 @@ type Fleet struct {
 	serviceSequence uint64
 	queueSequence   uint64
 	evictionCredit  int64
-	busyBlocks      uint32
-	services        table.Array[service]
-	workers         table.Array[worker]
-	recovery        recovery
-	removals        removals
+	// busyUntilClockMs is the end of the period after a command in which the backlog gets the smaller budget.
+	busyUntilClockMs int64
+	level1BusyBlocks uint32
+	// removedServiceVersion is the highest version that a removed service had.
+	removedServiceVersion uint64
+	services              table.Array[service]
+	workers               table.Array[worker]
+	recovery              recovery
+	removals              removals
 
 	// Derived from services.
 	servicesByName  table.Map[string, uint32]
@@ -63,7 +67,7 @@ type Fleet struct {
 	totals totals
 	// satisfiable includes every wait group whose task would fit on some worker if that were empty, and contended
 	// every such worker that has been reviewed. They only save work: any supersets give the same decisions.
-	satisfiable table.Map[string, *config]
+	satisfiable table.Map[string, *parsedRevision]
 	contended   bitmap.Set
 
 	// owner marks the services, workers and load chunks that this version has copied, and may therefore write.
@@ -73,10 +77,10 @@ type Fleet struct {
 
 // totals holds the derived sums over all services and workers.
 type totals struct {
-	runningTasks, startingTasks, stoppingTasks int
-	pendingTasks, unfinishedServices           int
-	replicas, specBytes                        int
-	downWorkers, drainedDownWorkers            int
+	tasks                           taskTally
+	services                        serviceTally
+	replicas, specBytes             int
+	downWorkers, drainedDownWorkers int
 }
 
 // block holds what lasts only from BeginBlock to EndBlock.
@@ -219,22 +223,18 @@ func (f *Fleet) HasWork() bool {
 // Summarize returns the counts of services, workers and tasks.
 func (f *Fleet) Summarize() *api.FleetSummary {
 	_, timerDue := f.findDueTimer()
-	unfinished := f.totals.unfinishedServices + f.unreviewed.Count() + countIf(timerDue)
+	unfinished := int(f.totals.services.unfinished) + f.unreviewed.Count() + countIf(timerDue)
 	if !f.areEvictionsPaused() {
 		unfinished += f.evictionQueue.Len()
 	}
-	return &api.FleetSummary{
+	return f.addTaskCounts(&api.FleetSummary{
 		Services:       uint64(f.servicesByName.Len()),
 		Workers:        uint64(f.workers.Len()),
 		DownWorkers:    uint64(f.totals.downWorkers),
-		RunningTasks:   uint64(f.totals.runningTasks),
-		StartingTasks:  uint64(f.totals.startingTasks),
-		StoppingTasks:  uint64(f.totals.stoppingTasks),
-		PendingTasks:   uint64(f.totals.pendingTasks),
 		UnfinishedWork: uint64(unfinished),
 
 		ContainerWorkers: uint64(f.countContainerWorkers()),
-	}
+	})
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have

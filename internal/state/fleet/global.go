@@ -1,6 +1,10 @@
 package fleet
 
-import "github.com/quorate/quorate/api"
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
 
 // A global service has a slot for each worker that should run it, numbered by the worker's index plus one.
 
@@ -14,7 +18,7 @@ func (f *Fleet) scanWorkers(s *service) {
 		}
 		s.scan.cursor = index + 1
 		f.block.spent += slotReadCost
-		if s.needsSlotChange(w) {
+		if f.needsSlotChange(s, w) {
 			f.toggleGlobalSlot(s, w, s.scan.cause)
 		} else if sl := s.getSlot(index + 1); sl != nil && sl.phase == phaseUnplaced {
 			f.placeGlobalSlot(s, index+1, *sl.vacate(s.scan.cause))
@@ -23,18 +27,35 @@ func (f *Fleet) scanWorkers(s *service) {
 }
 
 // needsSlotChange reports whether a global service lacks a slot on w, or has one that must go.
-// A paused worker, and a down one until its eviction, keeps its slot but gets no new one.
-func (s *service) needsSlotChange(w *worker) bool {
-	admitted := s.config.placement.Admits(w.terms)
-	if s.getSlot(w.index+1) == nil {
+// A paused worker, and a down one until its eviction, keeps its slot but gets no new one. A finished slot outlasts a
+// drain or an eviction, so that its task does not run again when the worker returns.
+func (f *Fleet) needsSlotChange(s *service, w *worker) bool {
+	admitted, sl := s.config.placement.Admits(w.terms), s.getSlot(w.index+1)
+	if sl == nil {
 		return admitted && w.isSchedulable()
 	}
-	return !admitted || w.evicted || w.isDraining()
+	isFinished := sl.phase == phaseFinished && sl.predecessorID == 0 && !f.isLevel1()
+	return !admitted || !isFinished && f.releasesGlobalSlots(w)
+}
+
+// releasesGlobalSlots reports whether the global tasks of w must stop. On a draining worker they serve the other tasks,
+// as a log shipper does, until the last of those has exited.
+func (f *Fleet) releasesGlobalSlots(w *worker) bool {
+	return w.evicted || w.isDraining() && (f.isLevel1() || !slices.ContainsFunc(w.tasks, func(t *task) bool { return !t.template.global }))
+}
+
+// finishDrains stops the global tasks of each draining worker whose last other task has just exited.
+func (f *Fleet) finishDrains() {
+	for _, index := range f.block.freedWorkers {
+		if w := f.workers.Get(index); w != nil && w.drainCause != nil && f.releasesGlobalSlots(w) {
+			f.reviewGlobalSlots(w, w.drainCause)
+		}
+	}
 }
 
 func (f *Fleet) toggleGlobalSlot(s *service, w *worker, cause *api.Cause) {
 	if s.getSlot(w.index+1) == nil {
-		f.placeGlobalSlot(s, w.index+1, slot{cause: cause})
+		f.placeGlobalSlot(s, w.index+1, slot{cause: cause, revision: s.getNewSlotRevision().revision})
 	} else {
 		f.removeSlot(s, w.index+1, cause)
 	}
@@ -44,7 +65,7 @@ func (f *Fleet) toggleGlobalSlot(s *service, w *worker, cause *api.Cause) {
 func (f *Fleet) reviewGlobalSlots(w *worker, cause *api.Cause) {
 	for index := range f.globalServices.All() {
 		f.block.spent += slotReadCost
-		if f.services.Get(index).needsSlotChange(w) {
+		if f.needsSlotChange(f.services.Get(index), f.workers.Get(w.index)) {
 			s := f.editService(index)
 			f.toggleGlobalSlot(s, w, cause)
 			f.enqueueService(s)
@@ -62,13 +83,26 @@ func (f *Fleet) fillGlobalSlots(s *service) {
 	}
 }
 
-func (f *Fleet) placeGlobalSlot(s *service, number uint32, next slot) {
-	if f.workers.Get(number-1).acceptsInSlot(s.config, number) {
-		f.startTask(s, number, next, number-1)
-		return
+// getGlobalSlotRevision returns the revision that sl starts on w: the current one if only that admits w.
+func (s *service) getGlobalSlotRevision(sl *slot, w *worker) *parsedRevision {
+	if r := s.getSlotRevision(sl); r.placement.Admits(w.terms) {
+		return r
 	}
-	next.phase, next.cause = phaseUnplaced, deferCause(next.cause)
-	f.writeSlot(s, number, &next)
+	return s.config.parsedRevision
+}
+
+func (f *Fleet) placeGlobalSlot(s *service, number uint32, next slot) {
+	w := f.workers.Get(number - 1)
+	switch r := s.getGlobalSlotRevision(&next, w); {
+	case f.acceptsInSlot(w, r, number):
+		next.revision = r.revision
+		f.startTask(s, number, next, w.index)
+	case f.releasesGlobalSlots(w) && !f.isLevel1():
+		f.removeSlotAndSchedule(s, number, deferCause(next.cause))
+	default:
+		next.phase, next.cause = phaseUnplaced, deferCause(next.cause)
+		f.writeSlot(s, number, &next)
+	}
 }
 
 // wakeGlobalSlots queues the unplaced slots that now fit on w.
@@ -78,7 +112,7 @@ func (f *Fleet) wakeGlobalSlots(w *worker) {
 		if s.phaseCounts[phaseUnplaced] == 0 {
 			continue
 		}
-		if sl := s.getSlot(number); sl != nil && sl.phase == phaseUnplaced && w.acceptsInSlot(s.config, number) {
+		if sl := s.getSlot(number); sl != nil && sl.phase == phaseUnplaced && f.acceptsInSlot(w, s.getGlobalSlotRevision(sl, w), number) {
 			s = f.editService(index)
 			f.writeSlot(s, number, sl.vacate(sl.cause))
 			f.enqueueService(s)

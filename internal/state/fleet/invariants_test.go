@@ -43,8 +43,8 @@ func satisfiesConstraints(worker *api.WorkerSpec, service *api.ServiceSpec) bool
 }
 
 // fitsNaively reports whether one more task of a service fits on a worker.
-func fitsNaively(w *worker, s *service) bool {
-	requested := s.config.spec.GetTask()
+func fitsNaively(w *worker, s *service, r *parsedRevision) bool {
+	requested := r.spec.GetTask()
 	cpu, memory, replicas := requested.GetCpuMillis(), requested.GetMemoryMib(), uint32(0)
 	for _, t := range w.tasks {
 		for _, port := range spec.ListPortTerms(t.template.spec) {
@@ -54,16 +54,16 @@ func fitsNaively(w *worker, s *service) bool {
 		}
 		if !t.isStopping() {
 			cpu, memory = cpu+t.template.spec.GetCpuMillis(), memory+t.template.spec.GetMemoryMib()
-			replicas += uint32(countIf(t.template.serviceID == s.id))
 		}
+		replicas += uint32(countIf(t.template.serviceID == s.id))
 	}
-	limit := s.config.spec.GetPlacement().GetMaxReplicasPerWorker()
-	return !w.down && !w.lacksLease && w.availability == active && satisfiesConstraints(w.spec, s.config.spec) && len(w.tasks) < MaxWorkerTasks &&
+	limit := r.spec.GetPlacement().GetMaxReplicasPerWorker()
+	return !w.down && !w.lacksLease && w.availability == active && satisfiesConstraints(w.spec, r.spec) && len(w.tasks) < MaxWorkerTasks &&
 		cpu <= w.spec.GetCpuMillis() && memory <= w.spec.GetMemoryMib() && (limit == 0 || replicas < limit)
 }
 
 // selectNaively returns the worker on which a service starts or stops its next task, or nil.
-func selectNaively(f *Fleet, s *service, removing bool) *worker {
+func selectNaively(f *Fleet, s *service, r *parsedRevision, removing bool) *worker {
 	counts, sign := map[uint32]int{}, 1-2*countIf(removing)
 	for _, sl := range s.slots.Ascend(0) {
 		counts[getWorkerIndex(sl.taskID)] += countIf(sl.taskID != 0)
@@ -88,7 +88,7 @@ func selectNaively(f *Fleet, s *service, removing bool) *worker {
 			if len(attributes) > 0 {
 				value, _ := getAttribute(w.spec, attributes[0])
 				groups[value], groupCounts[value] = append(groups[value], w), groupCounts[value]+counts[w.index]
-			} else if removing && counts[w.index] > 0 || !removing && fitsNaively(w, s) {
+			} else if removing && counts[w.index] > 0 || !removing && fitsNaively(w, s, r) {
 				offer(w, 0)
 			}
 		}
@@ -99,7 +99,7 @@ func selectNaively(f *Fleet, s *service, removing bool) *worker {
 		}
 		return best
 	}
-	attributes := s.config.spec.GetPlacement().GetSpread()
+	attributes := r.spec.GetPlacement().GetSpread()
 	if len(attributes) == 0 {
 		attributes = []string{"node.region"}
 	}
@@ -147,7 +147,8 @@ func (s *simulation) checkStart(id uint64) {
 	if owner == nil || t.revision != owner.config.revision {
 		return
 	}
-	s.require(!w.down && (w.availability == active || w.availability == pause && owner.isGlobal()), "task %d started on unavailable %s", id, w.spec.GetName())
+	hasReplicatedTask := slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.template.global })
+	s.require(!w.down && (w.availability == active || owner.isGlobal() && (w.availability == pause || hasReplicatedTask)), "task %d started on unavailable %s", id, w.spec.GetName())
 	s.require(satisfiesConstraints(w.spec, owner.config.spec), "task %d started on %s against its constraints", id, w.spec.GetName())
 	limit := owner.config.spec.GetPlacement().GetMaxReplicasPerWorker()
 	s.require(limit == 0 || w.countAssignedTasks(owner.id) <= limit, "task %d exceeds %d replicas on %s", id, limit, w.spec.GetName())
@@ -199,18 +200,31 @@ func (s *simulation) checkService(previous, current *service) {
 		movedBefore = previous.movingCount
 	}
 	name, limit := current.getName(), spec.GetDisruptionBudget(current.config.spec, current.replicas)
-	s.require(moving == current.movingCount && updating == current.updatingCount, "service %s miscounts its moving or updating slots", name)
+	s.require(moving == current.movingCount && updating == current.rollout.batch.total, "service %s miscounts its moving or updating slots", name)
 	s.require(moving <= max(limit, movedBefore), "service %s moves %d slots, its budget is %d", name, moving, limit)
 	if s.fleet.HasWork() {
 		return
 	}
-	s.require(current.isGlobal() && !current.removed || current.slots.Len() <= int(current.replicas), "service %s has surplus slots", name)
-	if current.getMissingCount()+current.phaseCounts[phaseVacant] > 0 {
-		s.require(selectNaively(s.fleet, current, false) == nil && current.getPendingCount() > 0, "service %s waits although a task fits", name)
+	canaryCount := countIf(current.rollout.isActive() && !current.rollout.hasReadyTask && updating == 1)
+	s.require(current.isGlobal() && !current.removed || current.slots.Len() <= int(current.replicas)+canaryCount, "service %s has surplus slots", name)
+	requirePending := func(r *parsedRevision) {
+		s.require(selectNaively(s.fleet, current, r, false) == nil && current.getPendingCount() > 0, "service %s waits although a task fits", name)
+	}
+	if current.getMissingCount() > 0 {
+		requirePending(current.getNewSlotRevision())
+	}
+	for _, sl := range current.slots.Ascend(0) {
+		if sl.phase == phaseVacant {
+			requirePending(current.getSlotRevision(sl))
+		}
 	}
 	for index, w := range s.fleet.workers.Ascend(0) {
 		if sl := current.getSlot(index + 1); current.isGlobal() && !current.removed && (sl == nil || sl.phase == phaseUnplaced) {
-			s.require(!fitsNaively(w, current), "global service %s has no task on %s", name, w.spec.GetName())
+			r := current.config.parsedRevision
+			if sl != nil {
+				r = current.getGlobalSlotRevision(sl, w)
+			}
+			s.require(!fitsNaively(w, current, r), "global service %s has no task on %s", name, w.spec.GetName())
 		}
 	}
 }

@@ -23,6 +23,13 @@ const (
 	maxWorkerSpecKiB = 12 << 10
 	// maxRevisions is the number of revisions that a service keeps, the current one included.
 	maxRevisions = 10
+	// maxRetainedRevisions is the number of earlier revisions that the slots of a service can have at once. Beyond it,
+	// the slots of the oldest superseded update restart with the revision of the next one.
+	maxRetainedRevisions = 8
+	// maxSampledSlots is the number of slots that are read to decide whether a revision with a failure has succeeded.
+	maxSampledSlots = 64
+	// maxFailedWorkers is the number of workers that the restart of a failing slot avoids.
+	maxFailedWorkers = 16
 	// maxExits is the number of exited tasks that a service keeps.
 	maxExits = 10
 	// maxStoppedTasks is the number of stopped tasks whose IDs a service keeps.
@@ -63,8 +70,8 @@ const (
 	// serviceVisitCost covers the copy, hash and queue entry of a service.
 	serviceVisitCost = 32
 
-	// busyBlockCount is the number of blocks, from one with a command on, in which the backlog gets the smaller budget.
-	busyBlockCount = 8
+	// busyPeriodMs is the time, from a block with a command on, in which the backlog gets the smaller budget.
+	busyPeriodMs = 250
 	// busyRoundCount is the most turns that a service gets from the backlog of such a block. A slow block collects more
 	// commands and so more budget, which one large service must not turn into a still slower block.
 	busyRoundCount = 3
@@ -122,6 +129,10 @@ const (
 	maxBackoffMs = 60_000
 	// backoffResetMs is how long a task must have run for its exit to count as the first.
 	backoffResetMs = 10_000
+	// crashLoopExits is the number of consecutive exits of a slot that is reported as a crash loop.
+	crashLoopExits = 3
+	// failureEventIntervalMs is the least time between two equally severe events about the exits of one service.
+	failureEventIntervalMs = 600_000
 
 	rebalanceIntervalMs = 1000
 	rebalancePasses     = 3

@@ -54,13 +54,14 @@ func (f *Fleet) advanceRebalance(s *service) {
 
 func (f *Fleet) rebalanceSlot(s *service, number uint32, current *slot) {
 	f.block.spent += slotWriteCost
-	// Moving an outdated task would spread the spec of a paused rollout.
-	if current.phase != phaseSteady || f.findTask(current.taskID).template.hash != s.config.template.hash {
+	// The replacement of a task that cannot become ready would hold the disruption budget for good.
+	r, t := s.getSlotRevision(current), f.findTask(current.taskID)
+	if current.phase != phaseSteady || t.template.hash != r.template.hash || !t.isReady() && !f.isLevel1() {
 		return
 	}
 	source := f.workers.Get(getWorkerIndex(current.taskID))
 	s.taskCounts.Add(source.index, -1)
-	targets := f.newTargetSelector(s)
+	targets := f.newTargetSelector(s, r)
 	target, found := targets.peek()
 	improves := found && slices.Compare(
 		append(targets.listCountsAround(target), f.workers.Get(target).assignedCount),

@@ -260,7 +260,7 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 			}
 			current := f.editService(index)
 			requireAgreement := func(indexed *selector) *worker {
-				expected := selectNaively(f, current, indexed.removing)
+				expected := selectNaively(f, current, current.config.parsedRevision, indexed.removing)
 				selected, found := indexed.peek()
 				s.require(found == (expected != nil) && (!found || selected == expected.index),
 					"removing: %t; the selector chose worker %d (found: %t), the naive scheduler %+v", indexed.removing, selected, found, expected)
@@ -269,19 +269,19 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 				}
 				return expected
 			}
-			targets := f.newTargetSelector(current)
+			targets := f.newTargetSelector(current, current.config.parsedRevision)
 			for range rapid.IntRange(1, 250).Draw(t, "starts") {
 				if w := requireAgreement(targets); w != nil {
-					f.startTask(current, current.slots.FindFreeIndex()+1, slot{}, w.index)
+					f.startTask(current, current.slots.FindFreeIndex()+1, slot{revision: current.config.revision}, w.index)
 				}
 			}
 			for key, _, found := current.unsteadySlots.Min(); found; key, _, found = current.unsteadySlots.Min() {
 				f.removeSlot(current, getSlotNumber(key), nil)
 			}
-			victims := f.newVictimSelector(current)
+			crowded := f.newRemovalSelector(current)
 			for range rapid.IntRange(1, 100).Draw(t, "stops") {
-				if w := requireAgreement(victims); w != nil {
-					f.removeSlot(current, f.chooseVictimSlot(current, w), nil)
+				if w := requireAgreement(crowded); w != nil {
+					f.removeSlot(current, f.selectSlotOnWorker(current, w, nil), nil)
 				}
 			}
 		}

@@ -124,8 +124,13 @@ func (p *pageBuilder) selectsName(name string) bool {
 func (p *pageBuilder) selects(s *service) bool {
 	stack, secret := s.config.spec.GetStack(), p.query.GetSecret()
 	isSecret := func(reference *api.SecretReference) bool { return reference.GetName() == secret }
+	consumer := s.config.spec
+	if p.query.GetMatchRollbackTarget() {
+		target, _ := s.findRollbackTarget(0)
+		consumer = target.GetSpec()
+	}
 	return p.selectsName(s.getName()) && cmp.Or(p.query.GetStack(), stack) == stack &&
-		(secret == "" || slices.ContainsFunc(s.config.spec.GetTask().GetSecrets(), isSecret))
+		(secret == "" || slices.ContainsFunc(consumer.GetTask().GetSecrets(), isSecret))
 }
 
 // visitServices calls visit for the selected services in name order, until it returns false for a full page.

@@ -19,6 +19,9 @@ type foregroundService struct {
 
 func (f *Fleet) hasBudget() bool { return f.block.spent < f.block.limit }
 
+// endTurn makes the remaining steps of a service wait for its next turn.
+func (f *Fleet) endTurn() { f.block.limit = f.block.spent }
+
 // scheduleService has a service reconciled: in the foreground if cause is a command, or else from the backlog.
 func (f *Fleet) scheduleService(s *service, cause *api.Cause) {
 	if !isDirect(cause) {
@@ -54,14 +57,21 @@ func (f *Fleet) reconcileServices() {
 	f.reconcileForeground(available.foreground + allowance)
 
 	limit, roundCount := available.idleBacklog, math.MaxInt
-	if f.block.commandCount > 0 {
-		f.busyBlocks = busyBlockCount
-	}
-	if f.busyBlocks > 0 {
-		f.busyBlocks--
+	if f.updateBusyPeriod() {
 		limit, roundCount = min(limit, available.busyBacklog+allowance), busyRoundCount
 	}
 	f.reconcileBacklog(max(limit, f.block.spent+available.busyBacklog), roundCount)
+}
+
+// updateBusyPeriod reports whether this block or a recent one had a command.
+func (f *Fleet) updateBusyPeriod() bool {
+	if f.isLevel1() {
+		return f.countLevel1BusyBlock()
+	}
+	if f.block.commandCount > 0 {
+		f.busyUntilClockMs = f.clockMs + busyPeriodMs
+	}
+	return f.clockMs < f.busyUntilClockMs
 }
 
 // reconcileForeground gives the foreground services turns in rounds, with a quantum that doubles, so that small
@@ -126,7 +136,7 @@ func (f *Fleet) reconcileService(s *service, limit int) (finished bool) {
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (f *Fleet) computeWakeTime(s *service) (wakeClockMs int64) {
-	dueTimes := [3]int64{s.getRolloutWakeTime()}
+	dueTimes := [3]int64{f.getRolloutWakeTime(s)}
 	if s.scan.cause != nil {
 		dueTimes[1] = s.scan.resumeClockMs
 	}

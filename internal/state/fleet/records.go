@@ -8,7 +8,8 @@ import "github.com/quorate/quorate/api"
 func (f *Fleet) makeFleetRecord() *api.FleetRecord {
 	return &api.FleetRecord{
 		TimeMs: f.timeMs, ClockMs: f.clockMs, TaskSequence: f.taskSequence, ServiceSequence: f.serviceSequence,
-		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit, BusyBlocks: f.busyBlocks, RemovalCount: f.removals.count,
+		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit, BusyBlocks: f.level1BusyBlocks,
+		BusyUntilClockMs: f.busyUntilClockMs, RemovedServiceVersion: f.removedServiceVersion, RemovalCount: f.removals.count,
 		RecoveryStartClockMs: f.recovery.startClockMs, RecoveryEndClockMs: f.recovery.endClockMs, RecoveryGraceMs: f.recovery.graceMs,
 	}
 }
@@ -16,13 +17,14 @@ func (f *Fleet) makeFleetRecord() *api.FleetRecord {
 func (f *Fleet) loadFleetRecord(record *api.FleetRecord) {
 	f.timeMs, f.clockMs, f.evictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
 	f.taskSequence, f.serviceSequence, f.queueSequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
-	f.busyBlocks, f.removals.count = record.GetBusyBlocks(), record.GetRemovalCount()
+	f.level1BusyBlocks, f.busyUntilClockMs, f.removedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
+	f.removals.count = record.GetRemovalCount()
 	f.recovery = recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
 
 func makeWorkerRecord(w *worker) *api.WorkerRecord {
 	return &api.WorkerRecord{
-		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted,
+		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted, DrainCause: w.drainCause,
 		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled, EvictionClockMs: w.evictionClockMs,
 		LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent,
 	}
@@ -30,7 +32,7 @@ func makeWorkerRecord(w *worker) *api.WorkerRecord {
 
 func parseWorkerRecord(record *api.WorkerRecord) workerStatus {
 	return workerStatus{
-		spec: record.GetSpec(), availability: record.GetAvailability(), down: record.GetDown(), evicted: record.GetEvicted(),
+		spec: record.GetSpec(), availability: record.GetAvailability(), down: record.GetDown(), evicted: record.GetEvicted(), drainCause: record.GetDrainCause(),
 		reviewCause: record.GetReviewCause(), relabeled: record.GetRelabeled(), evictionClockMs: record.GetEvictionClockMs(),
 		lacksLease: record.GetLacksLease(), hasDuplicateAgent: record.GetHasDuplicateAgent(),
 	}
@@ -56,12 +58,12 @@ func parseTaskRecord(record *api.TaskRecord) *task {
 func fillSlotRecord(record *api.SlotRecord, serviceID uint64, number uint32, sl *slot) {
 	*record = api.SlotRecord{
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.phase), TaskId: sl.taskID, PredecessorId: sl.predecessorID,
-		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause,
+		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause, Revision: sl.revision, Evicted: sl.evicted,
 	}
 	if restart := sl.restart; restart != nil {
 		record.Restart = &api.RestartRecord{
 			DueClockMs: restart.dueClockMs, WindowClockMs: restart.windowClockMs, WindowAttempts: restart.windowAttempts,
-			ConsecutiveExits: restart.consecutiveExits, ExitRollout: restart.exitRollout,
+			ConsecutiveExits: restart.consecutiveExits, ExitRollout: restart.exitRollout, Failed: restart.failed, FailedWorkers: restart.failedWorkers,
 		}
 	}
 }
@@ -69,15 +71,36 @@ func fillSlotRecord(record *api.SlotRecord, serviceID uint64, number uint32, sl 
 func parseSlotRecord(record *api.SlotRecord) *slot {
 	sl := &slot{
 		phase: phase(record.GetPhase()), taskID: record.GetTaskId(), predecessorID: record.GetPredecessorId(),
-		moving: record.GetMoving(), rollout: record.GetRollout(), cause: record.GetCause(),
+		moving: record.GetMoving(), rollout: record.GetRollout(), cause: record.GetCause(), revision: record.GetRevision(), evicted: record.GetEvicted(),
 	}
 	if restart := record.GetRestart(); restart != nil {
 		sl.restart = &restartState{
 			dueClockMs: restart.GetDueClockMs(), windowClockMs: restart.GetWindowClockMs(), windowAttempts: restart.GetWindowAttempts(),
 			consecutiveExits: restart.GetConsecutiveExits(), exitRollout: restart.GetExitRollout(),
+			failed: restart.GetFailed(), failedWorkers: restart.GetFailedWorkers(),
 		}
 	}
 	return sl
+}
+
+func makeHistoryRecord(s *service) *api.ServiceHistoryRecord {
+	record := &api.ServiceHistoryRecord{
+		Revisions: s.config.revisions, Fallback: s.config.fallback, Exits: s.exits, StoppedTaskIds: s.stopped.ids, StoppedTaskSlots: s.stopped.slots,
+	}
+	for _, r := range s.config.retained {
+		record.Retained = append(record.Retained, &api.Revision{Revision: r.revision, Spec: r.spec})
+	}
+	return record
+}
+
+// parseConfig returns the config in a record that has at least one revision.
+func parseConfig(serviceID uint64, record *api.ServiceHistoryRecord) *config {
+	revisions := record.GetRevisions()
+	c := &config{parsedRevision: parseRevision(serviceID, revisions[len(revisions)-1]), revisions: revisions, fallback: record.GetFallback()}
+	for _, stored := range record.GetRetained() {
+		c.retained = append(c.retained, parseRevision(serviceID, stored))
+	}
+	return c
 }
 
 // serviceRecords holds a ServiceRecord with the records that it points to.
@@ -92,7 +115,8 @@ func (records *serviceRecords) fill(s *service) *api.ServiceRecord {
 	records.rollout = api.RolloutRecord{
 		Number: r.number, State: r.state, Stage: uint32(r.stage), Cursor: r.cursor, BatchRemaining: r.batchRemaining,
 		Failures: r.failures, ProgressClockMs: r.progressClockMs, ReplacedTasks: r.replacedTasks, Cause: r.cause,
-		Message: r.message, PlacementChanged: r.placementChanged,
+		Message: r.message, PlacementChanged: r.placementChanged, Replicas: r.replicas, HasReadyTask: r.hasReadyTask,
+		MonitorsFirstBatch: r.monitorsFirstBatch,
 	}
 	records.scan = api.ScanRecord{
 		Cause: s.scan.cause, Cursor: s.scan.cursor, RemainingPasses: s.scan.remainingPasses, Moved: s.scan.moved,
@@ -101,7 +125,8 @@ func (records *serviceRecords) fill(s *service) *api.ServiceRecord {
 	records.service = api.ServiceRecord{
 		Id: s.id, Version: s.version, Replicas: s.replicas, Removed: s.removed, Blocked: s.blocked,
 		QueuePosition: s.queuePosition, WakeClockMs: s.wakeClockMs, CreatedAtMs: s.createdAtMs, UpdatedAtMs: s.updatedAtMs,
-		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.lastFailure,
+		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.lastFailure, Proven: s.proven, FallbackReplicas: s.fallbackReplicas,
+		FailureEventSeverity: uint32(s.failureEvent.severity), FailureEventExpiryClockMs: s.failureEvent.expiryClockMs,
 	}
 	for _, step := range s.resizes {
 		records.service.Resizes = append(records.service.Resizes, &api.ResizeRecord{Target: step.target, Cause: step.cause})
@@ -113,6 +138,8 @@ func (records *serviceRecords) fill(s *service) *api.ServiceRecord {
 func (f *Fleet) loadServiceRecord(s *service, record *api.ServiceRecord) {
 	s.version, s.replicas, s.removed = record.GetVersion(), record.GetReplicas(), record.GetRemoved()
 	s.createdAtMs, s.updatedAtMs, s.lastFailure = record.GetCreatedAtMs(), record.GetUpdatedAtMs(), record.GetLastFailure()
+	s.proven, s.fallbackReplicas = record.GetProven(), record.FallbackReplicas
+	s.failureEvent = failureEvent{severity: failureSeverity(record.GetFailureEventSeverity()), expiryClockMs: record.GetFailureEventExpiryClockMs()}
 	for _, step := range record.GetResizes() {
 		s.resizes = append(s.resizes, resize{target: step.GetTarget(), cause: step.GetCause()})
 	}
@@ -121,6 +148,7 @@ func (f *Fleet) loadServiceRecord(s *service, record *api.ServiceRecord) {
 		number: r.GetNumber(), state: r.GetState(), stage: rolloutStage(r.GetStage()), cursor: r.GetCursor(),
 		batchRemaining: r.GetBatchRemaining(), failures: r.GetFailures(), progressClockMs: r.GetProgressClockMs(),
 		replacedTasks: r.GetReplacedTasks(), cause: r.GetCause(), message: r.GetMessage(), placementChanged: r.GetPlacementChanged(),
+		replicas: r.GetReplicas(), hasReadyTask: r.GetHasReadyTask(), monitorsFirstBatch: r.GetMonitorsFirstBatch(),
 	}
 	s.scan = scan{
 		cause: position.GetCause(), cursor: position.GetCursor(), remainingPasses: position.GetRemainingPasses(),

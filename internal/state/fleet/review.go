@@ -65,6 +65,7 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 	f.block.spent += slotWriteCost + len(w.tasks)*slotReadCost
 	f.reviewGlobalSlots(w, cause)
 	for _, t := range slices.Clone(w.tasks) {
+		t = f.updateLostFlag(w, t)
 		switch s := f.findService(t.template.serviceID); {
 		case t.isStopping():
 			if w.evicted {
@@ -72,7 +73,7 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 			}
 		case t.template.global:
 		case w.relabeled && !s.config.placement.Admits(w.terms):
-			f.expelTask(t, cause)
+			f.reviewExcludedTask(w, t, cause)
 		default:
 			f.reviewTask(w, t, cause)
 		}
@@ -82,50 +83,96 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 	}
 	next := w.workerStatus
 	next.reviewCause, next.relabeled = nil, false
+	if !w.isDraining() {
+		next.drainCause = nil
+	} else if w.drainCause == nil && !f.isLevel1() {
+		next.drainCause = deferCause(cause)
+	}
 	f.setWorkerStatus(w, next)
 	f.markFreed(w)
 }
 
+// updateLostFlag makes a task lost while its worker is down, and returns its current record.
+func (f *Fleet) updateLostFlag(w *worker, t *task) *task {
+	if f.isLevel1() {
+		return t
+	}
+	if t = f.findTask(t.id); t.lost != w.down {
+		t = f.setLostFlag(t, w.down)
+		f.wakeRollout(f.editServiceOf(t))
+	}
+	if sl := f.findService(t.template.serviceID).getSlot(t.slot); t.isServing() && sl.phase != phaseSteady {
+		f.completeSlot(f.editServiceOf(t), t)
+	}
+	return t
+}
+
+func (f *Fleet) setLostFlag(t *task, lost bool) *task {
+	next := *t
+	next.lost = lost
+	f.writeTask(t, &next)
+	return &next
+}
+
+// reviewExcludedTask reviews a task on a worker that the current constraints no longer admit. If those of the task's
+// own revision still do, replacing it is left to the rollout.
+func (f *Fleet) reviewExcludedTask(w *worker, t *task, cause *api.Cause) {
+	if s := f.editServiceOf(t); s.config.resolveRevision(t.revision).placement.Admits(w.terms) {
+		f.revisitSlot(s, t.slot, cause)
+		f.reviewTask(w, t, cause)
+	} else {
+		f.expelTask(t, cause)
+	}
+}
+
 // reviewTask reviews an assigned task of a replicated service.
 func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
-	if t.lost != w.evicted {
-		next := *t
-		next.lost = w.evicted
-		f.writeTask(t, &next)
+	if f.isLevel1() && t.lost != w.evicted {
+		f.setLostFlag(t, w.evicted)
 	}
 	s := f.findService(t.template.serviceID)
 	current := s.getSlot(t.slot)
-	var next *slot
+	next, reinstates := *current, false
 	switch isCurrent := current.taskID == t.id; {
-	case isCurrent && current.predecessorID != 0 && (w.evicted || w.isDraining()):
-		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail.
+	case isCurrent && (w.evicted || w.isDraining()) && (current.predecessorID != 0 || !w.down && !t.isReady() && !f.isLevel1()):
+		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
+		// keeps a task that never becomes ready from blocking a drain.
 		f.stopTask(t.id, cause)
-		if next = current.vacate(cause); !s.rollout.waitsFor(next) && f.canReinstate(s, next) {
-			next = next.reinstate()
-		}
+		next = *current.vacate(cause)
+		next.evicted, reinstates = w.evicted, !s.rollout.waitsFor(&next) && f.shouldReinstate(s, &next)
 	case isCurrent && w.evicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
-		next = current.demote(cause)
+		next = *current.demote(cause)
+		next.evicted = true
 	case isCurrent && w.isDraining() && current.phase != phaseDisplaced:
-		displaced := *current
-		displaced.phase, displaced.cause = phaseDisplaced, cause
-		next = &displaced
+		next.phase, next.cause = phaseDisplaced, cause
 	case isCurrent && !w.isDraining() && current.phase == phaseDisplaced:
-		next = current.settle()
+		next = *current.settle()
 	case !isCurrent && w.evicted && current.phase == phaseFinished:
-		next = current.vacate(cause)
-	case !isCurrent && w.evicted && current.moving:
-		released := *current
-		released.moving = false
-		next = &released
-	case !isCurrent && f.canReinstate(s, current):
-		next = current.reinstate()
+		next = *current.vacate(cause)
+	case !isCurrent && w.evicted && (current.moving || current.phase == phaseVacant && !current.evicted && !f.isLevel1()):
+		next.moving, next.evicted = false, current.phase == phaseVacant
+	case !isCurrent && f.shouldReinstate(s, current):
+		reinstates = true
 	default:
 		return
 	}
 	s = f.editServiceOf(t)
-	f.writeSlot(s, t.slot, next)
+	if reinstates {
+		next = *f.reinstate(&next)
+	}
+	f.writeSlot(s, t.slot, &next)
+	if reinstates && !f.isLevel1() && f.isOutdated(s, next.taskID) {
+		f.revisitSlot(s, t.slot, cause)
+	}
 	f.scheduleService(s, cause)
+}
+
+// shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
+// ended. An outdated one does too if no replacement has been placed; a rollout then replaces it as the policy says.
+func (f *Fleet) shouldReinstate(s *service, sl *slot) bool {
+	isUnplacedMove := sl.phase == phaseVacant && (sl.evicted || !s.rollout.waitsFor(sl)) && !s.removed && !f.isLevel1()
+	return f.canReinstate(sl) && (isUnplacedMove || !f.isOutdated(s, sl.predecessorID))
 }
 
 // expelTask stops an assigned task at once, without waiting for a replacement.

@@ -1,18 +1,20 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/table"
 )
 
 // rolloutStage says what an active rollout's cursor walks. Snapshots store these values.
 type rolloutStage uint8
 
 const (
-	// stageRepairing walks service.unsteadySlots. Slots that serve nothing are updated at once, before healthy ones.
+	// stageRepairing walks service.unreadySlots, and updates at once those that an earlier rollout left unready.
 	stageRepairing rolloutStage = iota + 1
 	// stageScanning walks all slots, a batch at a time.
 	stageScanning
@@ -33,14 +35,40 @@ type rollout struct {
 	// batchRemaining is the number of slots that the current batch may still take.
 	batchRemaining uint32
 	failures       uint32
-	stage          rolloutStage
-	replacedTasks  bool
+	// replicas is the lowest replica count since the rollout began.
+	replicas      uint32
+	stage         rolloutStage
+	replacedTasks bool
 	// placementChanged is set if a task of the current template may be on a worker that the spec excludes.
 	placementChanged bool
+	// hasReadyTask is set once a task of a batch has become ready, or has run to completion.
+	hasReadyTask bool
+	// monitorsFirstBatch is set during the first batch of an update that follows a failed one.
+	monitorsFirstBatch bool
+
+	// batch is derived from the slots.
+	batch batchTally
 }
 
+// batchTally counts the slots of a rollout's current batch.
+type batchTally struct {
+	total uint32
+	// unassigned counts those that need a worker. evicted counts those among them that need one because of an eviction.
+	unassigned, evicted uint32
+}
+
+func (b *batchTally) add(sl *slot, delta int) {
+	b.total += uint32(delta)
+	if sl.phase == phaseVacant || sl.phase == phaseUnplaced {
+		b.unassigned += uint32(delta)
+		b.evicted += uint32(delta * countIf(sl.evicted))
+	}
+}
+
+func (r *rollout) isRollingBack() bool { return r.state == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK }
+
 func (r *rollout) isActive() bool {
-	return r.state == api.RolloutState_ROLLOUT_STATE_UPDATING || r.state == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+	return r.state == api.RolloutState_ROLLOUT_STATE_UPDATING || r.isRollingBack()
 }
 
 func (r *rollout) isPaused() bool {
@@ -50,28 +78,63 @@ func (r *rollout) isPaused() bool {
 // waitsFor reports whether a slot is in the rollout's current batch.
 func (r *rollout) waitsFor(sl *slot) bool { return sl.rollout != 0 && sl.rollout == r.number }
 
+// isBatchUnfinished reports whether the rollout waits for a slot. It does not wait for a slot that an eviction left
+// without a suitable worker.
+func (s *service) isBatchUnfinished() bool {
+	batch := s.rollout.batch
+	return batch.total > 0 && (!s.blocked || batch.total > batch.evicted)
+}
+
 func (s *service) getRolloutPolicy() *api.UpdatePolicy {
-	if s.rollout.state == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK {
+	if s.rollout.isRollingBack() {
 		return s.config.spec.GetRollback()
 	}
 	return s.config.spec.GetUpdate()
 }
 
-// startRollout supersedes any unfinished rollout by one from previous to the current config.
-func (f *Fleet) startRollout(s *service, previous *config, state api.RolloutState, cause *api.Cause) {
-	s.rollout = rollout{
-		number: s.rollout.number + 1, state: state, stage: stageRepairing, cause: cause, progressClockMs: f.clockMs,
-		placementChanged: s.rollout.placementChanged || !restrictsEqually(s.config.spec, previous.spec),
+// startRollout supersedes any unfinished rollout by one from previous to the current spec.
+func (f *Fleet) startRollout(s *service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
+	r, followsFailure := &s.rollout, s.rollout.isPaused()
+	*r = rollout{
+		number: r.number + 1, state: state, stage: stageRepairing, cause: cause, progressClockMs: f.clockMs,
+		placementChanged: r.placementChanged || !restrictsEqually(s.config.spec, previous),
 	}
-	s.rollout.batchRemaining, s.updatingCount = spec.GetBatchSize(s.getRolloutPolicy()), 0
+	if r.batchRemaining = spec.GetBatchSize(s.getRolloutPolicy()); f.isLevel1() {
+		return
+	}
+	// A task that crashes soon after its start is ready for a moment, which must not let each retry take another batch.
+	r.replicas, r.monitorsFirstBatch = s.replicas, followsFailure && !r.isRollingBack()
+	if r.monitorsFirstBatch && !replacesTasks(previous, s.config.spec) {
+		r.batchRemaining, r.replacedTasks = 0, true
+	}
 }
 
-// rollBack makes target the current spec, and rolls it out under its rollback policy.
-func (f *Fleet) rollBack(s *service, target *api.ServiceSpec, cause *api.Cause) {
-	previous := s.config
-	f.addRevision(s, target, nil, cause)
-	f.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
-	f.scheduleService(s, cause)
+// revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
+func (f *Fleet) revisitSlot(s *service, number uint32, cause *api.Cause) {
+	switch r := &s.rollout; {
+	case r.isPaused():
+		return
+	case !r.isActive():
+		f.startRollout(s, s.config.spec, api.RolloutState_ROLLOUT_STATE_UPDATING, deferCause(cmp.Or(r.cause, cause)))
+		r.placementChanged = true
+	case r.stage != stageRepairing:
+		r.stage, r.cursor = stageScanning, min(r.cursor, uint64(number-1))
+	}
+	f.enqueueService(s)
+}
+
+// wakeRollout queues a service in which the readiness of a slot has changed, if its rollout may be waiting for that.
+func (f *Fleet) wakeRollout(s *service) {
+	if s.rollout.isActive() && s.rollout.batchRemaining > 0 {
+		f.enqueueService(s)
+	}
+}
+
+// recordProgress notes that the task of sl has become ready or has exited, if sl is in the batch.
+func (f *Fleet) recordProgress(s *service, sl *slot, succeeded bool) {
+	if r := &s.rollout; r.waitsFor(sl) {
+		r.progressClockMs, r.hasReadyTask = f.clockMs, r.hasReadyTask || succeeded && !f.isLevel1()
+	}
 }
 
 func (f *Fleet) advanceRollout(s *service) {
@@ -79,27 +142,40 @@ func (f *Fleet) advanceRollout(s *service) {
 	if !r.isActive() || !f.hasBudget() {
 		return
 	}
-	if s.updatingCount > 0 && f.clockMs >= s.getRolloutWakeTime() {
-		deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.getRolloutPolicy()))
-		f.failRollout(s, fmt.Sprintf("no progress for %s: %s", deadline, f.explainStalledRollout(s)))
-		f.advanceRollout(s)
+	if f.isLevel1() {
+		f.advanceLevel1Rollout(s)
 		return
 	}
 	f.repairSlots(s)
-	f.scanSlots(s)
-	if r.stage == stageMonitoring && s.updatingCount == 0 && f.clockMs >= s.getRolloutWakeTime() {
+	f.fillBatches(s)
+	switch {
+	case !f.hasBudget() || f.clockMs < f.getRolloutWakeTime(s):
+	case s.awaitsReadiness():
+		f.failStalledRollout(s)
+		// A failure can change the number of slots, and a rollback must repair slots before they are filled.
+		f.endTurn()
+	case r.stage == stageMonitoring:
 		f.completeRollout(s)
 	}
 }
 
+// awaitsReadiness reports whether a rollout that has taken all the slots that it may needs a task to become ready.
+func (s *service) awaitsReadiness() bool {
+	return s.isBatchUnfinished() || s.rollout.batchRemaining > 0
+}
+
 // getRolloutWakeTime returns the time of an active rollout's progress deadline, next batch or completion, or 0.
-func (s *service) getRolloutWakeTime() int64 {
+func (f *Fleet) getRolloutWakeTime(s *service) int64 {
 	r, policy := &s.rollout, s.getRolloutPolicy()
 	switch {
 	case !r.isActive():
 		return 0
-	case s.updatingCount > 0:
+	case f.isLevel1():
+		return r.progressClockMs + getLevel1WaitMs(s)
+	case s.awaitsReadiness():
 		return r.progressClockMs + spec.GetProgressDeadlineMs(policy)
+	case r.stage != stageMonitoring && r.monitorsFirstBatch:
+		return r.progressClockMs + max(int64(policy.GetDelayMs()), spec.GetMonitorMs(policy))
 	case r.stage != stageMonitoring:
 		return r.progressClockMs + int64(policy.GetDelayMs())
 	case r.replacedTasks:
@@ -109,108 +185,20 @@ func (s *service) getRolloutWakeTime() int64 {
 	}
 }
 
-func (f *Fleet) repairSlots(s *service) {
-	for r := &s.rollout; r.stage == stageRepairing && f.hasBudget(); {
-		key, _, found := s.unsteadySlots.Seek(r.cursor)
-		if !found {
-			r.stage, r.cursor = stageScanning, 0
-			return
-		}
-		r.cursor = key + 1
-		// A displaced task still serves, so it waits for a batch.
-		if number := getSlotNumber(key); s.getSlot(number).phase != phaseDisplaced {
-			f.updateSlot(s, number)
-		}
-		f.block.spent += slotReadCost
-	}
-}
-
-func (f *Fleet) scanSlots(s *service) {
-	for r := &s.rollout; r.stage == stageScanning && f.hasBudget(); {
-		index, next := s.slots.Seek(uint32(r.cursor))
-		if next == nil || !s.mayHaveOutdatedSlots() {
-			r.stage, r.placementChanged, r.cause = stageMonitoring, false, deferCause(r.cause)
-			return
-		}
-		if r.batchRemaining == 0 {
-			r.cause = deferCause(r.cause)
-			if s.updatingCount > 0 || f.clockMs < s.getRolloutWakeTime() {
-				return
-			}
-			r.batchRemaining = spec.GetBatchSize(s.getRolloutPolicy())
-		}
-		r.cursor = uint64(index) + 1
-		f.updateSlot(s, index+1)
-		f.block.spent += 2 * slotReadCost
-	}
-}
-
-// mayHaveOutdatedSlots lets a rollout end without reading the slots that it does not change.
-func (s *service) mayHaveOutdatedSlots() bool {
-	return s.rollout.placementChanged || s.phaseCounts[phaseFinished] > 0 ||
-		len(s.uses) > countIf(s.findTemplateUse(s.config.template) >= 0)
-}
-
-// isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
-func (f *Fleet) isOutdated(s *service, id uint64) bool {
-	w, limit := f.workers.Get(getWorkerIndex(id)), s.config.spec.GetPlacement().GetMaxReplicasPerWorker()
-	return f.findTask(id).template.hash != s.config.template.hash || !s.config.placement.Admits(w.terms) ||
-		limit != 0 && w.countAssignedTasks(s.id) > limit
-}
-
-// canReinstate reports whether the predecessor of a slot without a task may become its task again.
-func (f *Fleet) canReinstate(s *service, sl *slot) bool {
-	return sl.taskID == 0 && sl.predecessorID != 0 && sl.phase != phaseAwaitingExit &&
-		f.mayKeepTasks(f.workers.Get(getWorkerIndex(sl.predecessorID))) && !f.isOutdated(s, sl.predecessorID)
-}
-
-// updateSlot adds a slot to the current batch if it is outdated, or was in the batch of a superseded rollout.
-func (f *Fleet) updateSlot(s *service, number uint32) {
-	r, current := &s.rollout, s.getSlot(number)
-	exited := current.phase == phaseFinished || current.phase == phaseDelayed
-	outdated := current.taskID != 0 && f.isOutdated(s, current.taskID) || exited && current.restart.exitRollout != r.number
-	if r.waitsFor(current) || !outdated && current.rollout == 0 {
-		return
-	}
-	next := *current
-	next.rollout = r.number
-	if outdated {
-		next = f.retireTask(s, next)
-	}
-	switch {
-	case f.canReinstate(s, &next):
-		f.writeSlot(s, number, next.reinstate())
-		return
-	case next.phase == phaseAwaitingExit && outdated && f.workers.Get(getWorkerIndex(next.predecessorID)).acceptsInSlot(s.config, number):
-		// The worker starts a task only after the previous one of its slot has exited. Replacing the task on the same
-		// worker is therefore stop-first, without the consensus round that would confirm the exit.
-		f.startTask(s, number, slot{cause: r.cause, rollout: r.number}, getWorkerIndex(next.predecessorID))
-	default:
-		f.writeSlot(s, number, &next)
-	}
-	r.batchRemaining -= min(r.batchRemaining, 1)
-	r.replacedTasks, r.progressClockMs = true, f.clockMs
-}
-
-// retireTask stops or demotes the task of an outdated slot, as the policy says, and returns the slot without it.
-func (f *Fleet) retireTask(s *service, current slot) slot {
-	cause := s.rollout.cause
-	current.restart = nil
-	if current.taskID == 0 || current.predecessorID != 0 {
-		f.stopTask(current.taskID, cause)
-		return *current.vacate(cause)
-	}
-	if f.workers.Get(getWorkerIndex(current.taskID)).down || s.getRolloutPolicy().GetStartFirst() && f.findTask(current.taskID).isReady() {
-		return *current.demote(cause)
-	}
-	f.stopTask(current.taskID, cause)
-	return slot{phase: phaseAwaitingExit, predecessorID: current.taskID, rollout: current.rollout, cause: deferCause(cause)}
-}
-
-// isMonitored reports whether the exit of t, the task of sl, counts against the active rollout.
+// isMonitored reports whether the exit of t, the task of sl, counts against the active rollout: the first exit of each
+// updated slot does, until the rollout has completed.
 func (f *Fleet) isMonitored(s *service, t *task, sl *slot) bool {
-	return s.rollout.isActive() && (s.rollout.waitsFor(sl) ||
-		t.rollout == s.rollout.number && f.clockMs-t.runningClockMs <= spec.GetMonitorMs(s.getRolloutPolicy()))
+	switch r := &s.rollout; {
+	case !r.isActive():
+		return false
+	case r.waitsFor(sl):
+		return true
+	case f.isLevel1():
+		return t.rollout == r.number && f.clockMs-t.runningClockMs <= getLevel1MonitorMs(s.getRolloutPolicy())
+	default:
+		return s.config.isCurrent(sl.revision) && t.template.hash == s.config.template.hash &&
+			(sl.restart == nil || sl.restart.exitRollout != r.number)
+	}
 }
 
 func (f *Fleet) countRolloutFailure(s *service, description string) {
@@ -220,35 +208,54 @@ func (f *Fleet) countRolloutFailure(s *service, description string) {
 	}
 }
 
-// failRollout rolls the service back if its policy says so, and otherwise pauses the rollout.
+func (f *Fleet) failStalledRollout(s *service) {
+	deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.getRolloutPolicy()))
+	f.failRollout(s, fmt.Sprintf("no progress for %s: %s", deadline, f.explainStalledRollout(s)))
+}
+
+// failRollout pauses the rollout, and then rolls the service back if its policy says so and a revision has succeeded.
 func (f *Fleet) failRollout(s *service, reason string) {
 	r, fallback := &s.rollout, s.config.fallback
-	switch {
-	case r.state == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK:
+	if r.isRollingBack() {
 		r.state, r.message = api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED, "rollback paused: "+reason
 		f.emitEvent("rollout.paused", s.getName(), r.message)
-	case s.getRolloutPolicy().GetFailureAction() == api.FailureAction_FAILURE_ACTION_ROLLBACK && fallback != nil:
-		message := fmt.Sprintf("revision %d failed, so the service returns to revision %d: %s", s.config.revision, fallback.GetRevision(), reason)
-		f.rollBack(s, fallback.GetSpec(), deferCause(r.cause))
-		r.message = message
-		f.emitEvent("rollout.rollback", s.getName(), message)
-	default:
-		r.state, r.message = api.RolloutState_ROLLOUT_STATE_PAUSED, "update paused: "+reason
-		f.emitEvent("rollout.paused", s.getName(), r.message)
+		return
 	}
+	r.state, r.message = api.RolloutState_ROLLOUT_STATE_PAUSED, "update paused: "+reason
+	if s.getRolloutPolicy().GetFailureAction() != api.FailureAction_FAILURE_ACTION_ROLLBACK || fallback == nil {
+		f.emitEvent("rollout.paused", s.getName(), r.message)
+		return
+	}
+	message := fmt.Sprintf("revision %d failed, so the service returns to revision %d: %s", s.config.revision, fallback.GetRevision(), reason)
+	f.rollBack(s, fallback.GetSpec(), deferCause(r.cause))
+	if r.message = message; !f.isLevel1() {
+		f.bumpVersion(s)
+	}
+	f.emitEvent("rollout.rollback", s.getName(), message)
 }
 
 func (f *Fleet) completeRollout(s *service) {
-	finished := rollout{number: s.rollout.number, state: api.RolloutState_ROLLOUT_STATE_COMPLETED, message: s.rollout.message}
-	if s.rollout.state == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK {
-		finished.state = api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
-	} else if s.rollout.failures > 0 {
-		finished.message = fmt.Sprintf("completed with %d failed tasks", s.rollout.failures)
+	r, next := s.rollout, *s.config
+	s.rollout = rollout{number: r.number, state: api.RolloutState_ROLLOUT_STATE_COMPLETED, message: r.message, batch: r.batch}
+	if r.isRollingBack() {
+		s.rollout.state = api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
+	} else if r.failures > 0 {
+		s.rollout.message = fmt.Sprintf("completed with %d failed tasks", r.failures)
 	}
-	s.rollout = finished
-	if s.config.fallback != nil {
-		next := *s.config
-		next.fallback = nil
+	hasFailed := 2*r.failures > s.getDesiredCount() && !f.isLevel1()
+	if !f.isLevel1() {
+		s.rollout.cause, s.fallbackReplicas = r.cause, nil
+		s.proven = s.proven || (r.hasReadyTask || s.getUpdatedCount() > 0) && !hasFailed
+		if s.isGlobal() && s.phaseCounts[phaseUnplaced] > 0 {
+			s.scan = scan{cause: r.cause}
+			f.enqueueService(s)
+		}
+	}
+	if next.fallback != nil || next.retained != nil {
+		if !hasFailed {
+			next.fallback = nil
+		}
+		next.retained, s.revisedSlots = nil, table.Map[uint64, struct{}]{}
 		f.setConfig(s, &next)
 	}
 	f.emitEvent("rollout.completed", s.getName(), fmt.Sprintf("revision %d", s.config.revision))

@@ -108,19 +108,30 @@ func TestBadVersionRollsBackToTheLastCompletedRevision(t *testing.T) {
 	version := s.getService("web").GetVersion()
 	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, 3)
 	info := s.getService("web")
-	s.require(info.GetSpec().GetTask().GetImage() == "v1" && info.GetVersion() == version && info.GetRevision() == 4, "service: %v", info)
+	s.require(info.GetSpec().GetTask().GetImage() == "v1" && info.GetVersion() == version+1 && info.GetRevision() == 4, "service: %v", info)
 	s.requireContains(info.GetRolloutMessage(), "revision 3 failed, so the service returns to revision 1")
 	s.require(slices.EqualFunc(before, s.listAssignedTasks("web"), (*api.TaskInfo).EqualVT), "the rollback replaced healthy tasks")
 }
 
-func TestOnlyExitsWithinTheMonitorPeriodFailARollout(t *testing.T) {
-	for elapsedMs, expected := range map[int64]api.RolloutState{500: api.RolloutState_ROLLOUT_STATE_PAUSED, 501: api.RolloutState_ROLLOUT_STATE_UPDATING} {
-		s, service := newRolloutSimulation(t, 2, &api.UpdatePolicy{MonitorMs: new(uint32(500)), DelayMs: 10_000})
+func TestExitFailsARolloutUntilItsMonitorPeriodHasEnded(t *testing.T) {
+	const paused, completed = api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_COMPLETED
+	for name, test := range map[string]struct {
+		replicas, monitorMs uint32
+		elapsedMs           int64
+		expected            api.RolloutState
+	}{
+		"within the period":       {1, 500, 499, paused},
+		"after the period":        {1, 500, 500, completed},
+		"between batches":         {2, 500, 9000, paused},
+		"within a period of zero": {1, 0, 4999, paused},
+		"after a period of zero":  {1, 0, 5000, completed},
+	} {
+		s, service := newRolloutSimulation(t, test.replicas, &api.UpdatePolicy{MonitorMs: &test.monitorMs, DelayMs: 10_000})
 		started := s.deployImage(service, "v2")[1]
 		s.runStep(0)
-		s.timeMs += elapsedMs
+		s.advanceClock(test.elapsedMs)
 		s.applyFacts(&api.TaskFact{TaskId: started.TaskID, Exited: true, ExitCode: 2})
-		s.require(s.getService("web").GetRolloutState() == expected, "after %d ms: %v", elapsedMs, s.getService("web"))
+		s.require(s.getService("web").GetRolloutState() == test.expected, "%s: %v", name, s.getService("web"))
 	}
 }
 

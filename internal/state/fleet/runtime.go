@@ -29,7 +29,10 @@ func (f *Fleet) ListActiveTaskSpecs(name string) []*api.TaskSpec {
 	if err != nil {
 		return nil
 	}
-	specs := []*api.TaskSpec{s.config.spec.GetTask(), s.config.fallback.GetSpec().GetTask()}
+	specs := []*api.TaskSpec{s.config.fallback.GetSpec().GetTask()}
+	for r := range s.config.listSlotRevisions() {
+		specs = append(specs, r.spec.GetTask())
+	}
 	for _, use := range s.uses {
 		specs = append(specs, use.template.spec)
 	}

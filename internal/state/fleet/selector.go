@@ -11,7 +11,7 @@ import (
 // selector yields the workers on which a service starts, or stops, its next tasks.
 //
 // The target of a start is in the spread group with the fewest tasks of the service, at each level. Among such
-// workers it has the fewest tasks of the service, then the fewest tasks in all, then the lowest index. The victim of
+// workers it has the fewest tasks of the service, then the fewest tasks in all, then the lowest index. The worker of
 // a stop is chosen in the same way, with most instead of fewest.
 //
 // A selector is built from bitmaps for one turn of one service, so no index per service or per constraint has to be
@@ -19,6 +19,7 @@ import (
 type selector struct {
 	fleet    *Fleet
 	service  *service
+	revision *parsedRevision
 	removing bool
 	// eligible holds the workers that pass the filters that no placement of this service changes.
 	eligible bitmap.Set
@@ -61,26 +62,34 @@ func (p *selector) rankCount(count uint32) rank {
 }
 
 // resetSelector returns the block's one selector, which keeps its memory between uses.
-func (f *Fleet) resetSelector(s *service) *selector {
+func (f *Fleet) resetSelector(s *service, r *parsedRevision) *selector {
 	const wordsPerCostUnit = 16
 	f.block.searchCost += len(f.allWorkers) / wordsPerCostUnit
 	p := &f.getScratch().selector
-	*p = selector{fleet: f, service: s, arena: wordArena{p.arena.words[:0]}, groups: p.groups[:0]}
+	*p = selector{fleet: f, service: s, revision: r, arena: wordArena{p.arena.words[:0]}, groups: p.groups[:0]}
 	return p
 }
 
-func (f *Fleet) newTargetSelector(s *service) *selector {
-	p := f.resetSelector(s)
-	p.root.members, p.eligible = f.allWorkers, f.filterByConstraints(&p.arena, f.schedulable, s.config)
-	for _, port := range s.config.template.ports {
+func (f *Fleet) newTargetSelector(s *service, r *parsedRevision) *selector {
+	p := f.resetSelector(s, r)
+	p.root.members, p.eligible = f.allWorkers, f.filterByConstraints(&p.arena, f.schedulable, r)
+	for _, port := range r.template.ports {
 		p.eligible = f.filterByTerm(&p.arena, p.eligible, port, true)
 	}
 	p.root.exhausted = len(p.eligible) == 0
 	return p
 }
 
-func (f *Fleet) newVictimSelector(s *service) *selector {
-	p := f.resetSelector(s)
+// exclude makes workers ineligible, and returns p. It must precede the first peek.
+func (p *selector) exclude(workerIndexes []uint32) *selector {
+	for _, index := range workerIndexes {
+		p.eligible = p.eligible.With(index, false)
+	}
+	return p
+}
+
+func (f *Fleet) newRemovalSelector(s *service) *selector {
+	p := f.resetSelector(s, s.config.parsedRevision)
 	p.removing, p.eligible = true, p.arena.build(s.taskCounts.AppendMembers)
 	p.root.members = p.eligible
 	return p
@@ -119,7 +128,7 @@ func (p *selector) rankGroup(g *group) bool {
 	return !g.exhausted
 }
 
-func (p *selector) isLeaf(g *group) bool { return g.level == len(p.service.config.placement.Spread) }
+func (p *selector) isLeaf(g *group) bool { return g.level == len(p.revision.placement.Spread) }
 
 // expandGroup computes the candidates of a leaf, or splits another group by the values of its attribute.
 func (p *selector) expandGroup(g *group) {
@@ -132,7 +141,7 @@ func (p *selector) expandGroup(g *group) {
 		g.tieBuffer = p.arena.build(func(words bitmap.Set) bitmap.Set { return append(words, g.candidates...) })
 		return
 	}
-	attribute, start := p.service.config.placement.Spread[g.level], len(p.groups)
+	attribute, start := p.revision.placement.Spread[g.level], len(p.groups)
 	addChild := func(members bitmap.Set) {
 		p.fleet.block.searchCost++
 		if len(members) > 0 {
@@ -181,7 +190,7 @@ func (p *selector) rankLeaf(g *group) {
 			}
 		}
 		index := g.ties[0].First()
-		if p.removing || p.fleet.workers.Get(index).hasRoomFor(p.service.config, 0) {
+		if p.removing || p.fleet.hasRoom(p.fleet.workers.Get(index), p.revision, 0) {
 			g.best = g.best>>rankFieldBits<<rankFieldBits | rank(index)
 			return
 		}
@@ -192,7 +201,7 @@ func (p *selector) rankLeaf(g *group) {
 		g.candidates[position].Bits &^= 1 << (index % bitmap.WordSize)
 		// Usually every candidate has room. Once one lacks it, checking all is cheaper than meeting them one by one.
 		if !g.filtered {
-			p.fleet.filterByResources(g.candidates, p.service.config.template.demand)
+			p.fleet.filterByResources(g.candidates, p.revision.template.demand)
 			g.filtered, g.ties = true, nil
 		}
 	}
@@ -202,7 +211,7 @@ func (p *selector) rankLeaf(g *group) {
 // rest remain the best until each has been used.
 func (p *selector) collectTies(g *group) {
 	cursor, best := p.service.taskCounts.NewCursor(), ^rank(0)
-	limit := p.service.config.spec.GetPlacement().GetMaxReplicasPerWorker()
+	limit := p.revision.spec.GetPlacement().GetMaxReplicasPerWorker()
 	g.ties = g.tieBuffer[:0]
 	for _, word := range g.candidates {
 		if word.Bits == 0 {

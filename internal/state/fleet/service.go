@@ -22,7 +22,11 @@ type service struct {
 	removed bool
 	// blocked is set while a task of a replicated service fits on no worker.
 	blocked bool
-	config  *config
+	// proven is set once the current task spec has succeeded.
+	proven bool
+	// fallbackReplicas is the replica count that an unfinished update has changed, or nil.
+	fallbackReplicas *uint32
+	config           *config
 	// resizes is the path from the current number of slots to replicas.
 	resizes []resize
 	rollout rollout
@@ -30,42 +34,32 @@ type service struct {
 	// queuePosition is the key in Fleet.backlog, or 0.
 	queuePosition uint64
 	// wakeClockMs is the time of the next timer, or 0.
-	wakeClockMs int64
-	exits       []*api.TaskInfo
-	stopped     stoppedTasks
-	lastFailure string
+	wakeClockMs  int64
+	exits        []*api.TaskInfo
+	stopped      stoppedTasks
+	lastFailure  string
+	failureEvent failureEvent
 	// slots holds slot number n at index n-1. A global service uses the worker's index.
 	slots table.Array[slot]
 
 	// Derived from slots and tasks.
 	unsteadySlots table.Map[uint64, struct{}]
-	stoppingTasks table.Map[uint64, struct{}]
+	// unreadySlots holds the slots whose task is not ready, and revisedSlots those that an unfinished rollout has taken.
+	unreadySlots, revisedSlots table.Map[uint64, struct{}]
+	stoppingTasks              table.Map[uint64, struct{}]
 	// taskCounts counts, by worker index, the slots whose current task is on that worker.
-	taskCounts                 bitmap.Counters
-	uses                       []templateUse
-	phaseCounts                [phaseSteady + 1]uint32
-	movingCount, updatingCount uint32
-	// countedPending and countedUnfinished are the service's part of Fleet.totals.
-	countedPending    uint32
-	countedUnfinished bool
+	taskCounts  bitmap.Counters
+	uses        []templateUse
+	phaseCounts [phaseSteady + 1]uint32
+	movingCount uint32
+	// failedCount is the number of finished slots whose task failed.
+	failedCount uint32
+	tasks       taskTally
+	// counted is the service's part of Fleet.totals.
+	counted serviceTally
 
 	dirty, foreground bool
 	owner             uint64
-}
-
-// config is the immutable set of specs of a service. They hold no replica count.
-type config struct {
-	// revisions is sorted, and ends with the current one.
-	revisions []*api.Revision
-	// fallback is the newest revision that was fully rolled out. It is set while an update is unfinished.
-	fallback *api.Revision
-
-	// Derived from the current revision.
-	spec      *api.ServiceSpec
-	revision  uint64
-	template  *template
-	placement spec.Placement
-	size      int
 }
 
 // scan is the position of a rebalance among the slots or, for a global service, of a deploy among the workers.
@@ -78,51 +72,17 @@ type scan struct {
 	moved           bool
 }
 
-// newConfig returns the config of revisions, whose specs have been validated.
-func newConfig(serviceID uint64, revisions []*api.Revision, fallback *api.Revision) *config {
-	current := revisions[len(revisions)-1]
-	c := &config{revisions: revisions, fallback: fallback, spec: current.GetSpec(), revision: current.GetRevision()}
-	c.template = newTemplate(serviceID, c.spec.GetName(), c.spec.GetGlobal(), c.spec.GetTask())
-	c.placement, _ = spec.ParsePlacement(c.spec.GetPlacement())
-	c.placement.Constraints = append(c.placement.Constraints, spec.GetRuntimeConstraint(c.spec.GetTask()))
-	for _, revision := range revisions {
-		c.size += revision.GetSpec().SizeVT()
-	}
-	return c
-}
-
 func (s *service) getIndex() uint32 { return getServiceIndex(s.id) }
 func (s *service) getName() string  { return s.config.template.serviceName }
 func (s *service) isGlobal() bool   { return s.config.template.global }
 
 func getServiceIndex(id uint64) uint32 { return uint32(id % (1 << serviceIndexBits)) }
 
-// getDesiredCount returns the number of tasks that the service should run.
-func (s *service) getDesiredCount() uint32 {
-	if s.isGlobal() {
-		return uint32(s.slots.Len())
-	}
-	return s.replicas
-}
-
-// getMissingCount returns the number of replicas that have no slot yet.
-func (s *service) getMissingCount() uint32 {
-	return s.replicas - min(s.replicas, uint32(s.slots.Len()))
-}
-
-// getPendingCount returns the number of tasks that fit on no worker.
-func (s *service) getPendingCount() uint32 {
-	if s.blocked {
-		return s.getMissingCount() + s.phaseCounts[phaseVacant]
-	}
-	return s.phaseCounts[phaseUnplaced]
-}
-
 // isUnfinished reports whether the service will change without a further command or a change of capacity.
 func (s *service) isUnfinished() bool {
 	return s.queuePosition != 0 ||
 		s.phaseCounts[phaseDelayed]+s.phaseCounts[phaseAwaitingExit]+s.phaseCounts[phaseStarting] > 0 ||
-		s.wakeClockMs != 0 && (s.updatingCount == 0 || s.getPendingCount() == 0)
+		s.wakeClockMs != 0 && (!s.isBatchUnfinished() || s.getPendingCount() == 0)
 }
 
 // findService returns the service with id, or nil. The service of every task exists.
@@ -153,6 +113,7 @@ func (f *Fleet) editService(index uint32) *service {
 		clone.owner, clone.uses = f.owner, slices.Clone(s.uses)
 		clone.slots, clone.taskCounts = s.slots.Fork(), s.taskCounts.Fork()
 		clone.unsteadySlots, clone.stoppingTasks = s.unsteadySlots.Fork(), s.stoppingTasks.Fork()
+		clone.unreadySlots, clone.revisedSlots = s.unreadySlots.Fork(), s.revisedSlots.Fork()
 		s = &clone
 		f.services.Set(index, s)
 	}
@@ -167,25 +128,6 @@ func (f *Fleet) editService(index uint32) *service {
 func (f *Fleet) insertService(id uint64) *service {
 	f.services.Set(getServiceIndex(id), &service{id: id, owner: f.owner})
 	return f.editService(getServiceIndex(id))
-}
-
-// setConfig replaces the config of a service. Either may be nil.
-func (f *Fleet) setConfig(s *service, next *config) {
-	f.setBlocked(s, false)
-	f.retainConfig(s, next, 1)
-	f.retainConfig(s, s.config, -1)
-	s.config = next
-	if next != nil {
-		f.logConfig(s)
-	}
-}
-
-func (f *Fleet) retainConfig(s *service, c *config, delta int) {
-	if c != nil {
-		f.totals.specBytes += delta * c.size
-		f.retainSecrets(s.id, c.spec.GetTask(), delta)
-		f.retainSecrets(s.id, c.fallback.GetSpec().GetTask(), delta)
-	}
 }
 
 // indexName adds a service to the indexes of names and of global services, or deletes it from them.
@@ -218,11 +160,12 @@ func (f *Fleet) findRemovedService(name string) *service {
 // sealService ends a service's part in a block: it updates the totals, and hashes or deletes the record.
 func (f *Fleet) sealService(s *service) {
 	deleted := s.removed && s.slots.Len()+s.stoppingTasks.Len() == 0 && s.queuePosition == 0
-	pending, unfinished := s.getPendingCount(), s.isUnfinished() && !deleted
-	f.totals.pendingTasks += int(pending) - int(s.countedPending)
-	f.totals.unfinishedServices += countIf(unfinished) - countIf(s.countedUnfinished)
-	s.countedPending, s.countedUnfinished = pending, unfinished
-	s.dirty, s.foreground = false, false
+	var tally serviceTally
+	if !deleted {
+		tally = tallyService(s)
+	}
+	f.totals.services.replace(s.counted, tally)
+	s.counted, s.dirty, s.foreground = tally, false, false
 	if deleted {
 		f.setTimer(s, 0)
 		f.indexName(s, false)

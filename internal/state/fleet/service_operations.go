@@ -49,7 +49,13 @@ func (f *Fleet) DeployService(commandID certificate.Hash, operation *api.DeployS
 		return f.createService(next, replicas, cause).version, nil
 	}
 	s := f.editService(existing.getIndex())
+	previousReplicas, beginsUpdate := s.replicas, replacesTasks(s.config.spec, next) && !f.isLevel1()
 	revised, resized := f.updateSpec(s, next, cause), f.setReplicas(s, replicas, cause)
+	if resized && beginsUpdate {
+		s.fallbackReplicas = cmp.Or(s.fallbackReplicas, new(previousReplicas))
+	} else if resized {
+		s.fallbackReplicas = nil
+	}
 	if revised || resized {
 		f.bumpVersion(s)
 	}
@@ -100,8 +106,13 @@ func (f *Fleet) checkReplicaQuota(name string, existing *service, replicas uint3
 	return f.checkTotalReplicas(int(replicas))
 }
 
+// countReplicas returns the sum of the replica counts, in which a global service counts once for each worker.
+func (f *Fleet) countReplicas() int {
+	return f.totals.replicas + f.globalServices.Count()*f.workers.Len()
+}
+
 func (f *Fleet) checkTotalReplicas(added int) error {
-	if total := f.totals.replicas + f.globalServices.Count()*f.workers.Len() + added; total > MaxTotalReplicas {
+	if total := f.countReplicas() + added; total > MaxTotalReplicas {
 		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"all services together would have %d replicas, the quota is %d", total, MaxTotalReplicas)
 	}
@@ -134,8 +145,10 @@ func (f *Fleet) checkSpecQuota(existing *service, next *api.ServiceSpec) error {
 func (f *Fleet) createService(next *api.ServiceSpec, replicas uint32, cause *api.Cause) *service {
 	f.serviceSequence++
 	s := f.insertService(f.serviceSequence<<serviceIndexBits | uint64(f.services.FindFreeIndex()))
-	s.createdAtMs = f.timeMs
-	f.setConfig(s, newConfig(s.id, []*api.Revision{{Revision: 1, Spec: next, CreatedAtMs: f.timeMs}}, nil))
+	// A compare-and-set with the version of an earlier service of the same name must fail.
+	s.createdAtMs, s.version = f.timeMs, f.removedServiceVersion
+	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: f.timeMs}
+	f.setConfig(s, &config{parsedRevision: parseRevision(s.id, first), revisions: []*api.Revision{first}})
 	f.indexName(s, true)
 	f.setReplicas(s, replicas, cause)
 	if s.isGlobal() {
@@ -151,38 +164,16 @@ func (f *Fleet) bumpVersion(s *service) { s.version, s.updatedAtMs = s.version+1
 // updateSpec makes next the current spec, and starts a rollout if tasks may be outdated. It reports whether the
 // spec changed. A deploy also retries a paused rollout, and clears the outcome of a finished one.
 func (f *Fleet) updateSpec(s *service, next *api.ServiceSpec, cause *api.Cause) (changed bool) {
-	previous := s.config
-	changed = !next.EqualVT(previous.spec)
-	replacesTasks := !next.GetTask().EqualVT(previous.spec.GetTask()) || !restrictsEqually(next, previous.spec)
-	if changed {
-		fallback := previous.fallback
-		if fallback == nil && (replacesTasks || s.rollout.isPaused()) {
-			fallback = previous.revisions[len(previous.revisions)-1]
-		}
-		f.addRevision(s, next, fallback, cause)
+	previous := s.config.spec
+	if changed = !next.EqualVT(previous); changed {
+		f.addRevision(s, next, false, cause)
 	}
-	if replacesTasks || s.rollout.isPaused() {
+	if r := &s.rollout; replacesTasks(previous, next) || r.isPaused() {
 		f.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
-	} else if !s.rollout.isActive() {
-		s.rollout = rollout{number: s.rollout.number}
+	} else if !r.isActive() {
+		r.state, r.message = api.RolloutState_ROLLOUT_STATE_NONE, ""
 	}
 	return changed
-}
-
-// restrictsEqually reports whether two specs have the same rules on where a task may run.
-func restrictsEqually(a, b *api.ServiceSpec) bool {
-	return slices.Equal(a.GetPlacement().GetConstraints(), b.GetPlacement().GetConstraints()) &&
-		a.GetPlacement().GetMaxReplicasPerWorker() == b.GetPlacement().GetMaxReplicasPerWorker()
-}
-
-func (f *Fleet) addRevision(s *service, next *api.ServiceSpec, fallback *api.Revision, cause *api.Cause) {
-	if s.isGlobal() && (!restrictsEqually(next, s.config.spec) || s.phaseCounts[phaseUnplaced] > 0) {
-		s.scan = scan{cause: cause}
-	}
-	kept := s.config.revisions[max(0, len(s.config.revisions)+1-maxRevisions):]
-	revision := &api.Revision{Revision: s.config.revision + 1, Spec: next, CreatedAtMs: f.timeMs}
-	f.setConfig(s, newConfig(s.id, append(slices.Clip(kept), revision), fallback))
-	s.lastFailure = ""
 }
 
 // ScaleService sets the replica count, and returns the spec version.
@@ -197,6 +188,7 @@ func (f *Fleet) ScaleService(commandID certificate.Hash, operation *api.ScaleSer
 	if s.replicas != operation.GetReplicas() {
 		cause := f.acceptCommand(commandID)
 		s = f.editService(s.getIndex())
+		s.fallbackReplicas = nil
 		f.setReplicas(s, operation.GetReplicas(), cause)
 		f.bumpVersion(s)
 		f.scheduleService(s, cause)
@@ -226,35 +218,13 @@ func (f *Fleet) RemoveService(commandID certificate.Hash, operation *api.RemoveS
 	if s.isGlobal() {
 		s.resizes = []resize{{cause: cause}}
 	}
-	s.removed, s.rollout, s.scan, s.updatingCount = true, rollout{number: s.rollout.number + 1}, scan{}, 0
+	s.removed, s.rollout, s.scan = true, rollout{number: s.rollout.number + 1}, scan{}
+	if !f.isLevel1() {
+		f.removedServiceVersion = max(f.removedServiceVersion, s.version)
+	}
 	f.indexName(s, true)
 	f.scheduleService(s, cause)
 	return nil
-}
-
-// RollbackService makes an earlier spec the current one, as a new revision, and returns the spec version.
-// The service keeps its replica count, and uses the newest versions of its secrets.
-func (f *Fleet) RollbackService(commandID certificate.Hash, operation *api.RollbackService, secrets SecretResolver) (version uint64, err error) {
-	s, err := f.findServiceByName(operation.GetName())
-	if err != nil {
-		return 0, err
-	}
-	number, oldest := cmp.Or(operation.GetRevision(), s.config.revision-1), s.config.revisions[0].GetRevision()
-	if len(s.config.revisions) == 1 {
-		return 0, reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no earlier revision", s.getName())
-	}
-	if number < oldest || number >= s.config.revision {
-		return 0, reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no earlier revision %d; it keeps %d to %d",
-			s.getName(), number, oldest, s.config.revision-1)
-	}
-	next := s.config.revisions[number-oldest].GetSpec().CloneVT()
-	if err := cmp.Or(f.selectRuntime(s, next), resolveSecrets(next, secrets), f.checkSpecQuota(s, next)); err != nil {
-		return 0, err
-	}
-	s = f.editService(s.getIndex())
-	f.rollBack(s, next, f.acceptCommand(commandID))
-	f.bumpVersion(s)
-	return s.version, nil
 }
 
 // RebalanceService starts to move tasks, at a limited rate, to the workers that the scheduler would choose now.

@@ -1,8 +1,11 @@
 package fleet
 
-import "github.com/quorate/quorate/api"
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/table"
+)
 
-// phase is the state of a slot. A scale-down removes slots in the order of these values, which snapshots store.
+// phase is the state of a slot. Snapshots store these values.
 type phase uint8
 
 const (
@@ -33,21 +36,15 @@ type slot struct {
 	// cause is why the slot needs another task.
 	cause   *api.Cause
 	restart *restartState
+	// revision selects the spec of the slot's tasks. Only a rollout changes that spec.
+	revision uint64
 	// rollout is the number of the rollout whose batch waits for the slot, or 0.
 	rollout uint32
 	phase   phase
 	// moving is set while the slot counts against the disruption budget.
 	moving bool
-}
-
-// restartState is the immutable history of a slot's exits.
-type restartState struct {
-	dueClockMs       int64
-	windowClockMs    int64
-	windowAttempts   uint32
-	consecutiveExits uint32
-	// exitRollout is the service's rollout number at the newest exit, or 0 if that task was outdated.
-	exitRollout uint32
+	// evicted is set from the eviction of the slot's task until its next task is placed.
+	evicted bool
 }
 
 // settle returns the slot in the phase of an assigned task that may stay on its worker.
@@ -71,8 +68,15 @@ func (sl slot) demote(cause *api.Cause) *slot {
 	return sl.vacate(cause)
 }
 
+// canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
+func (f *Fleet) canReinstate(sl *slot) bool {
+	return sl.taskID == 0 && sl.predecessorID != 0 && sl.phase != phaseAwaitingExit && f.mayKeepTasks(f.workers.Get(getWorkerIndex(sl.predecessorID)))
+}
+
 // reinstate returns the slot with its predecessor as its task again.
-func (sl slot) reinstate() *slot { return slot{taskID: sl.predecessorID}.settle() }
+func (f *Fleet) reinstate(sl *slot) *slot {
+	return slot{taskID: sl.predecessorID, revision: f.findTask(sl.predecessorID).revision}.settle()
+}
 
 // makeSlotKey returns the key of a slot in service.unsteadySlots. Within a phase, delayed slots are sorted by
 // their timer, and otherwise the direct effects of commands come first.
@@ -102,7 +106,12 @@ func (s *service) findFirstSlot(p phase) (number uint32, first *slot) {
 // writeSlot stores a slot, or deletes it if next is nil, and updates everything derived from slots.
 func (f *Fleet) writeSlot(s *service, number uint32, next *slot) {
 	var before, after slot
-	if previous := s.getSlot(number); previous != nil {
+	if next != nil && f.isLevel1() {
+		next.revision, next.evicted = 0, false
+	}
+	previous := s.getSlot(number)
+	s.replaceUnreadyKey(f.getUnreadyKey(number, previous), f.getUnreadyKey(number, next))
+	if previous != nil {
 		before = *previous
 		s.indexSlot(number, previous, -1)
 	}
@@ -124,11 +133,29 @@ func (f *Fleet) writeSlot(s *service, number uint32, next *slot) {
 func (s *service) indexSlot(number uint32, sl *slot, delta int) {
 	s.phaseCounts[sl.phase] += uint32(delta)
 	s.movingCount += uint32(delta * countIf(sl.moving))
-	s.updatingCount += uint32(delta * countIf(s.rollout.waitsFor(sl)))
-	if sl.phase != phaseSteady && delta > 0 {
-		s.unsteadySlots.Set(makeSlotKey(number, sl), struct{}{})
-	} else if sl.phase != phaseSteady {
-		s.unsteadySlots.Delete(makeSlotKey(number, sl))
+	s.failedCount += uint32(delta * countIf(sl.phase == phaseFinished && sl.restart.failed))
+	if s.rollout.waitsFor(sl) {
+		s.rollout.batch.add(sl, delta)
+	}
+	if sl.phase != phaseSteady {
+		indexKey(&s.unsteadySlots, makeSlotKey(number, sl), delta)
+	}
+	if s.isRevised(sl) {
+		indexKey(&s.revisedSlots, makeIndexKey(readinessReady, sl.revision, number), delta)
+	}
+}
+
+// isRevised reports whether an unfinished rollout has given the slot its revision.
+func (s *service) isRevised(sl *slot) bool {
+	return len(s.config.retained) > 0 && sl.revision > s.config.retained[0].revision
+}
+
+// indexKey adds key to a set if delta is positive, and deletes it if delta is negative.
+func indexKey(set *table.Map[uint64, struct{}], key uint64, delta int) {
+	if delta > 0 {
+		set.Set(key, struct{}{})
+	} else if delta < 0 {
+		set.Delete(key)
 	}
 }
 
@@ -160,15 +187,24 @@ func (f *Fleet) deferSlots(s *service, p phase) {
 
 // releaseAwaitingSlot makes the slot vacant that waits for the exit of a stopping task, if there is one.
 func (f *Fleet) releaseAwaitingSlot(t *task) {
-	s := f.findService(t.template.serviceID)
+	s, w := f.findService(t.template.serviceID), f.workers.Get(getWorkerIndex(t.id))
 	if s.phaseCounts[phaseAwaitingExit] == 0 {
 		return
 	}
-	if sl := s.getSlot(t.slot); sl != nil && sl.phase == phaseAwaitingExit && sl.predecessorID == t.id {
-		s = f.editServiceOf(t)
-		f.writeSlot(s, t.slot, slot{rollout: sl.rollout}.vacate(sl.cause))
-		f.enqueueService(s)
+	sl := s.getSlot(t.slot)
+	if sl == nil || sl.phase != phaseAwaitingExit || sl.predecessorID != t.id {
+		return
 	}
+	next := slot{revision: sl.revision, rollout: sl.rollout, evicted: w.evicted}.vacate(sl.cause)
+	// t may never have started, because an earlier task of the slot is still stopping.
+	for _, earlier := range w.tasks {
+		if earlier.isStopping() && earlier.slot == t.slot && earlier.template.serviceID == s.id && !w.evicted && !f.isLevel1() {
+			next.phase, next.predecessorID = phaseAwaitingExit, earlier.id
+		}
+	}
+	s = f.editServiceOf(t)
+	f.writeSlot(s, t.slot, next)
+	f.enqueueService(s)
 }
 
 // dropPredecessor records that the predecessor of a slot has left its assignment.

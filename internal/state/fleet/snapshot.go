@@ -36,8 +36,7 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 	writer.WriteUint(uint64(f.services.Len()))
 	for _, s := range f.services.Ascend(0) {
 		writer.WriteMessage(records.service.fill(s))
-		writer.WriteMessage(&api.ServiceHistoryRecord{Revisions: s.config.revisions, Fallback: s.config.fallback, Exits: s.exits,
-			StoppedTaskIds: s.stopped.ids, StoppedTaskSlots: s.stopped.slots})
+		writer.WriteMessage(makeHistoryRecord(s))
 		writer.WriteUint(uint64(s.slots.Len()))
 		for index, sl := range s.slots.Ascend(0) {
 			fillSlotRecord(&records.slot, 0, index+1, sl)
@@ -96,7 +95,7 @@ func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
 		return nil, reader.Err()
 	}
 	for key, group := range loader.waitGroups.All() {
-		loader.matchWorkers(key, group.config)
+		loader.matchWorkers(key, group.revision)
 	}
 	loader.sealBlock(io.Discard)
 	loader.closeBlock()
@@ -119,16 +118,18 @@ func (l *snapshotLoader) readService() error {
 	}
 	s := l.insertService(record.GetId())
 	s.exits, s.stopped = history.GetExits(), stoppedTasks{history.GetStoppedTaskIds(), history.GetStoppedTaskSlots()}
-	l.setConfig(s, newConfig(s.id, revisions, history.GetFallback()))
+	l.setConfig(s, parseConfig(s.id, &history))
 	l.loadServiceRecord(s, &record)
-	l.templates[templateKey{s.id, string(s.config.template.hash[:])}] = s.config.template
+	for r := range s.config.listSlotRevisions() {
+		l.templates[templateKey{s.id, string(r.template.hash[:])}] = r.template
+	}
 
 	var slotRecord api.SlotRecord
 	for range l.reader.Records() {
 		slotRecord = api.SlotRecord{}
 		l.reader.ReadMessage(&slotRecord)
 		sl, number := parseSlotRecord(&slotRecord), slotRecord.GetNumber()
-		if number == 0 || number >= 1<<slotNumberBits || sl.phase < phaseFinished || sl.phase > phaseSteady ||
+		if number == 0 || number >= 1<<slotNumberBits || sl.phase < phaseFinished || sl.phase > phaseSteady || sl.revision > s.config.revision ||
 			(sl.taskID != 0) != (sl.phase >= phaseDisplaced) || sl.phase <= phaseDelayed && sl.restart == nil {
 			return stable.Errorf("slot %d of service %q is malformed", number, s.getName())
 		}

@@ -22,7 +22,7 @@ type task struct {
 	// rollout is the number of the rollout that started the task, or 0.
 	rollout          uint32
 	started, healthy bool
-	// lost is set while the task's worker is evicted.
+	// lost is set while the task's worker is down, from the review that follows each change.
 	lost bool
 }
 
@@ -65,6 +65,11 @@ func (f *Fleet) writeTask(previous, next *task) {
 		subject = next
 	}
 	w, s := f.editWorker(getWorkerIndex(subject.id)), f.editServiceOf(subject)
+	holder := s.getSlot(subject.slot)
+	if holder != nil && holder.taskID != subject.id && holder.predecessorID != subject.id {
+		holder = nil
+	}
+	unreadyKey := f.getUnreadyKey(subject.slot, holder)
 	switch {
 	case previous == nil:
 		w.tasks = append(w.tasks, next)
@@ -76,19 +81,15 @@ func (f *Fleet) writeTask(previous, next *task) {
 		w.tasks[position] = next
 	}
 
+	s.replaceUnreadyKey(unreadyKey, f.getUnreadyKey(subject.slot, holder))
 	before, after := tallyTask(previous), tallyTask(next)
-	f.totals.runningTasks += after.running - before.running
-	f.totals.startingTasks += after.starting - before.starting
-	f.totals.stoppingTasks += after.stopping - before.stopping
+	s.tasks.replace(before, after)
+	f.totals.tasks.replace(before, after)
 	if before.assigned+after.assigned > 0 {
-		f.countTemplateUse(s, subject.template, after.assigned-before.assigned, after.running-before.running)
+		f.countTemplateUse(s, subject.template, int(after.assigned-before.assigned), int(after.running-before.running))
 	}
-	if after.stopping > before.stopping {
-		s.stoppingTasks.Set(subject.id, struct{}{})
-	} else if after.stopping < before.stopping {
-		s.stoppingTasks.Delete(subject.id)
-	}
-	if added := after.assigned - before.assigned; added != 0 {
+	indexKey(&s.stoppingTasks, subject.id, int(after.stopping-before.stopping))
+	if added := int(after.assigned - before.assigned); added != 0 {
 		w.assignedCount += uint32(added)
 		w.reserveResources(subject.template.demand, added)
 		f.publishLoad(w)
@@ -106,24 +107,6 @@ func (f *Fleet) writeTask(previous, next *task) {
 	f.logTask(subject.id, next)
 }
 
-// taskTally is a task's contribution, 0 or 1, to each count.
-type taskTally struct{ assigned, running, starting, stopping int }
-
-func tallyTask(t *task) taskTally {
-	switch {
-	case t == nil:
-		return taskTally{}
-	case t.isStopping():
-		return taskTally{stopping: 1}
-	case t.lost:
-		return taskTally{assigned: 1}
-	case t.isReady():
-		return taskTally{assigned: 1, running: 1}
-	default:
-		return taskTally{assigned: 1, starting: 1}
-	}
-}
-
 // usesPort reports whether a task on the worker, other than those that ignore selects, reserves port.
 func (w *worker) usesPort(port string, ignore func(*task) bool) bool {
 	return slices.ContainsFunc(w.tasks, func(t *task) bool {
@@ -131,17 +114,21 @@ func (w *worker) usesPort(port string, ignore func(*task) bool) bool {
 	})
 }
 
-// startTask assigns a task of the current spec to a worker, and makes it the task of next, which it stores.
+// startTask assigns a task of the slot's revision to a worker, and makes it the task of next, which it stores.
 func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint32) {
 	f.taskSequence++
+	r := s.getSlotRevision(&next)
 	t := &task{
-		id: f.taskSequence<<workerIndexBits | uint64(workerIndex), template: s.config.template, cause: next.cause,
-		revision: s.config.revision, updatedAtMs: f.timeMs, slot: number, rollout: next.rollout,
+		id: f.taskSequence<<workerIndexBits | uint64(workerIndex), template: r.template, cause: next.cause,
+		revision: r.revision, updatedAtMs: f.timeMs, slot: number, rollout: next.rollout,
 	}
 	f.writeTask(nil, t)
 	f.recordChange(t, true, t.cause)
-	next.taskID = t.id
+	next.taskID, next.revision, next.evicted = t.id, r.revision, false
 	f.writeSlot(s, number, next.settle())
+	if r != s.config.parsedRevision {
+		f.revisitSlot(s, number, t.cause)
+	}
 }
 
 // stopTask takes a task out of its assignment. It ignores ID 0 and a task that is already stopping.

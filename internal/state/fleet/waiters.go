@@ -14,45 +14,54 @@ import (
 
 // waitGroup is an immutable set of blocked services whose tasks fit on the same workers.
 type waitGroup struct {
-	// config is that of any present or past member.
-	config *config
+	// revision is that of any present or past member.
+	revision *parsedRevision
 	// members maps service IDs to indexes, so the oldest service is first.
 	members table.Map[uint64, uint32]
 }
 
 // makeWaitKey encodes all that decides whether a task fits on a worker. Keys sort by CPU demand.
-func makeWaitKey(c *config) string {
-	key := binary.BigEndian.AppendUint32(nil, c.template.demand.cpuMillis)
-	key = binary.BigEndian.AppendUint32(key, c.template.demand.memoryMiB)
-	key = binary.BigEndian.AppendUint32(key, c.template.demand.specKiB)
-	if c.spec.GetPlacement().GetMaxReplicasPerWorker() != 0 {
-		return string(binary.BigEndian.AppendUint64(append(key, 0), c.template.serviceID))
+// A service with several revisions gets groups of its own, because it may be woken for one that it does not need, and
+// would then not queue the next member.
+func makeWaitKey(r *parsedRevision, hasSeveralRevisions bool) string {
+	key := binary.BigEndian.AppendUint32(nil, r.template.demand.cpuMillis)
+	key = binary.BigEndian.AppendUint32(key, r.template.demand.memoryMiB)
+	key = binary.BigEndian.AppendUint32(key, r.template.demand.specKiB)
+	if r.spec.GetPlacement().GetMaxReplicasPerWorker() != 0 || hasSeveralRevisions {
+		return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(key, 0), r.template.serviceID), r.revision))
 	}
-	for _, constraint := range c.placement.Constraints {
+	for _, constraint := range r.placement.Constraints {
 		// A key without the runtime is a stand-in's, so that the keys sort as they did before there were runtimes.
 		if constraint.Term != spec.ContainerTerm || !constraint.Negated {
 			key = append(append(key, '\n', byte(countIf(constraint.Negated))), constraint.Term...)
 		}
 	}
-	for _, port := range c.template.ports {
+	for _, port := range r.template.ports {
 		key = append(append(key, '\n'), port...)
 	}
 	return string(key)
 }
 
-// setBlocked adds a service to its wait group, or takes it out and queues the next member.
+// setBlocked adds a service to the wait groups of its revisions, or takes it out of them.
 func (f *Fleet) setBlocked(s *service, blocked bool) {
 	if s.blocked == blocked {
 		return
 	}
 	s.blocked = blocked
-	key, next := makeWaitKey(s.config), &waitGroup{config: s.config}
+	for r := range s.config.listSlotRevisions() {
+		f.updateWaitGroup(s, r)
+	}
+}
+
+// updateWaitGroup adds a blocked service to the group of r, or takes another one out and queues the next member.
+func (f *Fleet) updateWaitGroup(s *service, r *parsedRevision) {
+	key, next := makeWaitKey(r, len(s.config.retained) > 0), &waitGroup{revision: r}
 	if group, found := f.waitGroups.Get(key); found {
 		next.members = group.members.Fork()
 	} else {
-		f.matchWorkers(key, s.config)
+		f.matchWorkers(key, r)
 	}
-	if blocked {
+	if s.blocked {
 		next.members.Set(s.id, s.getIndex())
 	} else {
 		next.members.Delete(s.id)
@@ -73,15 +82,15 @@ func (f *Fleet) wakeFirstMember(group *waitGroup) {
 }
 
 // matchWorkers updates Fleet.satisfiable and Fleet.contended for a new wait group.
-func (f *Fleet) matchWorkers(key string, c *config) {
+func (f *Fleet) matchWorkers(key string, r *parsedRevision) {
 	var arena wordArena
-	admitted, demand := f.filterByConstraints(&arena, f.allWorkers, c), c.template.demand
+	admitted, demand := f.filterByConstraints(&arena, f.allWorkers, r), r.template.demand
 	for capacity, members := range f.workersByCapacity.Ascend(uint64(demand.cpuMillis) << 32) {
 		if uint32(capacity) < demand.memoryMiB {
 			continue
 		}
 		if usable := arena.intersect(admitted, members); len(usable) > 0 {
-			f.satisfiable.Set(key, c)
+			f.satisfiable.Set(key, r)
 			f.contended = f.contended.Union(usable)
 		}
 	}
@@ -92,18 +101,18 @@ func (f *Fleet) matchWaitGroups(w *worker) {
 	const groupsPerCostUnit = 4
 	f.block.spent += f.waitGroups.Len() / groupsPerCostUnit
 	for key, group := range f.waitGroups.All() {
-		if w.couldRun(group.config) {
+		if w.couldRun(group.revision) {
 			f.contended = f.contended.With(w.index, true)
 			if !f.satisfiable.Has(key) {
-				f.satisfiable.Set(key, group.config)
+				f.satisfiable.Set(key, group.revision)
 			}
 		}
 	}
 }
 
-// couldRun reports whether a task of c would fit on w if w were empty.
-func (w *worker) couldRun(c *config) bool {
-	return w.getCapacity().covers(c.template.demand) && c.placement.Admits(w.terms)
+// couldRun reports whether a task of r would fit on w if w were empty.
+func (w *worker) couldRun(r *parsedRevision) bool {
+	return w.getCapacity().covers(r.template.demand) && r.placement.Admits(w.terms)
 }
 
 // markFreed notes that a task that did not fit on w may fit now.
@@ -115,6 +124,7 @@ func (f *Fleet) markFreed(w *worker) {
 
 // wakeWaiters queues the blocked services that fit on a worker that was freed since the last call.
 func (f *Fleet) wakeWaiters() {
+	f.finishDrains()
 	slices.Sort(f.block.freedWorkers)
 	for _, index := range slices.Compact(f.block.freedWorkers) {
 		w := f.workers.Get(index)
@@ -132,15 +142,15 @@ func (f *Fleet) wakeWaiters() {
 
 // wakeGroups wakes the groups whose task fits on w, and reports whether the task of any would fit if w were empty.
 func (f *Fleet) wakeGroups(w *worker) (contended bool) {
-	for key, c := range f.satisfiable.All() {
-		demand := c.template.demand
+	for key, r := range f.satisfiable.All() {
+		demand := r.template.demand
 		if demand.cpuMillis > w.spec.GetCpuMillis() || contended && demand.cpuMillis > w.free.cpuMillis {
 			break
 		}
-		if contended && !w.free.covers(demand) || !w.couldRun(c) {
+		if contended && !w.free.covers(demand) || !w.couldRun(r) {
 			continue
 		}
-		if contended = true; w.hasRoomFor(c, 0) {
+		if contended = true; f.hasRoom(w, r, 0) {
 			group, _ := f.waitGroups.Get(key)
 			f.wakeFirstMember(group)
 		}

@@ -37,7 +37,9 @@ type worker struct {
 type workerStatus struct {
 	spec *api.WorkerSpec
 	// reviewCause is set while the tasks have not been checked against the other fields.
-	reviewCause  *api.Cause
+	reviewCause *api.Cause
+	// drainCause is set while a reviewed worker is draining.
+	drainCause   *api.Cause
 	availability api.Availability
 	down         bool
 	// evictionClockMs is the time from which a down worker may be evicted.

@@ -131,6 +131,9 @@ func (f *Fleet) SetWorkerDown(index uint32) {
 	wasPaused := f.areEvictionsPaused()
 	next := w.workerStatus
 	next.down, next.evictionClockMs = true, f.clockMs+evictionDelayMs
+	if next.reviewCause == nil && !f.isLevel1() {
+		next.reviewCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.spec.GetName()}
+	}
 	f.setWorkerStatus(f.editWorker(index), next)
 	f.emitEvent("worker.down", w.spec.GetName(), "")
 	if !wasPaused && f.areEvictionsPaused() {

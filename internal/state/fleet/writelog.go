@@ -80,12 +80,19 @@ func (f *Fleet) logService(s *service, deleted bool) {
 	}
 }
 
-// logConfig logs the current revision and the number of the fallback. Earlier revisions were logged when they were current.
+// logConfig logs the current revision and the numbers of those that it keeps in use. Earlier revisions were logged
+// when they were current, except for the outcome of the previous one.
 func (f *Fleet) logConfig(s *service) {
 	revisions := s.config.revisions
 	record := &api.ServiceHistoryRecord{Revisions: revisions[len(revisions)-1:]}
 	if fallback := s.config.fallback; fallback != nil {
 		record.Fallback = &api.Revision{Revision: fallback.Revision}
+	}
+	if count := len(revisions); count > 1 && revisions[count-2].GetOutcome() != api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN {
+		record.Revisions = []*api.Revision{{Outcome: revisions[count-2].GetOutcome()}, revisions[count-1]}
+	}
+	for _, r := range s.config.retained {
+		record.Retained = append(record.Retained, &api.Revision{Revision: r.revision})
 	}
 	f.logRecord(recordConfig, record)
 }

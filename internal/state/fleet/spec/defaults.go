@@ -29,12 +29,12 @@ func GetBatchSize(policy *api.UpdatePolicy) uint32 {
 	return cmp.Or(policy.GetParallelism(), math.MaxUint32)
 }
 
-// GetMonitorMs returns how long the exit of an updated task counts against a rollout.
+// UpdatesAllAtOnce reports whether a rollout has a single batch, whatever the replica count.
+func UpdatesAllAtOnce(policy *api.UpdatePolicy) bool { return GetBatchSize(policy) == math.MaxUint32 }
+
+// GetMonitorMs returns how long after its last batch the exit of an updated task still counts against a rollout.
 func GetMonitorMs(policy *api.UpdatePolicy) int64 {
-	if policy == nil || policy.MonitorMs == nil {
-		return defaultMonitorMs
-	}
-	return int64(policy.GetMonitorMs())
+	return int64(cmp.Or(policy.GetMonitorMs(), defaultMonitorMs))
 }
 
 // GetProgressDeadlineMs returns how long a batch may make no progress.

@@ -1,0 +1,20 @@
+package spec
+
+import "github.com/quorate/quorate/api"
+
+// EqualsExceptSecretVersions reports whether two task specs differ at most in the versions of their secrets.
+func EqualsExceptSecretVersions(a, b *api.TaskSpec) bool {
+	if len(a.GetSecrets()) == 0 || a == b {
+		return a.EqualVT(b)
+	}
+	return clearSecretVersions(a).EqualVT(clearSecretVersions(b))
+}
+
+// clearSecretVersions returns a copy of task whose secret references have no version.
+func clearSecretVersions(task *api.TaskSpec) *api.TaskSpec {
+	task = task.CloneVT()
+	for _, reference := range task.GetSecrets() {
+		reference.Version, reference.Digest = 0, nil
+	}
+	return task
+}
