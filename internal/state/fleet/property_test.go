@@ -199,7 +199,8 @@ func (s *simulation) checkConverged(current *service) {
 		"service has not converged: %v", info)
 	for _, assigned := range s.listAssignedTasks(current.getName()) {
 		w, limit := s.getWorker(assigned.GetWorker()), info.GetSpec().GetPlacement().GetMaxReplicasPerWorker()
-		s.require(w.GetAvailability() != drain && satisfiesConstraints(w.GetSpec(), info.GetSpec()), "task %v must not stay on %v", assigned, w)
+		awaitsOthers := current.isGlobal() && slices.ContainsFunc(s.fleet.workers.Get(w.GetIndex()).tasks, func(t *task) bool { return !t.template.global })
+		s.require((w.GetAvailability() != drain || awaitsOthers) && satisfiesConstraints(w.GetSpec(), info.GetSpec()), "task %v must not stay on %v", assigned, w)
 		s.require(limit == 0 || s.fleet.workers.Get(w.GetIndex()).countAssignedTasks(current.id) <= limit, "%v has too many replicas", w)
 	}
 }
