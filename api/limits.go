@@ -25,6 +25,9 @@ const (
 	MaxFactMessageBytes = 256
 	// MaxUnacknowledgedCommands is the largest Command.Sequence minus Command.AcknowledgedSequence.
 	MaxUnacknowledgedCommands = 8192
+	// MaxProofAncestors is the most ancestors in the proof of a receipt. A command that committed through a more distant
+	// descendant is named in ClientResponse.ExecutedCommands instead, and the client reads its result.
+	MaxProofAncestors = 1000
 	// MaxSessionLifetime is how far Command.SessionExpiresAtMs may be ahead of cluster time.
 	MaxSessionLifetime = time.Hour
 

@@ -77,7 +77,7 @@ func (c *Client) receiveResponses(ctx context.Context, current *epoch, index int
 			// The transport's error can hold text that the manager chose.
 			return fmt.Errorf("connection lost: %s", link.QuoteRemoteText(err.Error()))
 		}
-		if response.Receipts != nil {
+		if discardLongProof(response); response.Receipts != nil {
 			if err := c.handleReceipts(current, response.Receipts); err != nil {
 				return fmt.Errorf("sent an invalid receipt: %w", err)
 			}

@@ -51,7 +51,7 @@ const (
 	// receiveBytesPerSecond throttles each stream. A message counts as at least minMessageCostBytes.
 	receiveBytesPerSecond = 128 << 20
 	minMessageCostBytes   = 4 << 10
-	// maxProofBytes is the largest api.CheckpointProof, which has room for 1,000 ancestors.
+	// maxProofBytes is the largest api.CheckpointProof, which has room for api.MaxProofAncestors.
 	maxProofBytes = 256 << 10
 	// maxCachedCheckpoints is the most verified checkpoints that are remembered.
 	maxCachedCheckpoints = 128

@@ -81,6 +81,28 @@ func trimProof(proof *api.CheckpointProof) *api.CheckpointProof {
 // commandIDPrefix starts every encoded api.Result: field 1 with a length of 32 bytes. The encoding is canonical.
 var commandIDPrefix = []byte{1<<3 | 2, byte(len(certificate.Hash{}))}
 
+// discardLongProof replaces receipts whose proof has too many ancestors with the claim that their commands were
+// executed. An honest manager may have no shorter proof, so the length is no reason to distrust it.
+func discardLongProof(response *api.ClientResponse) {
+	if len(response.Receipts.GetCheckpoint().GetAncestors()) <= api.MaxProofAncestors {
+		return
+	}
+	for _, receipt := range response.Receipts.Receipts {
+		if id, found := findCommandID(receipt); found {
+			response.ExecutedCommands = append(response.ExecutedCommands, id[:])
+		}
+	}
+	response.Receipts = nil
+}
+
+// findCommandID returns the ID of the command that receipt claims to be for.
+func findCommandID(receipt *api.Receipt) (certificate.Hash, bool) {
+	if id, found := bytes.CutPrefix(receipt.Result, commandIDPrefix); found && len(id) >= len(certificate.Hash{}) {
+		return certificate.Hash(id), true
+	}
+	return certificate.Hash{}, false
+}
+
 // handleReceipts resolves the commands in flight that batch proves. It verifies nothing for other commands.
 // An error means that the manager lied.
 func (c *Client) handleReceipts(current *epoch, batch *api.ReceiptBatch) error {
@@ -122,8 +144,8 @@ func (c *Client) matchReceipts(receipts []*api.Receipt) (matches []receiptMatch)
 		if len(matches) == len(c.outbox.inFlight) {
 			break
 		}
-		if id, found := bytes.CutPrefix(receipt.Result, commandIDPrefix); found && len(id) >= len(certificate.Hash{}) {
-			if pending := c.outbox.inFlight[certificate.Hash(id)]; pending != nil {
+		if id, found := findCommandID(receipt); found {
+			if pending := c.outbox.inFlight[id]; pending != nil {
 				matches = append(matches, receiptMatch{pending, receipt})
 			}
 		}

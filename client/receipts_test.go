@@ -131,6 +131,35 @@ func TestExecutedClaimNeedsTwoManagersAndVerifiedRead(t *testing.T) {
 	})
 }
 
+func TestCommandsThatCommitThroughDistantDescendantsApply(t *testing.T) {
+	for _, ancestorCount := range []int{api.MaxProofAncestors, api.MaxProofAncestors + 1, 5000} {
+		runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+			f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
+				if response.Receipts == nil {
+					return true
+				}
+				checkpoint, _ := certificate.DecodeCheckpoint(response.Receipts.Checkpoint.Certificate.Checkpoint)
+				proof := &api.CheckpointProof{}
+				for range ancestorCount {
+					proof.Ancestors = append(proof.Ancestors, checkpoint.Encode())
+					checkpoint.ParentHash = checkpoint.Hash()
+					checkpoint.Height++
+				}
+				proof.Certificate = f.epoch.Certify(checkpoint, 0, 1, 2)
+				response.Receipts = &api.ReceiptBatch{Checkpoint: proof, Receipts: response.Receipts.Receipts}
+				return true
+			}, 0, 1, 2, 3)
+			c := f.dial()
+			for range 3 {
+				outcome := waitFor(t, c.Submit(newScale("web")), time.Second)
+				if expectStatus(t, outcome, StatusApplied); (outcome.Receipt != nil) != (ancestorCount <= api.MaxProofAncestors) {
+					t.Errorf("with %d ancestors, the presence of a receipt is %t", ancestorCount, outcome.Receipt != nil)
+				}
+			}
+		})
+	}
+}
+
 func TestFloodingManagerIsThrottledAndDelaysNothing(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial()

@@ -111,6 +111,21 @@ func TestCommandExecutedBeforeASnapshotIsNamedAsExecuted(t *testing.T) {
 	}
 }
 
+func TestCommandWithAnOverlongProofIsNamedAsExecuted(t *testing.T) {
+	pool, chain := newPool(t)
+	commands, early, late := signCommands(chain, 0, 1), &recorder{}, &recorder{}
+	pool.Add(commands, early, time.Now())
+	effects, proof := chain.Execute(state.Block{Commands: commands}), &api.CheckpointProof{Ancestors: make([][]byte, api.MaxProofAncestors+1)}
+	pool.Commit(Block{State: chain.State, Commands: commands, Effects: effects, Proof: proof}, time.Now())
+	pool.Add(commands, late, time.Now())
+	expected := &api.ClientResponse{ExecutedCommands: [][]byte{commands[0].ID[:]}}
+	for _, subscriber := range []*recorder{early, late} {
+		if len(subscriber.responses) != 1 || !subscriber.responses[0].EqualVT(expected) {
+			t.Errorf("got %d responses, expected one with only the command's ID", len(subscriber.responses))
+		}
+	}
+}
+
 func TestRivalForASequenceNumberGetsNoReceipt(t *testing.T) {
 	pool, chain := newPool(t)
 	subscriber := &recorder{}

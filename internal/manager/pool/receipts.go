@@ -34,7 +34,8 @@ type Block struct {
 
 // Commit removes the commands that block executed and sends their receipts, in one message for each subscriber.
 func (p *Pool) Commit(block Block, now time.Time) {
-	batches := map[Subscriber]*api.ReceiptBatch{}
+	responses := map[Subscriber]*api.ClientResponse{}
+	hasReceipts := len(block.Proof.GetAncestors()) <= api.MaxProofAncestors
 	results := block.Effects.Results
 	resultIndex := 0
 	p.mutex.Lock()
@@ -53,24 +54,35 @@ func (p *Pool) Commit(block Block, now time.Time) {
 			Path:   block.Effects.ResultsTree.Prove(resultIndex),
 		}
 		resultIndex++
-		p.storeReceipt(command, receipt, block.Proof)
+		if hasReceipts {
+			p.storeReceipt(command, receipt, block.Proof)
+		}
 		removed := p.remove(command, now)
 		if removed == nil || removed.command.ID != command.ID {
 			continue
 		}
 		for _, subscriber := range removed.subscribers {
-			if batches[subscriber] == nil {
-				batches[subscriber] = &api.ReceiptBatch{Checkpoint: block.Proof}
+			response := responses[subscriber]
+			if response == nil {
+				response = &api.ClientResponse{}
+				responses[subscriber] = response
 			}
-			batches[subscriber].Receipts = append(batches[subscriber].Receipts, receipt)
+			switch {
+			case !hasReceipts:
+				response.ExecutedCommands = append(response.ExecutedCommands, command.ID[:])
+			case response.Receipts == nil:
+				response.Receipts = &api.ReceiptBatch{Checkpoint: block.Proof, Receipts: []*api.Receipt{receipt}}
+			default:
+				response.Receipts.Receipts = append(response.Receipts.Receipts, receipt)
+			}
 		}
 	}
 	for _, evicted := range block.Effects.EvictedResults {
 		p.evictReceipt(evicted)
 	}
 	p.mutex.Unlock()
-	for subscriber, batch := range batches {
-		subscriber.Send(&api.ClientResponse{Receipts: batch})
+	for subscriber, response := range responses {
+		subscriber.Send(response)
 	}
 }
 
