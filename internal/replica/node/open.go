@@ -106,6 +106,7 @@ func (n *Node) restoreFromDisk() error {
 	for _, info := range n.snapshots.stored {
 		n.journal.storeManifest(info.offer.Manifest)
 	}
+	n.config.Logger.Info("replaying the log", "snapshot_height", n.getCommittedHeight(), "last_height", n.log.last.Height)
 	return n.replayBatches(content.batches)
 }
 
