@@ -25,6 +25,9 @@ type Execution struct {
 	StateHash, AssignmentsRoot, ResultsRoot certificate.Hash
 	// NextManagers is nil unless the block ends the epoch.
 	NextManagers *api.ManagerSet
+	// ReplayWeight is a deterministic estimate of the execution's cost beyond that of its payload bytes, in units of
+	// 250 ns. It schedules the snapshots. It is 0 at feature level 1, and only there.
+	ReplayWeight uint64
 	// Effects is opaque. It is nil for the descendants of a block that ends the epoch, which are not executed.
 	Effects any
 }

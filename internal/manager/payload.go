@@ -44,6 +44,9 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.Effects = &blockEffects{block, effects}
+	if !parent.IsLevel1() {
+		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
+	}
 	return execution, nil
 }
 

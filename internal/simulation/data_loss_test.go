@@ -73,6 +73,24 @@ func TestLaggingManagerCatchesUpBesideAWipedOne(t *testing.T) {
 	s.requireLiveness()
 }
 
+// A was down while the others took their snapshots, and B and C have each lost another one.
+func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) {
+	s := startWithSnapshots(t)
+	s.cutPower(managerA)
+	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
+	s.runFor(time.Second)
+	s.silenceLiar()
+	for position, index := range []int{managerB, managerC} {
+		s.machines[index].killProcess()
+		disk := s.machines[index].disk
+		requireNoError(disk.memory.Remove(disk.copyDirectory(dataDirectoryPath).listPaths(".snapshot")[position]))
+	}
+	// The replay must not rebuild the newer one.
+	s.tuning.SnapshotWeight = 1 << 30
+	s.startAll()
+	s.requireLiveness()
+}
+
 func TestClusterWithoutDataDoesNotStartASecondHistory(t *testing.T) {
 	s := startWithSnapshots(t)
 	height := s.checker.highest.Height

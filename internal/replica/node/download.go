@@ -174,6 +174,6 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.State) error {
 			return err
 		}
 	}
-	n.addSnapshot(info)
+	n.addSnapshot(info, retainedSnapshots)
 	return nil
 }

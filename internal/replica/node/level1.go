@@ -26,7 +26,7 @@ import (
 const (
 	version1MarkSize   = 25
 	retiredMarkVersion = 2
-	// level1SnapshotAmplification limits the snapshot bytes written for each unit of chain weight at feature level 1.
+	// level1SnapshotAmplification replaces snapshotAmplification at feature level 1, where peers may know no other.
 	level1SnapshotAmplification = 4
 )
 
@@ -109,10 +109,4 @@ func (j *signingJournal) adoptVersion1(content *logContent, mark highWaterMark) 
 		return fmt.Errorf("the log ends at signing record %d, and the high-water mark is %d", last.Sequence, mark.sequence)
 	}
 	return content.damage
-}
-
-// getLevel1SnapshotInterval returns the least chain weight between snapshots at feature level 1, where the schedule
-// must match that of peers which know no other.
-func (s *snapshotStore) getLevel1SnapshotInterval() uint64 {
-	return s.getNewestSize() / level1SnapshotAmplification
 }

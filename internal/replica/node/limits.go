@@ -57,8 +57,12 @@ const (
 
 // Snapshots.
 const (
-	// blockWeight is what a block adds to the chain weight besides its payload bytes.
+	// blockWeight is what a block adds to the chain weight besides its payload bytes and its replay weight.
 	blockWeight = 256
+	// snapshotAmplification limits the snapshot bytes written for each unit of chain weight.
+	snapshotAmplification = 16
+	// stalledPeerDelay is how long a peer asks for snapshots without any commit before it gets one of the last block.
+	stalledPeerDelay = 2 * time.Second
 	// retainedSnapshots is the number of newest snapshots that are kept.
 	retainedSnapshots = 2
 	// retainedLogSnapshots is the number of newest snapshots since the oldest of which the log is kept.

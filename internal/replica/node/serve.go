@@ -21,6 +21,9 @@ type syncClient struct {
 	// of the chain drain it. A peer thus gets all that it can lack at full speed, and repetitions slowly.
 	sentBytes float64
 	drainedAt time.Time
+	// offeredAt is when the peer first got offers at the committed height offeredHeight.
+	offeredHeight uint64
+	offeredAt     time.Time
 	// The snapshot at pinnedHeight and the log above it stay for pinDuration after pinnedAt.
 	pinnedHeight uint64
 	pinnedAt     time.Time
@@ -115,6 +118,9 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 			}
 			response.Offers = append(response.Offers, offer)
 		}
+	}
+	if request.Height < n.getCommittedHeight() {
+		n.scheduleSnapshotForStalledPeer(client)
 	}
 	return func() (*api.SyncResponse, []blockLocation, error) { return response, nil, nil }
 }

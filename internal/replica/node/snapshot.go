@@ -14,8 +14,9 @@ import (
 )
 
 type snapshotTask struct {
-	info  *snapshotInfo
-	state consensus.State
+	info          *snapshotInfo
+	state         consensus.State
+	retainedCount int
 	// logSync precedes the snapshot, which must not outlive the blocks below it in a power loss. If this is the only
 	// honest manager that has them, a peer cannot take the snapshot in their place, because that needs two vouchers.
 	logSync syncTicket
@@ -29,15 +30,37 @@ func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
 		// Managers differ in which descendants of the handover they commit.
 		return
 	}
-	store, interval := &n.snapshots, n.config.Tuning.SnapshotWeight
-	for interval < store.getLevel1SnapshotInterval() {
+	store, interval, amplification := &n.snapshots, n.config.Tuning.SnapshotWeight, uint64(snapshotAmplification)
+	if committed.Execution.ReplayWeight == 0 {
+		amplification = level1SnapshotAmplification
+	}
+	for interval < store.getNewestSize()/amplification {
 		interval *= 2
 	}
 	previousWeight := store.chainWeight
-	store.chainWeight += uint64(len(committed.Block.Payload)) + blockWeight
-	if store.chainWeight/interval == previousWeight/interval && committed.Checkpoint.Height != 1 {
-		return
+	store.chainWeight += uint64(len(committed.Block.Payload)) + blockWeight + committed.Execution.ReplayWeight
+	store.tip = consensus.Committed{Checkpoint: committed.Checkpoint, Proof: committed.Proof, Execution: consensus.Execution{State: committed.Execution.State}}
+	if store.chainWeight/interval != previousWeight/interval || committed.Checkpoint.Height == 1 {
+		n.queueSnapshot(retainedSnapshots)
 	}
+}
+
+// scheduleSnapshotForStalledPeer follows an offer to client. Managers may have no snapshot in common, because one can
+// skip or lose any. If nothing commits while a peer keeps asking, each takes one of the block at which all have stopped.
+func (n *Node) scheduleSnapshotForStalledPeer(client *syncClient) {
+	store := &n.snapshots
+	if height := store.tip.Checkpoint.Height; client.offeredHeight != height {
+		client.offeredHeight, client.offeredAt = height, n.now
+	} else if height > store.getNewestHeight() && store.queued == nil && !store.isWriting && n.now.Sub(client.offeredAt) >= stalledPeerDelay {
+		client.offeredAt = n.now
+		// A peer may be able to vouch for an older snapshot, so this one displaces none.
+		n.queueSnapshot(maxOffers)
+	}
+}
+
+// queueSnapshot queues a snapshot of the last committed block. The newest retainedCount are kept once it is written.
+func (n *Node) queueSnapshot(retainedCount int) {
+	store, committed := &n.snapshots, &n.snapshots.tip
 	if n.download != nil && n.download.isInstalling && n.download.info.checkpoint.Height == committed.Checkpoint.Height {
 		// The download is being written to the same file.
 		return
@@ -48,7 +71,7 @@ func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
 	}
 	store.queued = &snapshotTask{
 		info:  &snapshotInfo{offer: &api.SnapshotOffer{Manifest: manifest, Proof: committed.Proof}, checkpoint: committed.Checkpoint},
-		state: committed.Execution.State, logSync: n.log.requestSync(),
+		state: committed.Execution.State, logSync: n.log.requestSync(), retainedCount: retainedCount,
 	}
 }
 
@@ -67,14 +90,14 @@ func (n *Node) startSnapshotJob() {
 				// The log still holds everything, and the next snapshot tries again.
 				n.config.Logger.Error("writing a snapshot failed", "height", task.info.checkpoint.Height, "error", err)
 			} else {
-				n.addSnapshot(task.info)
+				n.addSnapshot(task.info, task.retainedCount)
 			}
 		}
 	})
 }
 
 // addSnapshot records a durable snapshot, and removes the older snapshots and log that no peer is still reading.
-func (n *Node) addSnapshot(info *snapshotInfo) {
+func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 	store := &n.snapshots
 	index, found := slices.BinarySearchFunc(store.stored, info, func(first, second *snapshotInfo) int {
 		return cmp.Compare(first.checkpoint.Height, second.checkpoint.Height)
@@ -89,7 +112,7 @@ func (n *Node) addSnapshot(info *snapshotInfo) {
 	retainedHeight := slices.Min(store.recentHeights[:])
 	n.log.retainedBytes = sumSizes(n.log.listFinalAbove(retainedHeight))
 	n.compactLog(slices.Min(append(pinnedHeights, retainedHeight)))
-	for index := len(store.stored) - retainedSnapshots - 1; index >= 0; index-- {
+	for index := len(store.stored) - retainedCount - 1; index >= 0; index-- {
 		if height := store.stored[index].checkpoint.Height; !slices.Contains(pinnedHeights, height) {
 			store.stored = slices.Delete(store.stored, index, index+1)
 			n.runInBackground(func() func() {
@@ -181,6 +204,6 @@ func (n *Node) installSnapshot(info *snapshotInfo, state consensus.State) error 
 		n.startCore(managers, root)
 	}
 	n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: checkpoint.Epoch, Commit: proof.GetCertificate()})
-	n.snapshots.chainWeight, n.snapshots.queued = info.offer.Manifest.ChainWeight, nil
+	n.snapshots.chainWeight, n.snapshots.queued, n.snapshots.tip = info.offer.Manifest.ChainWeight, nil, consensus.Committed{}
 	return nil
 }

@@ -47,6 +47,8 @@ type snapshotStore struct {
 	recentHeights [retainedLogSnapshots]uint64
 	// chainWeight is that of the committed chain.
 	chainWeight uint64
+	// tip is the last committed block of which a snapshot can be taken, or zero.
+	tip consensus.Committed
 	// queued is the newest block whose snapshot is due and not started.
 	queued    *snapshotTask
 	isWriting bool

@@ -139,3 +139,11 @@ func (f *Fleet) GetAssignment(index uint32) (assignment *api.Assignment, encoded
 	encoder := new(assignmentEncoder)
 	return &encoder.assignment, encoder.encode(w), path
 }
+
+// CountAssignedTasks returns the size of a worker's assignment, or 0 if no worker has index.
+func (f *Fleet) CountAssignedTasks(index uint32) int {
+	if w := f.workers.Get(index); w != nil {
+		return int(w.assignedCount)
+	}
+	return 0
+}
