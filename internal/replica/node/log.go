@@ -81,7 +81,7 @@ func (l *blockLog) appendCommits(now time.Time, commits []consensus.Committed) (
 	certified, batches := &commits[len(commits)-1], l.next.batches
 	if count := len(batches); count == 0 || l.last.Epoch != certified.Checkpoint.Epoch || l.last.Height+1 != commits[0].Checkpoint.Height ||
 		len(batches[count-1].blocks)+len(commits) > maxMergedBlocks || batches[count-1].size >= maxMergedBytes {
-		l.next.batches = append(batches, &queuedBatch{commit: &api.CommitRecord{FormatVersion: logFormatVersion}})
+		l.next.batches = append(l.next.batches, &queuedBatch{commit: &api.CommitRecord{FormatVersion: logFormatVersion}})
 	}
 	batch := l.next.batches[len(l.next.batches)-1]
 	for index := range commits {

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+const keyDirectoryPath, dataDirectoryPath = "/keys", "/data"
+
+// testManager is the KeyDirectory and the Environment of manager 0 of a cluster with fixed keys.
+type testManager struct {
+	*Node
+	trust   *certificate.Trust
+	signers [certificate.ManagerCount]*consensus.Signer
+	jobs    []func() func()
+	votes   []*api.Vote
+}
+
+func newTestManager() *testManager {
+	set, manager := &api.ManagerSet{Epoch: 1}, &testManager{}
+	for index := range manager.signers {
+		manager.signers[index] = consensus.NewSigner(nil, index, certificate.NewKeyFromSeed([32]byte{byte(index)}))
+		key := manager.signers[index].Key.Public()
+		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
+	}
+	manager.trust = require.Value(certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set})))
+	for _, signer := range manager.signers {
+		signer.Managers = manager.trust.Current()
+	}
+	return manager
+}
+
+func newTestDisk(t testing.TB) *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	require.NoError(t, storage.CreateDirectory(fs, keyDirectoryPath))
+	return fs
+}
+
+func (m *testManager) LoadTrust() (*certificate.Trust, error) { return m.trust, nil }
+func (*testManager) SaveTrust(*certificate.Trust) error       { return nil }
+func (*testManager) EraseOldKeys(*api.ManagerSet) error       { return nil }
+func (*testManager) Directory() string                        { return keyDirectoryPath }
+func (*testManager) PublishStatus(Status)                     {}
+func (m *testManager) RunInBackground(job func() func())      { m.jobs = append(m.jobs, job) }
+
+func (m *testManager) FindSigningKey(*api.ManagerSet) (int, *certificate.PrivateKey) {
+	return 0, m.signers[0].Key
+}
+
+func (m *testManager) Send(_ int, message *api.PeerMessage) {
+	if len(message.Vote.GetCheckpoint()) != 0 {
+		m.votes = append(m.votes, message.Vote)
+	}
+}
+
+func (m *testManager) openNode(fs vfs.FS) (err error) {
+	m.jobs, m.votes = nil, nil
+	m.Node, err = Open(Config{
+		FS: fs, DataDirectory: dataDirectoryPath, Keys: m, Application: &ledger.Ledger{}, Environment: m, Scheme: consensus.Ed25519{},
+		Random: rand.Reader, Logger: slog.New(slog.DiscardHandler), Statistics: &consensus.Statistics{}, Tuning: DefaultTuning,
+	}, time.Unix(1e9, 0))
+	return err
+}
+
+// runUntilIdle steps the node and runs its jobs, without advancing the clock.
+func (m *testManager) runUntilIdle() {
+	for m.Step(m.now).Equal(m.now) || len(m.jobs) > 0 {
+		jobs := m.jobs
+		m.jobs = nil
+		for _, job := range jobs {
+			job()()
+		}
+	}
+}
+
+func (m *testManager) passStartupCheck() {
+	for peer := 1; peer < certificate.ManagerCount; peer++ {
+		m.SetConnected(peer, true)
+		m.Receive(m.now, peer, &api.PeerMessage{StartupReply: &api.StartupReply{}})
+	}
+	m.runUntilIdle()
+}
+
+// signFirstBlock returns a proposal for view 1 with one command, and its checkpoint.
+func (m *testManager) signFirstBlock(body string) (*api.Block, certificate.Checkpoint) {
+	application, managers := &ledger.Ledger{}, m.trust.Current()
+	application.Submit(time.Time{}, ledger.Command{Number: 1, Body: []byte(body)})
+	clusterID, managersHash := managers.ClusterID(), managers.Hash()
+	parentHash := certificate.HashTagged("quorate/epoch-start/v1", clusterID[:], managersHash[:], make([]byte, 8), make([]byte, 32), make([]byte, 32))
+	block := m.signers[1].SignProposal(certificate.Header{View: 1, Height: 1, ParentHash: parentHash}, application.BuildPayload(&ledger.State{}), &api.Justification{View: 1})
+	return block, certificate.Checkpoint{
+		ClusterID: clusterID, Epoch: 1, View: 1, Height: 1, BlockHash: certificate.HashHeader(block.Header.Header), ParentHash: parentHash,
+		StateHash: require.Value(application.Execute(&ledger.State{}, managers, 1, block.Payload)).StateHash,
+	}
+}
+
+func (m *testManager) certify(checkpoint certificate.Checkpoint) *api.CommitCertificate {
+	commit := &api.CommitCertificate{Checkpoint: checkpoint.Encode()}
+	for _, signer := range m.signers[1:] {
+		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: uint32(signer.Index), Signature: signer.SignBlockVote(checkpoint, nil).Signature})
+	}
+	return commit
+}

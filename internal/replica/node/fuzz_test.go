@@ -1,0 +1,105 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+// recordSeparator joins the records of a fuzzed file, which the target frames with valid checksums.
+var recordSeparator = []byte("<record>")
+
+func splitRecords(joined []byte) [][]byte {
+	return slices.DeleteFunc(bytes.Split(joined, recordSeparator), func(record []byte) bool { return len(record) == 0 })
+}
+
+func readLogRecords(t testing.TB, fs vfs.FS) (joined []byte) {
+	log := require.Value(storage.OpenLog(fs, GetLogDirectory(fs, dataDirectoryPath), func(_ storage.Position, record []byte) error {
+		joined = slices.Concat(joined, record, recordSeparator)
+		return nil
+	}))
+	require.NoError(t, log.Close())
+	return joined
+}
+
+// FuzzOpen starts a manager on arbitrary records. It must fail or run, and then reach the same height again.
+func FuzzOpen(f *testing.F) {
+	manager, fs := newTestManager(), newTestDisk(f)
+	manager.writeVersion1Files(f, fs, "voted", 2)
+	f.Add([]byte{}, readLogRecords(f, fs), []byte{})
+	require.NoError(f, manager.openNode(fs))
+	_, checkpoint := manager.signFirstBlock("voted")
+	manager.Receive(manager.now, 1, &api.PeerMessage{Epoch: 1, Commit: manager.certify(checkpoint)})
+	manager.passStartupCheck()
+	require.NoError(f, manager.Close())
+	var journalRecords []byte
+	journalPath, snapshotPath := GetJournalPath(fs, keyDirectoryPath), manager.snapshots.getPath(1)
+	require.Value(storage.OpenJournal(fs, journalPath, func(record []byte) error {
+		journalRecords = slices.Concat(journalRecords, record, recordSeparator)
+		return nil
+	}))
+	f.Add(journalRecords, readLogRecords(f, fs), []byte{})
+	f.Add(journalRecords, []byte{}, require.Value(io.ReadAll(require.Value(storage.OpenSnapshot(fs, snapshotPath)))))
+
+	f.Fuzz(func(t *testing.T, journalRecords, logRecords, snapshot []byte) {
+		fs := newTestDisk(t)
+		writeLog(t, fs, splitRecords(logRecords)...)
+		if records := splitRecords(journalRecords); len(records) > 0 {
+			journal := require.Value(storage.ResetJournal(fs, journalPath, records[0]))
+			for _, record := range records[1:] {
+				require.NoError(t, journal.Append(record))
+			}
+			require.NoError(t, journal.Close())
+		}
+		if len(snapshot) > 0 {
+			require.NoError(t, storage.CreateDirectory(fs, fs.PathDir(snapshotPath)))
+			writer := require.Value(storage.CreateSnapshot(fs, snapshotPath))
+			require.Value(writer.Write(snapshot))
+			require.NoError(t, writer.Commit())
+		}
+		if manager.openNode(fs) != nil {
+			return
+		}
+		manager.Receive(manager.now, 1, &api.PeerMessage{SyncRequest: &api.SyncRequest{}})
+		manager.Receive(manager.now, 2, &api.PeerMessage{SyncRequest: &api.SyncRequest{SnapshotHeight: 1}})
+		if manager.passStartupCheck(); manager.Err() != nil {
+			return
+		}
+		height := manager.getCommittedHeight()
+		require.NoError(t, errors.Join(manager.Flush(), manager.Close(), manager.openNode(fs)))
+		if manager.getCommittedHeight() != height {
+			t.Fatalf("the height is %d after a restart, expected %d", manager.getCommittedHeight(), height)
+		}
+	})
+}
+
+// FuzzSyncResponse expects a manager to commit nothing but the certified block, whatever one peer sends.
+func FuzzSyncResponse(f *testing.F) {
+	block, checkpoint := newTestManager().signFirstBlock("final")
+	commit := newTestManager().certify(checkpoint)
+	f.Add(api.Encode(&api.SyncResponse{Entries: []*api.SyncEntry{{Commit: commit}, {Block: block}}}))
+	f.Add(api.Encode(&api.SyncResponse{SnapshotHeight: 1, Chunk: []byte{1}}))
+	f.Add(api.Encode(&api.SyncResponse{Offers: []*api.SnapshotOffer{{
+		Manifest: &api.SnapshotManifest{FormatVersion: snapshotFormatVersion, Checkpoint: commit.Checkpoint}, Proof: &api.CheckpointProof{Certificate: commit},
+	}}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		response := &api.SyncResponse{}
+		if response.UnmarshalVT(encoded) != nil {
+			return
+		}
+		manager := newRequestingManager(t)
+		manager.Receive(manager.now, 1, &api.PeerMessage{SyncResponse: response})
+		manager.runUntilIdle()
+		if require.NoError(t, manager.Err()); manager.download != nil || manager.getCommittedHeight() != 0 && manager.snapshots.tip.Checkpoint != checkpoint {
+			t.Fatalf("the manager trusts the peer's snapshot, or has committed %+v", manager.snapshots.tip.Checkpoint)
+		}
+	})
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/storage"
+)
+
+func writeLog(t testing.TB, fs vfs.FS, records ...[]byte) {
+	log := require.Value(storage.ResetLog(fs, GetLogDirectory(fs, dataDirectoryPath)))
+	for _, record := range records {
+		require.Value(log.Append(record))
+	}
+	require.NoError(t, errors.Join(log.Sync(), log.Close()))
+}
+
+// writeVersion1Files writes the files of a manager that has voted for an uncommitted block with body, and returns that
+// vote. Its log ends at sequence 2.
+func (m *testManager) writeVersion1Files(t testing.TB, fs vfs.FS, body string, markSequence uint64) *api.Vote {
+	block, checkpoint := m.signFirstBlock(body)
+	vote := m.signers[0].SignBlockVote(checkpoint, block.Header)
+	writeLog(t, fs,
+		api.Encode(&api.LogRecord{Version1Signing: &api.SigningRecord{FormatVersion: 1, Sequence: 1, ClusterId: checkpoint.ClusterID[:], History: &api.SigningHistory{Epoch: 1}}}),
+		api.Encode(&api.LogRecord{Block: block}),
+		api.Encode(&api.LogRecord{Version1Signing: &api.SigningRecord{FormatVersion: 1, Sequence: 2, Votes: []*api.Vote{vote}, History: &api.SigningHistory{Epoch: 1, LastBlockVoteView: 1}}}))
+	mark := require.Value(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
+	require.NoError(t, errors.Join(mark.Store(require.Value(binary.Append([]byte{1}, binary.BigEndian, [3]uint64{1, markSequence, 1}))), mark.Close()))
+	return vote
+}
+
+// expectOnlyVote starts a manager, offers it a rival block, and expects it to repeat vote.
+func expectOnlyVote(t *testing.T, fs vfs.FS, vote *api.Vote) {
+	t.Helper()
+	manager := newTestManager()
+	require.NoError(t, manager.openNode(fs))
+	rival, _ := manager.signFirstBlock("rival")
+	manager.Receive(manager.now, 1, &api.PeerMessage{Epoch: 1, Block: rival})
+	manager.passStartupCheck()
+	if manager.getPhase() != PhaseVoting || len(manager.votes) == 0 || slices.ContainsFunc(manager.votes, func(sent *api.Vote) bool { return !sent.EqualVT(vote) }) {
+		t.Fatalf("the manager is %s and has sent %d votes, expected it to send only its old one", manager.getPhase(), len(manager.votes))
+	}
+	// A release of format version 1 accepts only a mark that is empty or starts with 1.
+	mark := require.Value(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
+	if !bytes.Equal(mark.Load(), []byte{2}) {
+		t.Fatalf("the mark is %x, expected 02", mark.Load())
+	}
+	require.NoError(t, errors.Join(mark.Close(), manager.Close()))
+}
+
+func TestMigrationKeepsAVoteAcrossPowerLossAtEveryWrite(t *testing.T) {
+	manager, memory, random := newTestManager(), newTestDisk(t), rand.New(rand.NewPCG(1, 1))
+	vote := manager.writeVersion1Files(t, memory, "voted", 2)
+	require.NoError(t, manager.openNode(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for percent := 0; percent <= 100 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; percent += 50 {
+			crashed := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
+			if resumed := crashed.CrashClone(vfs.CrashCloneCfg{}); require.Value(readMark(resumed, keyDirectoryPath)).isVersion1 {
+				// The previous release starts again, and signs what an unfinished journal lacks.
+				expectOnlyVote(t, resumed, manager.writeVersion1Files(t, resumed, "later", 2))
+			}
+			expectOnlyVote(t, crashed, vote)
+		}
+		return nil
+	}))))
+	wiped := memory.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, wiped.RemoveAll(dataDirectoryPath))
+	expectOnlyVote(t, wiped, vote)
+}
+
+func TestMigrationOfAStaleOrLostLogLeadsToARejoin(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		manager, fs := newTestManager(), newTestDisk(t)
+		if manager.writeVersion1Files(t, fs, "voted", 3); isLost {
+			require.NoError(t, fs.RemoveAll(dataDirectoryPath))
+		}
+		for start := range 2 {
+			require.NoError(t, manager.openNode(fs))
+			if manager.passStartupCheck(); manager.getPhase() != PhaseRejoining {
+				t.Errorf("start %d with a lost log (%t): the manager is %s, expected it to rejoin", start, isLost, manager.getPhase())
+			}
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+	}
+}
