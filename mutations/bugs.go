@@ -1,6 +1,10 @@
 package main
 
-var plantedBugs = []plantedBug{
+import "slices"
+
+var plantedBugs = slices.Concat(consensusBugs, recoveryBugs, verificationBugs)
+
+var verificationBugs = []plantedBug{
 	// Certificates.
 	{
 		name: "two signatures certify a commit", file: "certificate/managers.go",
@@ -27,143 +31,7 @@ var plantedBugs = []plantedBug{
 		test:        "certificate TestEveryMutationOfACertificateIsRejected",
 	},
 
-	// Consensus.
-	{
-		name: "two block votes form a commit", file: "internal/consensus/round.go",
-		original:    "len(signatures) == certificate.Quorum",
-		replacement: "len(signatures) == 2",
-		test:        "internal/simulation TestRandomSchedules",
-	},
-	{
-		name: "two skip votes form a skip certificate", file: "internal/consensus/round.go",
-		original:    "len(votes) >= certificate.Quorum {\n\t\treturn &api.SkipCertificate{Votes: votes[:certificate.Quorum]}",
-		replacement: "len(votes) >= 2 {\n\t\treturn &api.SkipCertificate{Votes: votes}",
-		test:        "internal/consensus TestWhichVotesEndAView",
-	},
-	{
-		name: "the leader counts in a formed lock", file: "internal/consensus/round.go",
-		original:    "vote != nil && signer != certificate.GetLeader(target.view)",
-		replacement: "vote != nil",
-		test:        "internal/consensus TestWhichVotesEndAView",
-	},
-	{
-		name: "the leader counts in a received lock", file: "internal/consensus/verify.go",
-		original:    "err == nil && includesLeader(votes)",
-		replacement: "false",
-		test:        "internal/consensus TestJustificationsThatFallShortAreRefused",
-	},
-	{
-		name: "three different blocks form no skip certificate", file: "internal/consensus/round.go",
-		original:    "\treturn &api.SkipCertificate{Votes: votes}\n}",
-		replacement: "\treturn nil\n}",
-		test:        "internal/consensus TestWhichVotesEndAView",
-	},
-	{
-		name: "a block needs no skip certificates", file: "internal/consensus/receive.go",
-		original:    " || c.findNextView(parent.view) < header.View",
-		replacement: "",
-		test:        "internal/consensus TestProposalWithoutSkipCertificateGetsNoVote",
-	},
-	{
-		name: "a later skip certificate alone enters a view", file: "internal/consensus/core.go",
-		original:    "if later.view != view || later.skipCertificate == nil {\n\t\t\tbreak\n\t\t}\n\t\tview++",
-		replacement: "if later.skipCertificate != nil {\n\t\t\tview = later.view + 1\n\t\t}",
-		test:        "internal/consensus TestEarlySkipOfTheNextViewLeavesThisOneResolvable",
-	},
-	{
-		name: "entering a view is not announced", file: "internal/consensus/core.go",
-		original:    "if !c.mustAnnounce || !c.isVoting {",
-		replacement: "if true {",
-		test:        "internal/consensus TestCertificateCompletedAtOneManagerReachesTheOthers",
-	},
-	{
-		name: "a manager votes twice in a view", file: "internal/consensus/vote.go",
-		original:    "return c.maySignIn(view) && !c.hasProposed(view) }",
-		replacement: "return (c.maySignIn(view) || c.isVoting && view == c.view && c.findRound(view) != nil && c.findRound(view).skipVotes[c.self] == nil) && !c.hasProposed(view) }",
-		test:        "internal/simulation TestRandomSchedules",
-	},
-
-	// Restart and disk loss.
-	{
-		name: "no fsync before a vote", file: "internal/replica/node/log.go",
-		original:    "\treturn l.records.Sync()",
-		replacement: "\treturn nil",
-		test:        "internal/simulation TestPowerLossAtEveryWriteNeverCausesConflictingSignatures",
-	},
-	{
-		name: "no fsync of a directory", file: "internal/storage/file.go",
-		original:    "errors.Join(file.Sync(), file.Close())",
-		replacement: "file.Close()",
-		test:        "internal/storage TestFilesAreOldOrNewAfterPowerLossAtEveryWrite",
-	},
-	{
-		name: "no high-water mark", file: "internal/replica/node/replay.go",
-		original:    "mark.sequence > last.Sequence",
-		replacement: "false",
-		test:        "internal/simulation TestManagerThatLostAVoteDoesNotVoteInThatViewAgain",
-	},
-	{
-		name: "votes are not restored from the log", file: "internal/consensus/restart.go",
-		original:    "range record.Votes",
-		replacement: "range record.Votes[:0]",
-		test:        "internal/simulation TestPowerLossAtEveryWriteNeverCausesConflictingSignatures",
-	},
-	{
-		name: "a wiped manager votes without rejoining", file: "internal/replica/node/open.go",
-		original:    "return n.beginRejoin(max(signedEpoch, mark.epoch), cause.Error())",
-		replacement: "return n.writeSummary()",
-		test:        "internal/simulation TestManagerThatLostAVoteDoesNotVoteInThatViewAgain",
-	},
-	{
-		name: "a peer's proof of a stale log is ignored", file: "internal/replica/node/rejoin.go",
-		original:    "!n.mustRejoin() && consensus.ProvesStaleLog",
-		replacement: "false && consensus.ProvesStaleLog",
-		test:        "internal/simulation TestPeerExposesARollbackOfBothDirectories",
-	},
-	{
-		name: "no voting floor after a rejoin", file: "internal/replica/node/rejoin.go",
-		original:    "\t\tn.core.SetFloor()\n",
-		replacement: "",
-		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewAfterItsFloor",
-	},
-	{
-		name: "no forced skip after the floor", file: "internal/consensus/vote.go",
-		original:    "return c.history.Floor != 0 && view == c.history.Floor+1",
-		replacement: "return false",
-		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewAfterItsFloor",
-	},
-	{
-		name: "a rejoining manager skips a view it may have signed", file: "internal/consensus/vote.go",
-		original:    "c.view < c.firstUnsignedView || ",
-		replacement: "",
-		test:        "internal/simulation TestRejoiningManagerLeavesATieInWhichItMayHaveVoted",
-	},
-	{
-		name: "a rejoining manager breaks no tie", file: "internal/consensus/vote.go",
-		original:    "c.view < c.firstUnsignedView || ",
-		replacement: "true || ",
-		test:        "internal/simulation TestRejoiningManagerEndsAViewInWhichTheLeaderEquivocated",
-	},
-	{
-		name: "a commit in a start-up reply is dropped", file: "internal/replica/node/rejoin.go",
-		original:    "check.commit != nil && n.isCoreCurrent()",
-		replacement: "false",
-		test:        "internal/simulation TestCommitShownOnlyInAStartupReplyIsApplied",
-	},
-	{
-		name: "one peer vouches for a snapshot", file: "internal/replica/node/download.go",
-		original:    "voucherCount >= certificate.Witnesses",
-		replacement: "voucherCount >= 1",
-		test:        "internal/simulation TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts",
-	},
-
 	// Reads and leases at a manager.
-	{
-		name: "the read barrier ignores the last vote", file: "internal/replica/node/status.go",
-		original:    "Position{history.Epoch, history.LastBlockVoteView}",
-		replacement: "Position{history.Epoch, 0}",
-		test:        "internal/simulation TestRandomSchedules",
-	},
 	{
 		name: "no read wait", file: "internal/manager/freshness.go",
 		original:    "m.replica.WaitForReadBarrier(ctx)",
@@ -199,12 +67,6 @@ var plantedBugs = []plantedBug{
 		original:    " && !status.EpochEnding",
 		replacement: "",
 		test:        "internal/manager TestVoteForAHandoverEndsLeasesAtOnce",
-	},
-	{
-		name: "a vote for a handover does not end the epoch", file: "internal/replica/node/status.go",
-		original:    "history.LastEndingVoteView > n.core.CommittedView()",
-		replacement: "false",
-		test:        "internal/simulation TestOldEpochCannotAnswerAReadOrGrantALease",
 	},
 
 	// Client.

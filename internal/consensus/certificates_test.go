@@ -197,6 +197,15 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 		c.members[3].SetVoting(true)
 		c.requireCommit(4*latency, 0, 2, 3)
 	})
+	t.Run("lock", func(t *testing.T) {
+		c := newSequentialCluster(t)
+		x := c.proposeFirst(0)
+		c.members[2].SetVoting(false)
+		c.members[3].isDown = true
+		c.sendMessage(faulty, &api.PeerMessage{Block: x.Block}, 0, 0, 2)
+		c.sendMessage(faulty, &api.PeerMessage{Vote: c.signVote(3, x)}, 0, 0)
+		c.runUntil("manager 2 has learned the lock from manager 0", 2*latency+2*tick, func() bool { return c.members[2].View() == 2 })
+	})
 	t.Run("commit", func(t *testing.T) {
 		c := newSequentialCluster(t)
 		x := c.proposeFirst(0)

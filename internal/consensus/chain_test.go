@@ -135,6 +135,53 @@ func TestClosingVoteWithABrokenChainIsInvalid(t *testing.T) {
 	}
 }
 
+func TestVoteForAHeaderOfAnotherViewIsInvalid(t *testing.T) {
+	c := newCluster(t)
+	c.deliverNow(2, 0, &api.PeerMessage{Vote: c.members[2].signer.SignViewChange(2, c.buildBlock("a").Header)})
+	if suspect := c.findSuspect(0); suspect != 2 {
+		t.Fatalf("the manager accuses %d, expected the sender", suspect)
+	}
+}
+
+func TestRestartedLeaderDoesNotRepeatItsFirstProposal(t *testing.T) {
+	c := newSequentialCluster(t)
+	c.proposeFirst(0)
+	// The power fails between the proposal and the vote.
+	c.members[1].syncedCount = 1
+	c.restartMember(1)
+	c.stepMember(1)
+	for _, output := range c.members[1].journal[1:] {
+		if len(output.Signed.Proposals) > 0 {
+			t.Fatal("the leader signed a second first block for its view")
+		}
+	}
+}
+
+// The votes of view 1 are lost, so the block that ends the epoch commits through a child in a later view.
+func TestEndOfAnEpochHasNoChildInItsView(t *testing.T) {
+	c := newCluster(t)
+	c.requireCommit(time.Second, 0, 1, 2, 3)
+	c.intercept = func(_, _ int, message *api.PeerMessage) bool {
+		return len(message.Vote.GetCheckpoint()) == 0 || message.Vote.View > 1
+	}
+	c.submitted++
+	for _, target := range c.members {
+		target.ledger.Submit(c.now, ledger.Command{Number: c.submitted, NextManagers: buildManagers(t, certificate.Hash{1}, 2).Set()})
+	}
+	observer := c.members[0]
+	observer.commits = nil
+	if c.runLoad(3 * latency); !observer.IsEpochEnding() {
+		t.Fatal("the vote for the end of the epoch does not stop leases")
+	}
+	c.runUntil("the end of the epoch has committed", time.Second, func() bool { return len(observer.commits) > 0 })
+	if ending, child := observer.commits[0].Checkpoint, observer.commits[1].Checkpoint; child.View == ending.View || child.Height != ending.Height {
+		t.Errorf("the child of %+v is %+v, expected the same height in a later view", ending, child)
+	}
+	if suspect := c.findSuspect(0); suspect != -1 {
+		t.Errorf("commands in flight got manager %d accused", suspect)
+	}
+}
+
 func TestOpenHeaderEndsNoView(t *testing.T) {
 	c := newCluster(t)
 	open := c.buildBlock("a")

@@ -17,6 +17,7 @@ const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const rolloutTones = { updating: "accent", rolling_back: "warning", paused: "bad", rollback_paused: "bad", rolled_back: "warning" };
 
 /** The states of a task, in the order of display. @type {Record<string, string>} */
+/** @type {Record<string, string>} */
 const taskTones = {
   pending: "warning", lost: "bad", failed: "bad", assigned: "accent", starting: "accent", stopping: "muted",
   running: "good", complete: "muted", shutdown: "muted",
@@ -120,7 +121,10 @@ function rankWorker(worker) {
 
 /** @param {Worker[]} workers */
 export function renderWorkers(workers) {
-  const regions = [...Map.groupBy(workers, (worker) => worker.spec.region)].sort(([first], [second]) => first.localeCompare(second));
+  /** @type {Map<string, Worker[]>} */
+  const workersByRegion = new Map(workers.map((worker) => [worker.spec.region, []]));
+  for (const worker of workers) workersByRegion.get(worker.spec.region)?.push(worker);
+  const regions = [...workersByRegion].sort(([first], [second]) => first.localeCompare(second));
   setTable("regions", ["Region", "Workers", "Down", "Tasks", "CPU reserved"], regions, ([region, members]) => {
     const downCount = sumBy(members, (worker) => Number(worker.down));
     return [region, members.length, createElement("span", downCount > 0 ? "bad" : "muted", downCount),

@@ -15,19 +15,34 @@ import { Plot } from "./plot.js";
 const ratePlot = new Plot("rate", "");
 const latencyPlot = new Plot("latency", " ms");
 
-/** The newest verified answer about the cluster. @type {{timeMs: number, height: number, commandCount: number} | undefined} */
+/**
+ * The newest verified answer about the cluster.
+ * @type {{timeMs: number, height: number, commandCount: number} | undefined}
+ */
 let verified;
-/** When the read of the cluster that is still running began. @type {number | undefined} */
+/**
+ * When the read of the cluster that is still running began.
+ * @type {number | undefined}
+ */
 let readStartMs;
-/** The error of each poll whose last attempt failed, by name. @type {Map<string, RequestError>} */
+/**
+ * The error of each poll whose last attempt failed, by name.
+ * @type {Map<string, RequestError>}
+ */
 const failures = new Map();
 /** @type {Service[]} */
 let services = [];
 /** @type {Worker[]} */
 let workers = [];
-/** Set once the user selects one. @type {Scope | undefined} */
+/**
+ * Set once the user selects one.
+ * @type {Scope | undefined}
+ */
 let selectedScope;
-/** The first service listed. @type {Scope | undefined} */
+/**
+ * The first service listed.
+ * @type {Scope | undefined}
+ */
 let defaultScope;
 
 class RequestError extends Error {
