@@ -21,11 +21,11 @@ func CreateManagerKeys(keyDirectory, name, address string) (*api.Manager, error)
 	return keystore.Create(keyDirectory, name, address)
 }
 
-// InitializeManager binds one of the four first managers to the cluster of trust and writes its first log record.
+// InitializeManager binds one of the four first managers to the cluster of trust and creates its signing journal.
 // backupPath is empty unless the cluster is restored from a backup.
 //
-// It works once for a key directory. A second first record would let a manager that has lost its data vote again
-// in views in which it has voted, whereas an empty data directory makes it rejoin safely.
+// It works once for a key directory. A second, empty journal would let the manager vote again in views in which it has
+// voted.
 func InitializeManager(keyDirectory, dataDirectory string, trust *certificate.Trust, backupPath string) error {
 	keys, err := openUnboundKeys(keyDirectory, dataDirectory)
 	if err != nil {
@@ -68,7 +68,7 @@ func openUnboundKeys(keyDirectory, dataDirectory string) (*keystore.Store, error
 		return nil, err
 	}
 	if bound, err := keys.LoadTrust(); err == nil {
-		return nil, fmt.Errorf("the keys in %s already belong to cluster %s; start the manager, which rejoins by itself if its data is lost",
+		return nil, fmt.Errorf("the keys in %s already belong to cluster %s; start the manager, which catches up by itself if its data is lost",
 			keyDirectory, bound.ClusterID())
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

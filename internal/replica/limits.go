@@ -7,10 +7,11 @@ const (
 	maxMessagesPerSecond   = 20_000
 	maxBytesPerSecond      = 256 << 20
 	maxSignaturesPerSecond = 10_000
-	// maxSyncRequestsPerSecond limits the responses, of about 1 MiB each, that a peer can ask for.
+	// maxSyncRequestsPerSecond limits the background jobs that a peer can cause. The node limits their bytes.
 	maxSyncRequestsPerSecond = 100
-	// maxSignaturesPerMessage limits the new signatures in one message. It must be below signatureCacheSize.
-	maxSignaturesPerMessage = 8192
+	// maxSignaturesPerMessage limits the new signatures in one message. It must be below signatureCacheSize, and above
+	// what fits the 1 MiB response to a block request, whose justifications a faulty manager can lengthen.
+	maxSignaturesPerMessage = 16_000
 	// maxStatementBytes exceeds the size of a header and of a checkpoint.
 	maxStatementBytes = 512
 	// maxQueuedMessages and maxQueuedBytes limit what waits for the event loop. The bytes, here and in
@@ -31,7 +32,7 @@ const (
 	minReopenDelay = 250 * time.Millisecond
 	maxReopenDelay = 2 * time.Second
 	// maxExecutionRetryDelay replaces maxReopenDelay after a divergence or an unsupported block. Such a failure tends
-	// to repeat, and each rejoin costs the peers a snapshot transfer.
+	// to repeat, and each attempt costs a replay.
 	maxExecutionRetryDelay = time.Minute
 	// describeInterval is the age that Describe and the metrics may have.
 	describeInterval = 50 * time.Millisecond

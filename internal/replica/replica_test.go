@@ -75,7 +75,7 @@ func TestStoppedReplicaCatchesUpAndAllRestart(t *testing.T) {
 	cluster.commitCommands(5, 1, 2, 3)
 }
 
-func TestWipedReplicaRejoinsFromSnapshotAndIsNeeded(t *testing.T) {
+func TestWipedReplicaCatchesUpFromSnapshotAndIsNeeded(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.tuning.SnapshotWeight, cluster.tuning.ChunkBytes, cluster.tuning.SegmentBytes = 4<<10, 1<<10, 16<<10
 	cluster.startManagers(0, 1, 2, 3)
@@ -88,13 +88,37 @@ func TestWipedReplicaRejoinsFromSnapshotAndIsNeeded(t *testing.T) {
 	cluster.commitCommands(10, 0, 1, 3)
 }
 
-func TestDivergedReplicaRejoins(t *testing.T) {
+func TestReplicaRepairsADivergenceByReplay(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startManagers(0, 1, 2, 3)
 	cluster.commitCommands(3, 0, 1, 2, 3)
 	cluster.managers[2].application.CorruptExecution()
 	cluster.commitCommands(3, 0, 1, 2, 3)
 	cluster.waitUntilReady(2)
+	cluster.managers[0].stop()
+	cluster.commitCommands(3, 1, 2, 3)
+}
+
+func TestReplicaThatDivergesAgainCopiesItsPeersState(t *testing.T) {
+	cluster := newTestCluster(t)
+	diverging := cluster.managers[2]
+	var isStateCorrupt atomic.Bool
+	hasSetDataAside := func() bool {
+		_, err := os.Stat(diverging.dataDirectory + "/replica.discarded.1/snapshots")
+		return err == nil
+	}
+	diverging.onCommit = func(*ledger.State) {
+		if isStateCorrupt.Load() && !hasSetDataAside() {
+			diverging.application.CorruptExecution()
+		}
+	}
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.commitCommands(3, 0, 1, 2, 3)
+	isStateCorrupt.Store(true)
+	cluster.commitCommands(3, 0, 1, 2, 3)
+	if cluster.waitUntilReady(2); !hasSetDataAside() {
+		t.Fatal("the manager's own snapshots were not kept")
+	}
 	cluster.managers[0].stop()
 	cluster.commitCommands(3, 1, 2, 3)
 }

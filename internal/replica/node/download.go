@@ -30,9 +30,11 @@ func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
 // first invalid proof. An offer needs none, because its honest voucher knows that the checkpoint is final.
 func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 	var verified []*snapshotInfo
+	// Rising heights keep the comparison of one peer's manifests with each other cheap.
+	previousHeight := n.getCommittedHeight()
 	for _, offer := range offers[max(len(offers)-maxOffers, 0):] {
 		checkpoint, err := certificate.DecodeCheckpoint(offer.GetManifest().GetCheckpoint())
-		if err != nil || offer.Manifest.FormatVersion != snapshotFormatVersion || checkpoint.Height <= n.getCommittedHeight() {
+		if err != nil || offer.Manifest.FormatVersion != snapshotFormatVersion || checkpoint.Height <= previousHeight {
 			continue
 		}
 		managers, err := n.trust.GetManagers(checkpoint.Epoch)
@@ -50,7 +52,7 @@ func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 			}
 			info.offer.Proof = &api.CheckpointProof{Ancestors: proof.Ancestors, Certificate: commit}
 		}
-		verified = append(verified, info)
+		verified, previousHeight = append(verified, info), checkpoint.Height
 	}
 	return verified
 }
@@ -108,8 +110,11 @@ func (n *Node) receiveChunk(response *api.SyncResponse) bool {
 	if download == nil || download.isInstalling || download.info.checkpoint.Height != response.SnapshotHeight {
 		return true
 	}
-	digest := sha256.Sum256(response.Chunk)
-	if index >= uint64(len(download.chunks)) || !bytes.HasPrefix(download.info.offer.Manifest.ChunkDigests[index*sha256.Size:], digest[:]) {
+	manifest := download.info.offer.Manifest
+	if index >= uint64(len(download.chunks)) || uint64(len(response.Chunk)) > manifest.ChunkSize {
+		return false
+	}
+	if digest := sha256.Sum256(response.Chunk); !bytes.HasPrefix(manifest.ChunkDigests[index*sha256.Size:], digest[:]) {
 		return false
 	}
 	if download.chunks[index] == nil {

@@ -138,8 +138,11 @@ func (n *Node) Receive(arrivedAt time.Time, peer int, message *api.PeerMessage) 
 	if n.failure != nil {
 		return
 	}
-	if message.SyncRequest != nil {
-		n.peers[peer].client.request = message.SyncRequest
+	if request := message.SyncRequest; request != nil {
+		// The copy drops unknown fields.
+		n.peers[peer].client.request = &api.SyncRequest{
+			Height: request.Height, NeedsSnapshot: request.NeedsSnapshot, SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex,
+		}
 	}
 	if peer == ObserverSlot {
 		return
