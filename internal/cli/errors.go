@@ -85,6 +85,7 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 		document = describeOutcome(failure.outcome)
 		if code == exitUnknown {
 			printLine(a.stderr, "Resolve it with: quorate command status %s", failure.outcome.CommandID)
+			printLine(a.stderr, "`quorate command cancel` with that ID keeps it from applying later.")
 		}
 	}
 	if code == exitUsage {

@@ -34,6 +34,9 @@ func (a *app) newEventsCommand() *cobra.Command {
 			query.Limit = math.MaxUint32
 		}
 		err := s.printEvents(ctx, query)
+		if err == nil && query.AfterEvent == 0 && query.Service+query.Worker != "" {
+			printLine(a.stderr, "Warning: no retained event concerns %s", strings.TrimSpace(query.Service+" "+query.Worker))
+		}
 		for query.Limit = math.MaxUint32; err == nil && *follow && wait.Sleep(ctx, maxPollInterval) == nil; {
 			if err = s.printEvents(ctx, query); ctx.Err() != nil {
 				return nil
@@ -95,7 +98,8 @@ func (a *app) newCommandCommand() *cobra.Command {
 		RunE: a.withSession(func(ctx context.Context, s *session, _ []string) error {
 			result, err := s.findCommandResult(ctx, commandID)
 			if err != nil {
-				return err
+				// A refused or rejected lookup says nothing about the command.
+				return &exitError{exitUnknown, err}
 			}
 			outcome := newOutcome(commandID, result)
 			if outcome.Err != nil {

@@ -144,13 +144,16 @@ func describeError(err error) apijson.Object {
 	return document
 }
 
-// checkParameterNames refuses a misspelled or repeated query parameter, which would otherwise drop a filter or a
+// checkParameterNames refuses a misspelled, empty or repeated query parameter, which would otherwise drop a filter or a
 // precondition silently.
 func checkParameterNames(route *route, request *http.Request) error {
 	values, err := parseQueryString(request)
 	for name, given := range values {
 		if !slices.ContainsFunc(route.parameters, func(accepted parameter) bool { return string(accepted.field.Name()) == name }) {
 			return newBadRequest("%s %s has no query parameter %.64q", route.method, route.path, name)
+		}
+		if given[0] == "" || name == "expected_version" && strings.Trim(given[0], "0") == "" {
+			return newBadRequest("the query parameter %q is %.64q, which names nothing: give a value, or omit it", name, given[0])
 		}
 		if len(given) > 1 {
 			return newBadRequest("the query parameter %q occurs %d times", name, len(given))

@@ -171,10 +171,11 @@ func TestMalformedRequestsNeverReachTheCluster(t *testing.T) {
 	c.send("PUT", "/v1/services/web", `{"name": "db"}`, 400)
 	c.send("PUT", "/v1/services/web", `{"image": "nginx"}`, 400)
 	c.send("PUT", "/v1/services/web", strings.Repeat(" ", maxBodyBytes+1), 413)
-	for _, query := range []string{"version=1", "expected_version=x", "expected_version=", "mode=create&mode=update", "expected_version=1;", "mode=%zz"} {
+	for _, query := range []string{"version=1", "expected_version=x", "expected_version=", "expected_version=0", "mode=create&mode=update", "expected_version=1;", "mode=%zz"} {
 		c.send("PUT", "/v1/services/web?"+query, webSpec, 400)
 	}
 	c.send("GET", "/v1/tasks?limit=-1", "", 400)
+	c.send("GET", "/v1/endpoints?service=", "", 400)
 	c.send("GET", "/v1/commands/abc", "", 400)
 	c.send("GET", "/v1/secrets", "", 404)
 	c.send("GET", "/v1/services/web/scale", "", 405)
@@ -284,5 +285,34 @@ func TestPythonAutoscalerDrivesAService(t *testing.T) {
 	var stderr bytes.Buffer
 	if _, err := runAutoscaler("nan", &stderr); err == nil || !strings.Contains(stderr.String(), "finite") {
 		t.Errorf("an invalid load gives %q and error %v", &stderr, err)
+	}
+}
+
+func TestUnknownKeyIsForbiddenOnlyOnTheWordOfReadyManagers(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for _, manager := range cluster.Managers {
+		manager.WaitUntilReady()
+	}
+	dialUnknownKey := func() *client.Client {
+		config := client.Config{Name: "unknown", Key: certificate.GenerateKey(), Trust: cluster.Trust}
+		dialed, err := client.Dial(t.Context(), config, client.WithReadyTimeout(2*time.Second))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = dialed.Close() })
+		return dialed
+	}
+	c := newCaller(t, Config{Client: dialUnknownKey(), Timeout: testcluster.Timeout})
+	c.send("GET", "/v1/services", "", 403)
+	expectMember(t, "refused", c.send("DELETE", "/v1/services/web", "", 403), "outcome")
+
+	// A manager that restarts alone cannot know which keys were added meanwhile.
+	for _, manager := range cluster.Managers {
+		manager.Stop()
+	}
+	cluster.Managers[0].Start()
+	message := getMember(newCaller(t, Config{Client: dialUnknownKey()}).send("GET", "/v1/services", "", 503), "error")
+	if !strings.Contains(message, "manager is not ready") || strings.Contains(message, "operator") {
+		t.Errorf("the error is %q, expected only that the manager is not ready", message)
 	}
 }

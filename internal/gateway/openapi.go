@@ -19,7 +19,7 @@ var pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
 var errorDescriptions = map[int]string{
 	http.StatusBadRequest:            "The request is malformed, or the cluster rejected it as invalid.",
 	http.StatusUnauthorized:          "The token is missing or wrong.",
-	http.StatusForbidden:             "Host or Origin is not local, or the cluster denied the gateway's operator.",
+	http.StatusForbidden:             "Host or Origin is not local, or the cluster denied the gateway's operator or no longer knows its key.",
 	http.StatusNotFound:              "The cluster found no such service or worker.",
 	http.StatusConflict:              "The cluster rejected the command: a precondition failed, or its deadline passed.",
 	http.StatusRequestEntityTooLarge: "The body is too large.",

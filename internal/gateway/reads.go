@@ -105,7 +105,8 @@ func listTargetGroups(endpoints []*api.Endpoint) []targetGroup {
 	groups := []targetGroup{}
 	for _, endpoint := range endpoints {
 		for _, port := range endpoint.Ports {
-			if endpoint.Address == "" || cmp.Or(port.Protocol, "tcp") != "tcp" {
+			// An ingress port leads to any replica, so it is no address of this one.
+			if endpoint.Address == "" || port.Ingress != 0 || cmp.Or(port.Protocol, "tcp") != "tcp" {
 				continue
 			}
 			groups = append(groups, targetGroup{

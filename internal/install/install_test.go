@@ -43,6 +43,9 @@ func TestPackageRunsMainJob(t *testing.T) {
 	}
 	for _, component := range []string{"manager", "worker"} {
 		checkUnit(outside, filepath.Join(root, "lib/systemd/system", "quorate-"+component+".service"), binaryPath)
+		for _, setting := range []string{"MemorySwapMax=0", "LimitCORE=0", "UMask=0077"} {
+			outside.runProgram("grep", "-qx", setting, "root/lib/systemd/system/quorate-"+component+".service")
+		}
 	}
 	if _, err := exec.LookPath("systemd-analyze"); err == nil {
 		// The worker's unit has no such sandbox, because its tasks would inherit it.

@@ -64,6 +64,9 @@ func newMetrics(manager *Manager) *metrics {
 	addFleetGauge("down_workers", "Workers that are down in the committed state.", (*api.FleetSummary).GetDownWorkers)
 	addFleetGauge("running_tasks", "Running tasks in the committed state.", (*api.FleetSummary).GetRunningTasks)
 	addFleetGauge("pending_tasks", "Replicas that fit on no worker.", (*api.FleetSummary).GetPendingTasks)
+	addFleetGauge("restarting_tasks", "Replicas whose task has exited, and that wait for the restart delay.", (*api.FleetSummary).GetRestartingTasks)
+	addFleetGauge("degraded_services", "Services with fewer running and completed tasks than desired ones.", (*api.FleetSummary).GetDegradedServices)
+	addFleetGauge("paused_rollouts", "Services whose update or rollback is paused.", (*api.FleetSummary).GetPausedRollouts)
 	return m
 }
 

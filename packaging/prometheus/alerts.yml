@@ -1,34 +1,40 @@
 # Alert rules for Quorate. They expect one job for the four managers of each cluster, and one for its workers,
 # with names that start with quorate-manager and quorate-worker.
 #
-# A manager's metrics are its own word. Each rule therefore holds with one liar: it takes two managers' agreement,
-# or it fires on a claim that is either true or itself a lie. The rules count instances, because one manager can
-# export any number of series.
+# A target's metrics are its own word. Each rule therefore reads a metric only from the job that should export it, and
+# either takes the agreement of two targets or names only the target that makes the claim. The rules count instances,
+# because one target can export any number of series.
 groups:
   - name: quorate-lies
     rules:
-      # Managers keep evidence, so only what is new in the last day counts.
+      # Managers forward evidence to one another, and report it until the manager set changes. The window bridges failed
+      # scrapes.
       - alert: QuorateManagerIsLying
-        expr: |
-          count by (job) (
-            quorate_consensus_evidence > 0 unless quorate_consensus_evidence <= quorate_consensus_evidence offset 1d
-          )
+        expr: count by (job, peer) (group by (job, peer, instance) (last_over_time(quorate_consensus_peer_proven_faulty{job=~"quorate-manager.*"}[5m]) > 0)) >= 2
         labels:
           severity: critical
         annotations:
-          summary: A manager is lying. Managers hold evidence of conflicting signatures.
+          summary: The manager with index {{ $labels.peer }} is lying. Two or more managers hold its conflicting signatures.
           description: Run `quorate status`, which verifies the evidence and names the manager, and replace that manager.
 
       - alert: QuorateManagerIsForgingOrders
-        expr: sum by (job, manager) (increase(quorate_worker_invalid_orders_total[15m])) > 0
+        expr: count by (job, manager) (group by (job, manager, instance) (increase(quorate_worker_invalid_orders_total{job=~"quorate-worker.*"}[15m]) > 0)) >= 2
         labels:
           severity: critical
         annotations:
-          summary: The manager with index {{ $labels.manager }} is lying. Workers have refused its orders.
+          summary: Two or more workers have refused invalid orders of the manager with index {{ $labels.manager }}.
           description: No task was affected. Replace the manager.
 
+      - alert: QuorateWorkerReportsInvalidOrders
+        expr: group by (job, instance) (increase(quorate_worker_invalid_orders_total{job=~"quorate-worker.*"}[15m]) > 0)
+        labels:
+          severity: warning
+        annotations:
+          summary: Worker {{ $labels.instance }} says that it has refused invalid orders.
+          description: Either this worker or the manager that its log names is faulty.
+
       - alert: QuorateManagerIsSuspected
-        expr: count by (job, peer) (group by (job, peer, instance) (avg_over_time(quorate_consensus_peer_suspected[10m]) > 0.5)) >= 2
+        expr: count by (job, peer) (group by (job, peer, instance) (avg_over_time(quorate_consensus_peer_suspected{job=~"quorate-manager.*"}[10m]) > 0.5)) >= 2
         for: 5m
         labels:
           severity: warning
@@ -41,7 +47,7 @@ groups:
       - alert: QuorateNoQuorum
         expr: |
           (
-            count by (job) (group by (job, instance) (quorate_manager_ready == 1))
+            count by (job) (group by (job, instance) (quorate_manager_ready{job=~"quorate-manager.*"} == 1))
               or 0 * count by (job) (up{job=~"quorate-manager.*"})
           ) < 3
         for: 1m
@@ -52,7 +58,7 @@ groups:
           description: Commands and reads are refused. Running tasks keep running.
 
       - alert: QuorateManagerNotReady
-        expr: up{job=~"quorate-manager.*"} unless on (job, instance) quorate_manager_ready == 1
+        expr: up{job=~"quorate-manager.*"} unless on (job, instance) quorate_manager_ready{job=~"quorate-manager.*"} == 1
         for: 5m
         labels:
           severity: warning
@@ -62,7 +68,7 @@ groups:
 
       # Clock reports keep blocks coming in an idle cluster.
       - alert: QuorateCommitsStalled
-        expr: count by (job) (group by (job, instance) (changes(quorate_consensus_height[2m]) == 0)) >= 2
+        expr: count by (job) (group by (job, instance) (changes(quorate_consensus_height{job=~"quorate-manager.*"}[2m]) == 0)) >= 2
         for: 1m
         labels:
           severity: critical
@@ -82,7 +88,7 @@ groups:
   - name: quorate-fleet
     rules:
       - alert: QuorateWorkersDown
-        expr: count by (job) (group by (job, instance) (quorate_manager_down_workers > 0.05 * quorate_manager_workers)) >= 2
+        expr: count by (job) (group by (job, instance) (quorate_manager_down_workers{job=~"quorate-manager.*"} > 0.05 * quorate_manager_workers{job=~"quorate-manager.*"})) >= 2
         for: 5m
         labels:
           severity: warning
@@ -91,7 +97,7 @@ groups:
           description: Run `quorate node ls`.
 
       - alert: QuorateTasksPending
-        expr: count by (job) (group by (job, instance) (quorate_manager_pending_tasks > 0)) >= 2
+        expr: count by (job) (group by (job, instance) (quorate_manager_pending_tasks{job=~"quorate-manager.*"} > 0)) >= 2
         for: 15m
         labels:
           severity: warning
@@ -99,8 +105,36 @@ groups:
           summary: Replicas fit on no worker.
           description: Run `quorate service ps SERVICE` for the reason.
 
+      # The windows keep a task that runs briefly between crashes from resetting the alerts.
+      - alert: QuorateServicesDegraded
+        expr: count by (job) (group by (job, instance) (quantile_over_time(0.5, quorate_manager_degraded_services{job=~"quorate-manager.*"}[5m]) > 0)) >= 2
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Services have fewer running replicas than they should.
+          description: Run `quorate service ls` for the services and the reasons.
+
+      - alert: QuorateTasksCrashLooping
+        expr: count by (job) (group by (job, instance) (max_over_time(quorate_manager_restarting_tasks{job=~"quorate-manager.*"}[3m]) > 0)) >= 2
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Tasks keep exiting and restarting.
+          description: Run `quorate service ls` for the services, and `quorate service logs SERVICE` for the cause.
+
+      - alert: QuorateRolloutPaused
+        expr: count by (job) (group by (job, instance) (quorate_manager_paused_rollouts{job=~"quorate-manager.*"} > 0)) >= 2
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: An update or a rollback has failed, and left a service with two revisions.
+          description: Run `quorate service ls`, then deploy a fix or run `quorate service rollback SERVICE`.
+
       - alert: QuorateWorkerHasNoLease
-        expr: quorate_worker_ready == 0
+        expr: group by (job, instance) (quorate_worker_ready{job=~"quorate-worker.*"} == 0)
         for: 5m
         labels:
           severity: warning

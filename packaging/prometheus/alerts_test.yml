@@ -1,10 +1,11 @@
 # Run with: promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
 tests:
-  - name: new evidence fires for a day
+  - name: evidence fires until the replacement, through a failed scrape
     interval: 1m
     input_series:
-      - {series: 'quorate_consensus_evidence{job="quorate-manager", instance="a"}', values: 0x9 1x1500}
+      - {series: 'quorate_consensus_peer_proven_faulty{job="quorate-manager", instance="a", peer="3"}', values: 0x9 1x9 stale 1x1500 0x20}
+      - {series: 'quorate_consensus_peer_proven_faulty{job="quorate-manager", instance="b", peer="3"}', values: 0x9 1x9 stale 1x1500 0x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -14,25 +15,84 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateManagerIsLying"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 23h
+        eval_time: 20m
         exp_samples:
           - {labels: '{alertname="QuorateManagerIsLying"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="QuorateManagerIsLying"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1523m
         exp_samples: []
 
-  - name: a worker refuses an order
+  - name: one manager and foreign targets cannot accuse a manager
     interval: 1m
     input_series:
-      - {series: 'quorate_worker_invalid_orders_total{job="quorate-worker", instance="a", manager="2"}', values: 0x9 1x30}
+      - {series: 'quorate_consensus_peer_proven_faulty{job="quorate-manager", instance="a", peer="3"}', values: 1x30}
+      - {series: 'quorate_consensus_peer_proven_faulty{job="quorate-manager", instance="a", peer="3", copy="2"}', values: 1x30}
+      - {series: 'quorate_consensus_peer_proven_faulty{job="quorate-worker", instance="c", peer="3"}', values: 1x30}
+      - {series: 'quorate_consensus_peer_proven_faulty{job="quorate-worker", instance="d", peer="3"}', values: 1x30}
+      - {series: 'quorate_worker_invalid_orders_total{job="quorate-manager", instance="a", manager="2"}', values: 0+1x30}
+      - {series: 'quorate_worker_invalid_orders_total{job="quorate-manager", instance="b", manager="2"}', values: 0+1x30}
+      - {series: 'quorate_worker_invalid_orders_total{job="other", instance="a", manager="2"}', values: 0+1x30}
+      - {series: 'quorate_worker_invalid_orders_total{job="other", instance="b", manager="2"}', values: 0+1x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 5m
+        eval_time: 20m
         exp_samples: []
+
+  - name: it takes two workers to accuse a manager
+    interval: 1m
+    input_series:
+      - {series: 'quorate_worker_invalid_orders_total{job="quorate-worker", instance="a", manager="2"}', values: 0x4 1x30}
+      - {series: 'quorate_worker_invalid_orders_total{job="quorate-worker", instance="a", manager="2", copy="2"}', values: 0x4 1x30}
+      - {series: 'quorate_worker_invalid_orders_total{job="quorate-worker", instance="b", manager="2"}', values: 0x9 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="QuorateWorkerReportsInvalidOrders"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 11m
         exp_samples:
+          - {labels: '{alertname="QuorateWorkerReportsInvalidOrders"}', value: 2}
           - {labels: '{alertname="QuorateManagerIsForgingOrders"}', value: 1}
+
+  - name: a crash loop fires although its tasks run at times
+    interval: 1m
+    input_series:
+      - {series: 'quorate_manager_degraded_services{job="quorate-manager", instance="a"}', values: 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0}
+      - {series: 'quorate_manager_degraded_services{job="quorate-manager", instance="b"}', values: 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0}
+      - {series: 'quorate_manager_restarting_tasks{job="quorate-manager", instance="a"}', values: 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0}
+      - {series: 'quorate_manager_restarting_tasks{job="quorate-manager", instance="b"}', values: 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0}
+      - {series: 'quorate_manager_paused_rollouts{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_paused_rollouts{job="quorate-manager", instance="b"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="QuorateServicesDegraded"}', value: 1}
+          - {labels: '{alertname="QuorateTasksCrashLooping"}', value: 1}
+          - {labels: '{alertname="QuorateRolloutPaused"}', value: 1}
+
+  - name: one restart does not
+    interval: 1m
+    input_series:
+      - {series: 'quorate_manager_degraded_services{job="quorate-manager", instance="a"}', values: 0 1 0x30}
+      - {series: 'quorate_manager_degraded_services{job="quorate-manager", instance="b"}', values: 0 1 0x30}
+      - {series: 'quorate_manager_restarting_tasks{job="quorate-manager", instance="a"}', values: 0 1 0x30}
+      - {series: 'quorate_manager_restarting_tasks{job="quorate-manager", instance="b"}', values: 0 1 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
 
   - name: one manager cannot raise an alert about others
     interval: 1m
