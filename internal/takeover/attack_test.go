@@ -63,10 +63,10 @@ func (s *scenario) proposeCommands(expectedReason string, commands ...*api.Signe
 	s.forgedPayload.Store(&api.Payload{Commands: commands})
 	defer s.forgedPayload.Store(nil)
 	s.WaitUntil(func(context.Context) error {
-		var suspectingManagers []int
+		var restartedManagers []int
 		for index, member := range s.Managers {
 			for _, peer := range member.GetStatus().Peers {
-				if peer.Index != stolenIndex || peer.Suspicion == "" {
+				if peer.Index != stolenIndex || peer.Suspicion == "" && peer.LeadershipNote == "" {
 					continue
 				}
 				isExpected := strings.Contains(peer.Suspicion, expectedReason)
@@ -75,11 +75,14 @@ func (s *scenario) proposeCommands(expectedReason string, commands ...*api.Signe
 						return nil
 					}
 				}
-				suspectingManagers = append(suspectingManagers, index)
+				restartedManagers = append(restartedManagers, index)
 			}
 		}
-		// The views of a suspect are skipped. A restart clears the suspicion, and gives the attacker another turn.
-		for _, index := range suspectingManagers {
+		if leader := certificate.GetLeader(s.Managers[0].GetStatus().View); leader != stolenIndex && len(restartedManagers) == 0 {
+			restartedManagers = []int{leader}
+		}
+		// The views of a suspect are skipped. Restarts clear the suspicions and end the honest leaders' terms.
+		for _, index := range restartedManagers {
 			s.Managers[index].Start()
 			s.Managers[index].WaitUntilReady()
 		}

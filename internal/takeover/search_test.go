@@ -146,7 +146,9 @@ func TestStolenManagerHoldsNoCredentialButItsOwn(t *testing.T) {
 	searched.requireFound(t, "decrypted traffic", ownShare, environmentValue)
 	searched.scanFiles(t, stolen.DataDirectory)
 	searched.requireFound(t, "data directory", environmentValue)
+	// The signing journal in the key directory may still hold blocks.
+	searched.scanFiles(t, stolen.DataDirectory)
 	searched.scanFiles(t, stolen.KeyDirectory)
-	searched.requireFound(t, "key directory", ownSigningKey)
+	searched.requireFound(t, "disk", ownSigningKey, environmentValue)
 	t.Logf("searched %d MiB of memory for %d values", byteCount>>20, len(values))
 }

@@ -69,7 +69,7 @@ func newGenerateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	workload := addWorkloadFlags(command.Flags())
-	command.Flags().StringArrayVar(&workload.overrides.Faults, "fault", nil, "add a `fault`: ACTION:TARGET[:BEHAVIOR[:DELAY_OR_VICTIM]][@START[+DURATION]]")
+	command.Flags().StringArrayVar(&workload.overrides.Faults, "fault", nil, "add a `fault`: ACTION:TARGET[:BEHAVIOR[:DELAY|VICTIM|FILE]][@START[+DURATION]]")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options, err := workload.buildOptions()
 		if err != nil {

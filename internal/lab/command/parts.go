@@ -70,7 +70,7 @@ func newManagerCommand() *cobra.Command {
 	flags.StringVar(&options.ListenAddress, "listen", "", "`host:port` to listen on (default: the manager's address)")
 	flags.StringVar(&options.Directory, "data-directory", "", "`directory` for the manager's keys/ and data/, which a restart reuses")
 	flags.BoolVar(&options.IsDigestOnly, "digest-only", false, "record only a digest of each block; another manager must record its content")
-	flags.StringArrayVar(&options.Faults, "fault", nil, "a `lie`: byzantine:manager:INDEX:BEHAVIOR[:DELAY_OR_VICTIM][@START[+DURATION]]")
+	flags.StringArrayVar(&options.Faults, "fault", nil, "a `lie`: byzantine:manager:INDEX:BEHAVIOR[:DELAY|VICTIM|FILE][@START[+DURATION]]")
 	return markRequired(command, "number", "data-directory")
 }
 

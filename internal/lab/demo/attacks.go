@@ -41,7 +41,7 @@ var attacks = []attack{
 	{liar.StaleRead, liar.StaleReads, "show the operator an old state"},
 	{liar.ForgeReceipts, liar.ForgedReceipts, "tell the operator that each command was rejected"},
 	{liar.SkewClock, liar.SkewedClockReadings, "move cluster time by a year, to expire every session and token"},
-	{liar.ViewChangeFlood, liar.UnjustifiedSkipVotes, "depose every honest leader"},
+	{liar.ViewChangeFlood, liar.UnjustifiedComplaints, "depose every honest leader"},
 	{liar.DropStatus, liar.DroppedStatuses, "hide what the workers report"},
 	{liar.ForgeCommands, liar.ForgedCommands, "deploy a service in the administrator's name"},
 	{liar.Censor, liar.CensoredCommands, "leave the operator's commands out of its blocks"},
@@ -51,15 +51,33 @@ var attacks = []attack{
 	{liar.Silent, liar.SuppressedMessages, "stop the cluster by saying nothing"},
 }
 
-// runAttack runs one attack for the configured duration, and longer if the liar has not had its turn by then.
-func (d *demonstration) runAttack(ctx context.Context, current attack) error {
-	if len(d.collectAccusations().suspectingManagers) > 0 {
-		d.printField("reset", "restarted the managers, so that nobody suspects %s yet", liarName)
+// prepareAttack restarts the managers until the liar is unsuspected, and leads if current needs that. Each restart ends
+// the current view.
+func (d *demonstration) prepareAttack(ctx context.Context, current attack) error {
+	for restartCount := 0; ; restartCount++ {
+		if err := d.waitUntilConnected(ctx); err != nil {
+			return err
+		}
+		// The view after a restart is known once a command has committed.
+		if err := d.client.ScaleService(ctx, scaledService, d.replicas).Err; err != nil {
+			return err
+		}
+		isLeader := certificate.GetLeader(d.managers[liarIndex].GetStatus().View) == liarIndex
+		if len(d.collectAccusations().suspectingManagers) == 0 && (isLeader || !liar.NeedsLeadership(current.behavior)) {
+			return nil
+		}
+		if restartCount == 0 {
+			d.printField("reset", "restarted the managers, so that %s is trusted and can lead again", liarName)
+		}
 		if err := d.restartManagers(); err != nil {
 			return err
 		}
 	}
-	if err := d.waitUntilConnected(ctx); err != nil {
+}
+
+// runAttack runs one attack for the configured duration, and longer if the liar has not had its turn by then.
+func (d *demonstration) runAttack(ctx context.Context, current attack) error {
+	if err := d.prepareAttack(ctx, current); err != nil {
 		return err
 	}
 	const invalidOrders = "quorate_worker_invalid_orders_total"

@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -22,17 +21,13 @@ type epoch struct {
 	view  uint64
 	// commit is the newest certificate that the manager has sent in a ping.
 	commit *api.CommitCertificate
-	// clockOrigin is the zero of api.Ping.SentAtUs.
-	clockOrigin time.Time
-	peers       [certificate.ManagerCount]peer
+	peers  [certificate.ManagerCount]peer
 }
 
 type peer struct {
 	// stream is the one on which the manager last sent to the peer.
 	stream   *stream
 	votingAt time.Time
-	// minRoundTrip is 0 until it is measured.
-	minRoundTrip time.Duration
 }
 
 func loadEpoch(keyDirectory string, previous *epoch) (*epoch, error) {
@@ -70,11 +65,8 @@ func (e *epoch) recordSent(s *stream, to int, message *api.PeerMessage) {
 	if len(message.Vote.GetCheckpoint()) > 0 {
 		e.view = max(e.view, message.Vote.View)
 	}
-	if ping := message.Ping; ping != nil {
-		e.clockOrigin = time.Now().Add(-time.Duration(ping.SentAtUs) * time.Microsecond)
-		if ping.Commit != nil {
-			e.commit = ping.Commit
-		}
+	if commit := message.Ping.GetCommit(); commit != nil {
+		e.commit = commit
 	}
 }
 
@@ -84,13 +76,6 @@ func (e *epoch) recordPing(from int, ping *api.Ping) {
 	sender := &e.peers[from]
 	if sender.votingAt = (time.Time{}); ping.Voting {
 		sender.votingAt = time.Now()
-	}
-	if ping.EchoUs == 0 || e.clockOrigin.IsZero() {
-		return
-	}
-	roundTrip := time.Since(e.clockOrigin) - time.Duration(ping.EchoUs)*time.Microsecond
-	if roundTrip > 0 && (sender.minRoundTrip == 0 || roundTrip < sender.minRoundTrip) {
-		sender.minRoundTrip = roundTrip
 	}
 }
 
@@ -135,15 +120,6 @@ func (e *epoch) areAllPeersVoting() bool {
 		}
 	}
 	return true
-}
-
-func (e *epoch) getMedianRoundTrip() time.Duration {
-	var roundTrips []time.Duration
-	for _, index := range e.listPeers() {
-		roundTrips = append(roundTrips, e.getPeer(index).minRoundTrip)
-	}
-	slices.Sort(roundTrips)
-	return roundTrips[1]
 }
 
 // sendToPeer sends message on the real stream to manager index, and returns the number of messages sent.

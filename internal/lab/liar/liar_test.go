@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/lab/adversary"
 	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/testcluster"
@@ -20,7 +21,7 @@ import (
 
 const (
 	stableReplicas = 6
-	// minRoundCount is the least number of commands under a lie: several rotations of the leader.
+	// minRoundCount is the least number of commands under a lie.
 	minRoundCount = 20
 )
 
@@ -35,24 +36,30 @@ type fixture struct {
 	stableTasks []string
 }
 
-func startFixture(t *testing.T, liarIndex int) *fixture {
-	f := &fixture{t: t, liarIndex: liarIndex}
+// startFixture makes the manager that leads leaderOffset views after the current one the liar.
+func startFixture(t *testing.T, leaderOffset uint64) *fixture {
+	f := &fixture{t: t}
+	var liars [certificate.ManagerCount]*liar.Liar
+	operators := make([]liar.Operator, 1)
 	f.Cluster = testcluster.Start(t, testcluster.Options{Workers: 3, ConfigureManager: func(index int, config *manager.Config) {
-		if index != liarIndex {
+		if index >= len(liars) {
 			return
 		}
 		var err error
-		if f.liar, err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory}); err != nil {
+		if liars[index], err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory, Operators: operators}); err != nil {
 			t.Fatal(err)
 		}
-		config.Network, config.Now = f.liar.Network(), f.liar.Now
+		config.Network, config.Now = liars[index].Network(), liars[index].Now
 	}})
+	operators[0].Key = f.AdminConfig.Key
 	for name, replicas := range map[string]uint32{"stable": stableReplicas, "web": 3} {
 		spec := &api.ServiceSpec{Name: name, Replicas: &replicas, Task: &api.TaskSpec{Image: name}}
 		f.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
 		f.WaitForService(name, replicas)
 	}
 	f.stableTasks, _ = f.listTasks("stable")
+	f.liarIndex = certificate.GetLeader(f.Managers[0].GetStatus().View + leaderOffset)
+	f.liar = liars[f.liarIndex]
 	return f
 }
 
@@ -182,12 +189,12 @@ func (f *fixture) checkFalseEvidence() {
 func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 	t.Parallel()
 	expectedActions := map[string][]liar.Action{
-		liar.Slow:            {liar.DelayedProposals, liar.WithheldVotes, liar.WithheldReplies},
-		liar.SlowUnsuspected: {liar.DelayedProposals, liar.InflatedRoundTrips},
+		liar.Slow:            {liar.DelayedProposals, liar.FalseRoundTrips, liar.WithheldVotes, liar.WithheldReplies},
+		liar.SlowUnsuspected: {liar.DelayedProposals},
 		liar.Censor:          {liar.CensoredCommands},
-		liar.Equivocate:      {liar.ConflictingVotes},
-		liar.ViewChangeFlood: {liar.UnjustifiedSkipVotes},
-		liar.FramePeers:      {liar.UnjustifiedSkipVotes, liar.WithheldBlocks},
+		liar.Equivocate:      {liar.ConflictingProposals, liar.ConflictingVotes},
+		liar.ViewChangeFlood: {liar.UnjustifiedComplaints},
+		liar.FramePeers:      {liar.UnjustifiedComplaints, liar.WithheldBlocks},
 		liar.WithholdBlock:   {liar.WithheldBlocks},
 		liar.ForgeCommands:   {liar.ForgedCommands},
 		liar.ForgeOrders:     {liar.ForgedOrders},
@@ -205,7 +212,11 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 			if len(expectedActions[name]) == 0 {
 				t.Fatalf("behavior %s has no expected actions", name)
 			}
-			f := startFixture(t, position%certificate.ManagerCount)
+			leaderOffset := uint64(position)
+			if liar.NeedsLeadership(name) {
+				leaderOffset = 0
+			}
+			f := startFixture(t, leaderOffset)
 			if counts := f.liar.GetCounts(); len(counts) != 0 {
 				t.Fatalf("the honest manager has counts %v, expected none", counts)
 			}
@@ -229,6 +240,19 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 	}
 }
 
+func TestCustomStrategyDelaysCommandsAndRunsAColludingClient(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 0)
+	custom := adversary.NewWithholdingStrategy()
+	custom.Commands.Delays[0], custom.Peers[(f.liarIndex+1)%certificate.ManagerCount].Delays.Block = 1, 1
+	custom.Client = adversary.Client{CommandsPerSecond: 20, CommandBytes: 100_000}
+	custom.Client.Recipients[f.liarIndex] = true
+	f.setBehavior(liar.Behavior{Name: liar.CustomStrategy, Strategy: custom})
+	f.runUntil(func() error {
+		return f.checkActions(nil, liar.DelayedCommands, liar.DelayedProposals, liar.ColludingCommands)
+	})
+}
+
 func TestLieContinuesWithTheKeysOfTheNextEpoch(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
@@ -236,7 +260,7 @@ func TestLieContinuesWithTheKeysOfTheNextEpoch(t *testing.T) {
 	newcomer := f.AddNewcomer()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	if err := f.Client.ReplaceManager(ctx, client.ReplaceOptions{OldName: f.Managers[3].Identity.Name, Newcomer: newcomer.Identity}); err != nil {
+	if err := f.Client.ReplaceManager(ctx, client.ReplaceOptions{OldName: f.Managers[(f.liarIndex+2)%certificate.ManagerCount].Identity.Name, Newcomer: newcomer.Identity}); err != nil {
 		t.Fatal(err)
 	}
 	before := f.liar.GetCounts()

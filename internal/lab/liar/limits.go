@@ -2,30 +2,23 @@ package liar
 
 import "time"
 
-// What the liar knows of the leader policy in internal/consensus/limits.go.
+// What the liar knows of internal/consensus and its leader policy.
 const (
-	minViewTimeout     = 100 * time.Millisecond
-	viewTimeoutMargin  = 60 * time.Millisecond
-	baseSlack          = 5 * time.Millisecond
-	suspicionThreshold = 30 * time.Millisecond
-	scoreDecay         = 2 * time.Millisecond
-	// roundTripMemory is how long a peer remembers its lowest round trip to the liar.
-	roundTripMemory = 4 * time.Minute
-	maxViewsAhead   = 16
+	// slowDelay is just under the margin of the timeout, and unsuspectedDelay just under the delay that counts as late.
+	slowDelay        = 25 * time.Millisecond
+	unsuspectedDelay = 2 * time.Millisecond
+	maxViewsAhead    = 16
 )
 
 const (
-	// timeoutSafetyMargin is how far Slow stays under the timeout.
-	timeoutSafetyMargin = 10 * time.Millisecond
-	// slackSafetyMargin and thresholdSafetyMargin are how far SlowUnsuspected stays under the two limits.
-	slackSafetyMargin     = 2 * time.Millisecond
-	thresholdSafetyMargin = 8 * time.Millisecond
+	// roundTripDeflationMs exceeds any real round trip.
+	roundTripDeflationMs = 10_000
 	// peerAbsenceTimeout is the time without a ping from a voting peer after which the cluster needs the liar.
 	peerAbsenceTimeout = time.Second
 
 	tickInterval = 10 * time.Millisecond
-	// skipVotesPerTick gives 1,000 skip votes a second to each of the three peers.
-	skipVotesPerTick = 10
+	// complaintsPerTick gives 1,000 complaints a second to each of the three peers.
+	complaintsPerTick = 10
 	// ordersPerTick gives at most 2,000 unsolicited orders a second.
 	ordersPerTick = 20
 	// forgedOrderInterval is the time for which a worker stops reading a stream after an invalid order.

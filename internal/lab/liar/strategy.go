@@ -13,17 +13,18 @@ import (
 // or a response, which the manager shares between streams. An edit method may change an arriving message before the
 // manager sees it, and reports whether it did.
 type strategy interface {
-	// sendProposal handles a block of the liar's own view.
-	sendProposal(to int, block *api.Block, header certificate.Header)
-	sendVote(to int, vote *api.Vote)
-	sendPing(to int, ping *api.Ping)
+	// sendConsensus handles the blocks, votes, certificates and ping of message.
+	sendConsensus(to int, message *api.PeerMessage)
 	sendGossip(to int, gossip *api.Gossip)
 	sendWorkerResponse(s *stream, response *api.WorkerResponse)
 	sendClientResponse(s *stream, response *api.ClientResponse)
 
+	editPing(from int, ping *api.Ping)
 	editPeerMessage(message *api.PeerMessage) bool
 	editWorkerRequest(s *stream, request *api.WorkerRequest) bool
 	editClientRequest(s *stream, request *api.ClientRequest) bool
+	// getCommandDelay returns how long to keep an arriving command from the manager. A negative delay drops it.
+	getCommandDelay(signed *api.SignedCommand) time.Duration
 
 	handleTick(now time.Time)
 }
@@ -34,26 +35,10 @@ type strategy interface {
 //
 // While a peer is absent the cluster would stop without this help, which would expose the liar, so it gives it.
 type obstructor struct {
-	liar  *Liar
-	mode  *mode
-	epoch *epoch
-}
-
-func (o obstructor) sendProposal(to int, block *api.Block, _ certificate.Header) {
-	o.epoch.sendToPeer(to, &api.PeerMessage{Block: block})
-}
-
-// sendVote passes the votes that serve the liar: for its own blocks, and to skip the views of others.
-func (o obstructor) sendVote(to int, vote *api.Vote) {
-	if isBlockVote := len(vote.Checkpoint) > 0; isBlockVote != o.epoch.isOwnView(vote.View) && o.epoch.areAllPeersVoting() {
-		o.liar.countAction(WithheldVotes, 1)
-		return
-	}
-	o.epoch.sendToPeer(to, &api.PeerMessage{Vote: vote})
-}
-
-func (o obstructor) sendPing(to int, ping *api.Ping) {
-	o.epoch.sendToPeer(to, &api.PeerMessage{Ping: ping})
+	liar   *Liar
+	mode   *mode
+	epoch  *epoch
+	filter *lockedFilter
 }
 
 func (o obstructor) sendGossip(to int, gossip *api.Gossip) {
@@ -102,6 +87,7 @@ func (o obstructor) sendClientResponse(s *stream, response *api.ClientResponse) 
 func (obstructor) editPeerMessage(*api.PeerMessage) bool              { return false }
 func (obstructor) editWorkerRequest(*stream, *api.WorkerRequest) bool { return false }
 func (obstructor) editClientRequest(*stream, *api.ClientRequest) bool { return false }
+func (obstructor) getCommandDelay(*api.SignedCommand) time.Duration   { return 0 }
 func (obstructor) handleTick(time.Time)                               {}
 
 // editGossip applies edit to the gossip in message, if there is any, and reports whether that changed it.

@@ -13,7 +13,11 @@ func (m *managerPart) attachLiar(config *manager.Config) (err error) {
 	if !m.Plan.MayLie[m.options.Index] && len(m.Faults) == 0 {
 		return nil
 	}
-	if m.liar, err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory}); err != nil {
+	operators := make([]liar.Operator, len(m.Plan.Operators))
+	for index, name := range m.Plan.Operators {
+		operators[index] = liar.Operator{Key: m.Plan.DeriveOperatorKey(name), Region: m.Plan.OperatorRegions[name]}
+	}
+	if m.liar, err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory, Operators: operators}); err != nil {
 		return err
 	}
 	config.Network, config.Now = m.liar.Network(), m.liar.Now
@@ -23,6 +27,9 @@ func (m *managerPart) attachLiar(config *manager.Config) (err error) {
 		for _, fault := range c.Faults {
 			if isMember && fault.Action == trace.ActionByzantine && fault.Target == trace.NewManagerTarget(m.options.Index) {
 				behavior = liar.Behavior{Name: fault.Behavior, Delay: fault.Delay()}
+				if fault.Strategy != nil {
+					behavior.Strategy = *fault.Strategy
+				}
 				if fault.Victim != "" {
 					behavior.Victim, _ = m.Plan.ResolveVictim(fault.Victim)
 				}

@@ -49,6 +49,8 @@ type Plan struct {
 	Trust *certificate.Trust `json:"trust"`
 	// Operators lists those that send commands, the busiest first.
 	Operators []string `json:"operators"`
+	// OperatorRegions holds the index in Fleet.Regions from which each operator sends its last command.
+	OperatorRegions map[string]int `json:"operator_regions,omitempty"`
 	// BlocksLinks is set if a fault of the trace needs connections that can be blocked.
 	BlocksLinks bool `json:"blocks_links"`
 	// MayLie is set for each manager index that a byzantine fault of the trace can hit.
@@ -64,6 +66,21 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 	}
 	p := &Plan{Version: formatVersion, Fleet: workload.Fleet, Operators: workload.ListOperators(), Directory: directory}
 	rand.Read(p.Seed[:])
+	p.OperatorRegions = map[string]int{}
+	for _, event := range workload.Events {
+		if event.IsCommand() {
+			p.OperatorRegions[event.Operator] = slices.Index(p.Fleet.Regions, event.Region)
+		}
+	}
+	faults := workload.ListFaults()
+	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
+		return event.Action == trace.ActionPartition || event.Action == trace.ActionPause && !event.Target.ResolveView(0).IsSingleManager()
+	})
+	for index := range p.MayLie {
+		p.MayLie[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
+			return event.Action == trace.ActionByzantine && event.Target.MaySelectManager(index)
+		})
+	}
 	cluster, err := bootstrap.CreateLocalCluster(filepath.Join(directory, clusterDirectory), [certificate.ManagerCount]string(options.ManagerAddresses))
 	if err != nil {
 		return nil, err

@@ -1,0 +1,87 @@
+package adversary
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+func (f *Filter) filterBlock(message *api.PeerMessage, header certificate.Header) {
+	if !f.isOwnView(header.View) {
+		f.addTransmission(KindFetchedBlock, message)
+		return
+	}
+	leader, peer := &f.strategy.Leader, &f.links[f.to]
+	if header.View > f.ledView {
+		f.ledView, f.ledSince, f.failureHeight = header.View, f.now, 0
+	}
+	if f.isHonest(f.now) {
+		f.addTransmission(KindBlock, message)
+		return
+	}
+	if f.failureHeight == 0 && f.now.Sub(f.ledSince) >= leader.FailureAfter.Duration() {
+		f.failureHeight = header.Height
+	}
+	if peer.successorView < header.View {
+		peer.successorView = header.View
+		for offset := 1; offset < leader.SuccessorOffset; offset++ {
+			f.addComplaint(header.View + uint64(offset))
+		}
+	}
+	genuine := message.Block
+	switch failure := f.getFailure(&header); {
+	case failure == Resign && peer.resignedView < header.View:
+		peer.resignedView = header.View
+		f.addComplaint(header.View)
+	case failure == Fork:
+		message.Block = f.forkBlock(genuine, header)
+	case failure == InvalidBlock:
+		message.Block, message.OmittedCommands = f.signer.SignProposal(header, f.BuildInvalidPayload(header.View), genuine.Justification), nil
+	}
+	f.addLeaderTransmission(KindBlock, message, &header).IsForged = message.Block != genuine
+}
+
+func (f *Filter) getFailure(header *certificate.Header) Failure {
+	if header.View != f.ledView || f.failureHeight == 0 || header.Height < f.failureHeight {
+		return ""
+	}
+	return f.strategy.Leader.Failure
+}
+
+// forkBlock gives the peers three different blocks in one of the manager's views, and two in the next.
+func (f *Filter) forkBlock(genuine *api.Block, header certificate.Header) *api.Block {
+	rotation := header.View / certificate.ManagerCount
+	peerOffset := uint64(f.to-f.signer.Index+certificate.ManagerCount) % certificate.ManagerCount
+	branch := (peerOffset + rotation/2) % 3 % (3 - rotation%2)
+	if branch == 0 {
+		return genuine
+	}
+	header.RejoinNonce[0] ^= byte(branch)
+	// The payload may lack commands that the peer holds, so its hash cannot be computed again.
+	encoded, signer := header.Encode(), f.signer
+	signature := signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded)
+	return &api.Block{Header: &api.SignedHeader{Header: encoded, Signature: signature}, Payload: genuine.Payload, Justification: genuine.Justification}
+}
+
+// addLeaderTransmission adds the own block with header, or the own vote for it.
+func (f *Filter) addLeaderTransmission(kind Kind, message *api.PeerMessage, header *certificate.Header) *Transmission {
+	added, leader := f.addTransmission(kind, message), &f.strategy.Leader
+	// After an invalid block, the vote would show the valid header, and so be evidence of two proposals.
+	if failure := f.getFailure(header); failure == Stall || failure == Resign || failure == InvalidBlock && kind == KindLeaderVote {
+		added.Delay = Never
+	}
+	if added.Delay < 0 || f.isHonest(f.now) {
+		return added
+	}
+	if header.IsFirst() {
+		added.Delay += leader.FirstBlockDelay.Duration()
+	}
+	if !header.IsOpen {
+		added.Delay += leader.LastBlockDelay.Duration()
+	}
+	if period := leader.BurstPeriod.Duration(); period > 0 && !f.strategy.Peers[f.to].IsExemptFromBursts {
+		if remaining := period - f.now.Sub(f.ledSince)%period; remaining <= leader.BurstLength.Duration() {
+			added.Delay += remaining
+		}
+	}
+	return added
+}

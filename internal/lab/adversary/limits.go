@@ -1,0 +1,15 @@
+package adversary
+
+import "github.com/quorate/quorate/api"
+
+// The ranges of a Strategy's fields.
+const (
+	maxMilliseconds            = 3_600_000
+	maxOperatorRank            = 1_000_000
+	maxClientCommandsPerSecond = 10_000
+	// MaxClientCommandBytes leaves space for the other fields of a command.
+	MaxClientCommandBytes = api.MaxCommandBytes - 1024
+)
+
+// maxDeflationPercent is how much of a true round trip a false echo removes at most. A peer ignores an echo from the future.
+const maxDeflationPercent = 95

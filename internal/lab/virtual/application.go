@@ -1,0 +1,134 @@
+package virtual
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/manager/pool"
+)
+
+// commandCounts holds a number of commands for each session. As a consensus.State, it counts the executed ones.
+type commandCounts [operatorCount + 1]int32
+
+// application is a manager's pool and state machine. In a payload, a command is its operator's index followed by its
+// padding. In gossip, it is that index and its sequence number.
+type application struct {
+	// The Core does not call the methods for snapshots and epochs.
+	consensus.Application
+	*cluster
+	index int
+	// received counts the commands that have arrived without a gap, and forwarded those sent to the leader of forwardedView.
+	received, forwarded, committed commandCounts
+	forwardedView                  uint64
+	// pendingSessions has a bit for each session with received commands that are not committed.
+	pendingSessions uint64
+	// executionTime is the cost of the executions that the manager has not yet waited for.
+	executionTime time.Duration
+}
+
+const forwardedCommandBytes = 5
+
+func (a *application) addCommand(operator int, added *command) {
+	added.holders |= consensus.SelectPeer(a.index)
+	for count := &a.received[operator]; int(*count) < len(a.sessions[operator]) && a.sessions[operator][*count].holders.Contains(a.index); {
+		*count++
+		a.pendingSessions |= 1 << operator
+	}
+}
+
+func (a *application) iteratePendingSessions(yield func(operator int) bool) {
+	for remaining := a.pendingSessions; remaining != 0 && yield(bits.TrailingZeros64(remaining)); {
+		remaining &= remaining - 1
+	}
+}
+
+func (a *application) AllowsPipelining(consensus.State) bool { return true }
+
+func (a *application) HasWork(parent consensus.State) bool {
+	for operator := range a.iteratePendingSessions {
+		if a.received[operator] > parent.(*commandCounts)[operator] {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
+	for operator := range a.iteratePendingSessions {
+		for sequence := parent.(*commandCounts)[operator]; sequence < a.received[operator]; sequence++ {
+			size := a.sessions[operator][sequence].size
+			if len(payload)+1+size > api.MaxPayloadBytes {
+				break
+			}
+			payload = append(append(payload, byte(operator)), make([]byte, size)...)
+		}
+	}
+	return payload
+}
+
+var errInvalidPayload = errors.New("the payload has a command that no operator has sent")
+
+func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _ uint64, payload []byte) (consensus.Execution, error) {
+	executed := *parent.(*commandCounts)
+	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
+	for len(payload) > 0 {
+		operator := int(payload[0])
+		if operator >= len(executed) || int(executed[operator]) == len(a.sessions[operator]) {
+			return consensus.Execution{}, errInvalidPayload
+		}
+		payload = payload[1+a.sessions[operator][executed[operator]].size:]
+		executed[operator]++
+		a.executionTime += a.Noise.CommandCost
+	}
+	return consensus.Execution{State: &executed}, nil
+}
+
+// ForwardWork forwards one command of each session, and no large one, as the real pool does.
+func (a *application) ForwardWork(parent consensus.State, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
+	if view != a.forwardedView {
+		a.forwarded, a.forwardedView = commandCounts{}, view
+	}
+	for operator := range a.iteratePendingSessions {
+		session, next := a.sessions[operator], parent.(*commandCounts)[operator]
+		if unsent := max(next, a.forwarded[operator]); unsent < a.received[operator] && session[unsent].size < pool.MinLargeCommandBytes {
+			session[unsent].forwardedAt[a.index], a.forwarded[operator] = a.now, unsent+1
+			gossip = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent))
+		}
+		if next < a.forwarded[operator] {
+			if sentAt := startTime.Add(session[next].forwardedAt[a.index]); !found || sentAt.Before(oldest) {
+				oldest, found = sentAt, true
+			}
+		}
+	}
+	return gossip, oldest, found
+}
+
+func (a *application) visitForwardedCommands(gossip []byte, visit func(operator int, forwarded *command)) {
+	for ; len(gossip) > 0; gossip = gossip[forwardedCommandBytes:] {
+		visit(int(gossip[0]), a.sessions[gossip[0]][binary.BigEndian.Uint32(gossip[1:])])
+	}
+}
+
+// commitState removes the commands of executed from the pool. If sendsCertificates, they take effect.
+func (a *application) commitState(executed *commandCounts, sendsCertificates bool) {
+	for operator := range a.iteratePendingSessions {
+		if executed[operator] >= a.received[operator] {
+			a.pendingSessions &^= 1 << operator
+		}
+	}
+	for operator, session := range a.sessions {
+		for _, final := range session[a.committed[operator]:executed[operator]] {
+			for region, earliest := range final.deliveredAt {
+				if at := a.now + a.drawHopDelay(a.index, region) + deliveryCost; sendsCertificates && (earliest == 0 || at < earliest) {
+					final.deliveredAt[region] = at
+				}
+			}
+		}
+	}
+	a.committed = *executed
+}

@@ -1,0 +1,143 @@
+package virtual
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// checksumScheme is sound because an adversary.Filter signs only as its own manager.
+type checksumScheme struct{}
+
+func (checksumScheme) Sign(_ *certificate.Managers, signer uint32, _ *certificate.PrivateKey, domain certificate.Domain, message []byte) []byte {
+	signature := append(make([]byte, 0, 32), domain...)
+	return binary.BigEndian.AppendUint32(append(signature, byte(signer)), crc32.ChecksumIEEE(message))
+}
+
+func (s checksumScheme) Verify(_ *certificate.Managers, signer uint32, domain certificate.Domain, message, signature []byte) bool {
+	return signer < certificate.ManagerCount && bytes.Equal(s.Sign(nil, signer, nil, domain, message), signature)
+}
+
+var getManagers = sync.OnceValues(func() (*certificate.Managers, error) {
+	set := &api.ManagerSet{Epoch: 1}
+	for index := range byte(certificate.ManagerCount) {
+		key := certificate.NewKeyFromSeed([certificate.SeedSize]byte{index}).Public()
+		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
+	}
+	return certificate.NewManagers(certificate.Hash{1}, set)
+})
+
+// command is one command of an operator's only session.
+type command struct {
+	sentAt time.Duration
+	size   int
+	digest uint32
+	// destinations holds the regions of the client and of the affected workers.
+	destinations consensus.PeerSet
+	// deliveredAt is when a certificate first reaches each region, or 0.
+	deliveredAt [certificate.ManagerCount]time.Duration
+	holders     consensus.PeerSet
+	// forwardedAt is when each manager sent the command to the leader of its current view.
+	forwardedAt [certificate.ManagerCount]time.Duration
+}
+
+type cluster struct {
+	scheduler
+	Scenario
+	// workloadRandom is separate, so that all strategies meet the same commands.
+	workloadRandom, noiseRandom *rand.Rand
+	operatorDistribution        *rand.Zipf
+	managers                    [certificate.ManagerCount]*manager
+	sessions                    [operatorCount + 1][]*command
+	result                      Result
+	// committedHeight is the highest height at an honest manager, which it reached at committedAt.
+	committedHeight uint64
+	committedAt     time.Duration
+	failure         error
+}
+
+// Run runs scenario. It fails if a consensus core does.
+func Run(scenario Scenario) (*Result, error) {
+	if err := scenario.validate(); err != nil {
+		return nil, err
+	}
+	managers, err := getManagers()
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{Scenario: scenario, workloadRandom: rand.New(rand.NewPCG(scenario.Seed, 0)), noiseRandom: rand.New(rand.NewPCG(scenario.Seed, 1))}
+	c.operatorDistribution = rand.NewZipf(c.workloadRandom, 1.05, 1, operatorCount-1)
+	for index := range c.managers {
+		c.managers[index] = newManager(c, &consensus.Signer{Scheme: checksumScheme{}, Managers: managers, Index: index})
+	}
+	c.scheduleEvent(time.Second, c.sendOperatorCommand)
+	if c.Strategy != nil && c.Strategy.Client.CommandsPerSecond > 0 {
+		c.scheduleEvent(max(time.Second, c.Strategy.HonestFor.Duration()), c.sendColludingCommand)
+	}
+	if c.LeaderStopsAt != 0 {
+		c.scheduleEvent(WarmUp+c.LeaderStopsAt, func() { c.managers[certificate.GetLeader(c.managers[0].core.View())].isStopped = true })
+	}
+	for c.now < c.getEndTime()+drainTimeout && c.failure == nil {
+		c.runNextEvent()
+	}
+	c.summarizeLatencies()
+	return new(c.result), c.failure
+}
+
+func (c *cluster) getEndTime() time.Duration { return WarmUp + c.Duration }
+
+// getRegion lets the seed move the busiest operator between the regions, as the generator of traces does.
+func (c *cluster) getRegion(operator int) int {
+	if operator == operatorCount {
+		return c.Faulty
+	}
+	return int((uint64(operator) + c.Seed) % certificate.ManagerCount)
+}
+
+func (c *cluster) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.noiseRandom.Int64N(int64(limit) + 1))
+}
+
+func (c *cluster) drawHopDelay(from, to int) time.Duration {
+	return c.Network[from][to]/2 + hopCost + c.drawDuration(c.Noise.Jitter/2)
+}
+
+func (c *cluster) sendOperatorCommand() {
+	operator := int(c.operatorDistribution.Uint64())
+	sent := &command{digest: c.workloadRandom.Uint32(), destinations: consensus.AllManagers}
+	if c.workloadRandom.IntN(100) >= allRegionsPercent {
+		sent.destinations = consensus.SelectPeer(c.getRegion(operator)) | consensus.SelectPeer(c.workloadRandom.IntN(certificate.ManagerCount))
+	}
+	c.sendCommand(operator, sent, [...]bool{true, true, true, true})
+	rate := c.Rate
+	if c.now < WarmUp {
+		rate = warmUpRate
+	}
+	if next := c.now + time.Duration(c.workloadRandom.ExpFloat64()/rate*float64(time.Second)); next < c.getEndTime() {
+		c.scheduleEvent(next, c.sendOperatorCommand)
+	}
+}
+
+func (c *cluster) sendColludingCommand() {
+	client := c.Strategy.Client
+	c.sendCommand(operatorCount, &command{size: client.CommandBytes}, client.Recipients)
+	if next := c.now + client.GetInterval(); next < c.getEndTime() {
+		c.scheduleEvent(next, c.sendColludingCommand)
+	}
+}
+
+func (c *cluster) sendCommand(operator int, sent *command, recipients [certificate.ManagerCount]bool) {
+	sent.sentAt, c.sessions[operator] = c.now, append(c.sessions[operator], sent)
+	for index, recipient := range c.managers {
+		if recipients[index] {
+			c.scheduleEvent(c.now+c.drawHopDelay(c.getRegion(operator), index), func() { recipient.receiveCommand(operator, sent) })
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package virtual
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// Result is the outcome of a Scenario. A command that never takes effect counts until the end of the run.
+type Result struct {
+	// These are effect latencies. WorstOperatorP99 covers the operators that send a twelfth of the commands or more.
+	P50, P99, Max, WorstOperatorP99 time.Duration
+	// LongestCommitGap is the longest time after WarmUp in which no honest manager reached a new height.
+	LongestCommitGap time.Duration
+	// Terms holds the views with a commit, those of WarmUp included.
+	Terms []Term
+	// Accused holds the managers that an honest one has accused.
+	Accused consensus.PeerSet
+}
+
+// Term is a view with a commit.
+type Term struct {
+	View uint64
+	// Start and End are the times of its first and last commits.
+	Start, End time.Duration
+	// IsDeposed means that complaints have ended it.
+	IsDeposed bool
+}
+
+// GetLeader returns the index of the term's leader.
+func (t Term) GetLeader() int { return certificate.GetLeader(t.View) }
+
+// CountDepositions returns how many terms of the managers in leaders complaints have ended.
+func (r *Result) CountDepositions(leaders consensus.PeerSet) (count int) {
+	for _, term := range r.Terms {
+		if term.IsDeposed && leaders.Contains(term.GetLeader()) {
+			count++
+		}
+	}
+	return count
+}
+
+// String gives the latencies, and each term as its leader and its seconds, with "!" after a deposition.
+func (r *Result) String() string {
+	var text strings.Builder
+	for index, value := range []time.Duration{r.P50, r.P99, r.WorstOperatorP99, r.Max, r.LongestCommitGap} {
+		fmt.Fprintf(&text, "%s %.1f ms, ", []string{"p50", "p99", "worst operator p99", "max", "commit gap"}[index], value.Seconds()*1000)
+	}
+	text.WriteString("terms")
+	for _, term := range r.Terms {
+		if fmt.Fprintf(&text, " %d:%.1f", term.GetLeader(), (term.End - term.Start).Seconds()); term.IsDeposed {
+			text.WriteString("!")
+		}
+	}
+	return text.String()
+}
+
+func (c *cluster) recordCommit(checkpoint *certificate.Checkpoint) {
+	if checkpoint.Height <= c.committedHeight {
+		return
+	}
+	if c.committedAt > WarmUp+time.Second {
+		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.now-c.committedAt)
+	}
+	c.committedHeight, c.committedAt = checkpoint.Height, c.now
+	terms := &c.result.Terms
+	if len(*terms) == 0 || (*terms)[len(*terms)-1].View != checkpoint.View {
+		*terms = append(*terms, Term{View: checkpoint.View, Start: c.now})
+	}
+	(*terms)[len(*terms)-1].End = c.now
+}
+
+// recordVote takes a vote, which may be nil, of an honest manager.
+func (c *cluster) recordVote(vote *api.Vote) {
+	if isViewChange := vote.GetHeader() != nil && len(vote.Checkpoint) == 0; !isViewChange {
+		return
+	}
+	for index, term := range c.result.Terms {
+		c.result.Terms[index].IsDeposed = term.IsDeposed || term.View == vote.View
+	}
+}
+
+func (c *cluster) recordAccusations(peers []*api.PeerStatus) {
+	for _, peer := range peers {
+		if peer.Suspicion != "" {
+			c.result.Accused |= consensus.SelectPeer(int(peer.Index))
+		}
+	}
+}
+
+// getPercentile sorts latencies.
+func getPercentile(latencies []time.Duration, percent int) time.Duration {
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)*percent+99)/100-1]
+}
+
+func (c *cluster) summarizeLatencies() {
+	var latencies [operatorCount][]time.Duration
+	for operator := range latencies {
+		for _, sent := range c.sessions[operator] {
+			var effectAt time.Duration
+			for region, deliveredAt := range sent.deliveredAt {
+				if sent.destinations.Contains(region) {
+					effectAt = max(effectAt, cmp.Or(deliveredAt, c.now))
+				}
+			}
+			if sent.sentAt >= WarmUp {
+				latencies[operator] = append(latencies[operator], effectAt-sent.sentAt)
+			}
+		}
+	}
+	all := slices.Concat(latencies[:]...)
+	c.result.P50, c.result.P99, c.result.Max = getPercentile(all, 50), getPercentile(all, 99), getPercentile(all, 100)
+	for _, own := range latencies {
+		if len(own)*busyOperatorDivisor >= len(all) {
+			c.result.WorstOperatorP99 = max(c.result.WorstOperatorP99, getPercentile(own, 99))
+		}
+	}
+}
