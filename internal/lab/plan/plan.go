@@ -72,15 +72,6 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 			p.OperatorRegions[event.Operator] = slices.Index(p.Fleet.Regions, event.Region)
 		}
 	}
-	faults := workload.ListFaults()
-	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
-		return event.Action == trace.ActionPartition || event.Action == trace.ActionPause && !event.Target.ResolveView(0).IsSingleManager()
-	})
-	for index := range p.MayLie {
-		p.MayLie[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
-			return event.Action == trace.ActionByzantine && event.Target.MaySelectManager(index)
-		})
-	}
 	cluster, err := bootstrap.CreateLocalCluster(filepath.Join(directory, clusterDirectory), [certificate.ManagerCount]string(options.ManagerAddresses))
 	if err != nil {
 		return nil, err
