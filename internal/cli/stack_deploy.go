@@ -56,10 +56,11 @@ func (a *app) newStackConfigCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		merged, err := compose.Merge(command.Context(), files, os.Environ(), *skipInterpolation)
+		merged, notices, err := compose.Merge(command.Context(), files, os.Environ(), *skipInterpolation)
 		if err != nil {
 			return err
 		}
+		a.printNotices(notices)
 		var document object
 		if err := yaml.Unmarshal(merged, &document); err != nil {
 			return err

@@ -204,8 +204,9 @@ func (r *layerReader) resolveEnvironment(service mapping, environment types.Mapp
 		}
 		for _, entry := range entries {
 			key, value, _ := strings.Cut(entry, "=")
-			if len(value) > 1 && strings.ContainsAny(value[:1], `"'`) && value[0] == value[len(value)-1] {
-				r.notices.add("quotes in an env_file are part of the value, as in Docker", key)
+			isQuoted := len(value) > 1 && strings.ContainsAny(value[:1], `"'`) && value[0] == value[len(value)-1]
+			if isQuoted || strings.Contains(value, " #") || strings.HasSuffix(value, " ") {
+				r.notices.add("quotes, comments and trailing spaces in an env_file are part of the value, as in Docker", key)
 			}
 			variables[key] = value
 		}

@@ -55,15 +55,16 @@ func Load(ctx context.Context, stackName string, files []File, environment []str
 	return stack, attributeError(files, err)
 }
 
-// Merge returns the merged files as one YAML document.
-func Merge(ctx context.Context, files []File, environment []string, skipInterpolation bool) ([]byte, error) {
+// Merge returns the merged files as one YAML document, and the notices about how they were read.
+func Merge(ctx context.Context, files []File, environment []string, skipInterpolation bool) (document []byte, notices []string, err error) {
 	reader := &layerReader{stackName: "stack", notices: &noticeSet{}, skipInterpolation: skipInterpolation}
 	project, _, err := reader.loadProject(ctx, files, types.NewMapping(environment))
 	if err != nil {
-		return nil, attributeError(files, err)
+		return nil, nil, attributeError(files, err)
 	}
 	project.Name = ""
-	return project.MarshalYAML()
+	document, err = project.MarshalYAML()
+	return document, reader.notices.formatLines(), err
 }
 
 // attributeError makes err, which may be nil, name the files at fault.
