@@ -74,9 +74,7 @@ func TestGenerateFixture(t *testing.T) {
 
 	// Over 1 MiB of blocks causes a snapshot. The padding compresses well.
 	for revision := range 12 {
-		cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "padded", Replicas: new(uint32(0)), Task: &api.TaskSpec{
-			Image: fmt.Sprint("padded:", revision), Env: []string{"PADDING=" + strings.Repeat("x", 100_000)},
-		}}))
+		cluster.Apply(newPaddedDeployOperation(revision))
 	}
 	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "reader", Task: &api.TaskSpec{
 		Image: "shell", Secrets: []*api.SecretReference{{Name: "password"}},
@@ -95,6 +93,12 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	shell{t: t}.runProgram("tar", "--create", "--gzip", "--sort=name", "--owner=0", "--group=0", "--exclude=cluster.log",
 		"--file", filepath.Join("testdata", *fixtureVersion+".tar.gz"), "--directory", directory, ".")
+}
+
+func newPaddedDeployOperation(revision int) *api.Operation {
+	return newDeployOperation(&api.ServiceSpec{Name: "padded", Replicas: new(uint32(0)), Task: &api.TaskSpec{
+		Image: fmt.Sprint("padded:", revision), Env: []string{"PADDING=" + strings.Repeat("x", 100_000)},
+	}})
 }
 
 func findPaths(t *testing.T, elements ...string) []string {
