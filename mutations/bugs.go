@@ -238,4 +238,18 @@ var verificationBugs = []plantedBug{
 		replacement: "offers[0]); err != nil && false",
 		test:        "internal/state TestSubstitutedNextKeysAreRefused",
 	},
+
+	// Feature levels and sessions.
+	{
+		name: "level 1 knows later fields", file: "internal/state/level1.go",
+		original:    "c.level1Fields.UnknownFieldError == nil",
+		replacement: "c.Body != nil",
+		test:        "internal/state TestLevel1TreatsEveryLaterFieldAsUnknown",
+	},
+	{
+		name: "level 2 evicts no result", file: "internal/state/execute.go",
+		original:    "effects.EvictedResults = next.sessions.evictResults()",
+		replacement: "",
+		test:        "internal/state TestExitedClientsDoNotLockTheirKeyOut",
+	},
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/apijson"
+	"github.com/quorate/quorate/internal/state"
 )
 
 func (s *session) getCluster(ctx context.Context) (*api.ClusterInfo, error) {
@@ -142,7 +143,7 @@ func (c *clusterStatus) printText(a *app, readErr error) error {
 	default:
 		summary.addRow("Quorum:", "yes")
 		summary.addRow("Time:", formatTime(c.cluster.TimeMs))
-		summary.addRow("Feature level:", c.cluster.FeatureLevel)
+		summary.addRow("Feature level:", describeFeatureLevel(c.cluster.FeatureLevel))
 		addFleetRows(summary, c.cluster.GetFleet())
 		if replacement := c.cluster.Replacement; replacement != nil {
 			old := c.cluster.Managers.Managers[replacement.Index]
@@ -180,6 +181,13 @@ func (c *clusterStatus) printText(a *app, readErr error) error {
 		printLine(a.stdout, "%s", evidence)
 	}
 	return nil
+}
+
+func describeFeatureLevel(level uint32) string {
+	if level >= state.FeatureLevel {
+		return fmt.Sprint(level)
+	}
+	return fmt.Sprintf("%d (after upgrading all managers and workers, run: quorate feature-level %d)", level, state.FeatureLevel)
 }
 
 func (a *app) newFeatureLevelCommand() *cobra.Command {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/schema"
 )
 
 func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
@@ -137,15 +138,21 @@ func TestConcurrentExecutionModifiesNeitherParentNorBlock(t *testing.T) {
 // The golden values pin every hashed encoding and every decision across processes, machines and releases.
 // If one changes, managers of the old and the new release diverge: put the change behind a feature level.
 func TestReplayMatchesGoldenHashes(t *testing.T) {
-	_, states := generateHistory(t, 1, 1, 600)
+	for level := uint32(1); level <= FeatureLevel; level++ {
+		checkGoldenHashes(t, level)
+	}
+}
+
+func checkGoldenHashes(t *testing.T, level uint32) {
+	_, states := generateHistory(t, level, 1, 600)
 	last := states[len(states)-1]
 	if last.Managers().Epoch < 2 || last.Fleet().CountWorkers() == 0 {
 		t.Fatalf("the history ends in epoch %d with %d workers, and covers too little", last.Managers().Epoch, last.Fleet().CountWorkers())
 	}
 	actual := fmt.Sprintf("genesis %s\nstate %s\nassignments %s\nsnapshot %x\n",
-		newUntimedClusterAtLevel(t, 1).state.Hash(), last.Hash(), last.AssignmentsRoot(), sha256.Sum256(encodeSnapshot(t, last)))
-	const path = "testdata/golden-hashes.txt"
-	if *updateGolden {
+		newUntimedClusterAtLevel(t, level).state.Hash(), last.Hash(), last.AssignmentsRoot(), sha256.Sum256(encodeSnapshot(t, last)))
+	path := fmt.Sprintf("testdata/golden-hashes-level%d.txt", level)
+	if *updateGolden && level > schema.NewestReleasedLevel {
 		if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -154,7 +161,7 @@ func TestReplayMatchesGoldenHashes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectEqual(t, "hashes", actual, string(expected))
+	expectEqual(t, path+", which scripts/generate rewrites until its level is released,", actual, string(expected))
 }
 
-var updateGolden = flag.Bool("update", false, "rewrite testdata/golden-hashes.txt")
+var updateGolden = flag.Bool("update", false, "rewrite the golden hashes of the unreleased feature level")

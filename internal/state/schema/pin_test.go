@@ -15,9 +15,6 @@ import (
 	"github.com/quorate/quorate/internal/require"
 )
 
-// newestReleasedLevel is the highest level whose schema is final. A release raises it.
-const newestReleasedLevel = 1
-
 var updatePin = flag.Bool("update", false, "rewrite the pinned schema of the unreleased feature level")
 
 func listDescriptors(messages ...proto.Message) (descriptors []protoreflect.MessageDescriptor) {
@@ -77,11 +74,11 @@ func subtractLines(lines, excluded []string) []string {
 
 func TestCompiledSchemaIsPinned(t *testing.T) {
 	compiled, newestLevel := describeTypes(listHashedTypes()...), len(additionsByLevel)-1
-	released, pinned := listPinnedLines(newestReleasedLevel), listPinnedLines(newestLevel)
+	released, pinned := listPinnedLines(NewestReleasedLevel), listPinnedLines(newestLevel)
 	if missing := subtractLines(released, compiled); len(missing) > 0 {
 		t.Fatalf("released fields were changed or removed:\n%s", strings.Join(missing, ""))
 	}
-	if *updatePin && newestLevel > newestReleasedLevel {
+	if *updatePin && newestLevel > NewestReleasedLevel {
 		require.NoError(t, os.WriteFile(fmt.Sprintf("level%d.txt", newestLevel), []byte(strings.Join(subtractLines(compiled, released), "")), 0o644))
 	} else if changed := append(subtractLines(compiled, pinned), subtractLines(pinned, compiled)...); len(changed) > 0 {
 		t.Fatalf("the schema differs from level %d; run scripts/generate, after adding a level if this one is released:\n%s", newestLevel, strings.Join(changed, ""))
@@ -90,7 +87,7 @@ func TestCompiledSchemaIsPinned(t *testing.T) {
 
 // Validation looks enum values up in the compiled schema, so a new value would be accepted at every level.
 func TestReleasedInputEnumsHaveNoNewValues(t *testing.T) {
-	inputs, released := describeTypes(listDescriptors(&api.Command{}, &api.Report{})...), listPinnedLines(newestReleasedLevel)
+	inputs, released := describeTypes(listDescriptors(&api.Command{}, &api.Report{})...), listPinnedLines(NewestReleasedLevel)
 	added := subtractLines(inputs, released)
 	for _, line := range added {
 		typeName, _, _ := strings.Cut(line, " ")

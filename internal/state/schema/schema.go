@@ -15,6 +15,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
+// NewestReleasedLevel is the highest level whose schema and golden hashes are final. A release raises it.
+const NewestReleasedLevel = 1
+
 var (
 	//go:embed level1.txt
 	level1Additions string
