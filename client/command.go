@@ -143,6 +143,10 @@ func (p *Pending) Wait(ctx context.Context) Outcome {
 		return p.outcome
 	}
 	if !p.id.IsZero() {
+		if err := c.epoch.checkKeyLimit(); err != nil {
+			// The command may still apply, so its error must not match a refusal.
+			cause = fmt.Errorf("%s: %w", err.Error(), cause)
+		}
 		return newUnknownOutcome(p.id, cause)
 	}
 	if _, ready := c.epoch.getGrant(time.Now()); !ready {

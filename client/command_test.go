@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/link"
 )
 
 func waitFor(t *testing.T, pending *Pending, timeout time.Duration) Outcome {
@@ -254,6 +255,27 @@ func TestCloseEndsEveryCommand(t *testing.T) {
 		expectStatus(t, c.ScaleService(t.Context(), "late", 1), StatusRefused)
 		if _, err := c.GetCluster(t.Context()); !errors.Is(err, ErrClosed) {
 			t.Errorf("a read after Close gives %v", err)
+		}
+	})
+}
+
+func TestKeyLimitIsNamedInUnknownAndRefusedOutcomes(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		const reason = link.KeyLimitPrefix + "the limit of 40 MiB"
+		c := f.dial()
+		pending, _ := holdCommand(t, f, c)
+		f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
+			isReadiness := response.Readiness != nil
+			response.Readiness = &api.Readiness{Reason: reason}
+			return isReadiness
+		}, 0, 1, 2, 3)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		unknown, refused := pending.Wait(ctx), c.Execute(t.Context(), newScale("b"))
+		expectStatus(t, unknown, StatusUnknown)
+		expectStatus(t, refused, StatusRefused)
+		if !strings.Contains(unknown.Err.Error(), reason) || refused.Err.Error() != "refused: overloaded: "+reason {
+			t.Fatalf("the errors are %q and %q, expected both to name %q", unknown.Err, refused.Err, reason)
 		}
 	})
 }

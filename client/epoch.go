@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -89,8 +90,27 @@ func (e *epoch) getGrant(now time.Time) (grant, bool) {
 	return grant{clockMs: clocks[len(clocks)-2], credits: int(credits[len(credits)-2])}, true
 }
 
+// checkKeyLimit returns an error that matches ErrOverloaded if two managers, and so an honest one, say that the
+// client's key exceeds the same limit.
+func (e *epoch) checkKeyLimit() error {
+	var reasons []string
+	for _, connection := range e.connections {
+		if connection == nil || !strings.HasPrefix(connection.readiness.GetReason(), link.KeyLimitPrefix) {
+			continue
+		}
+		if slices.Contains(reasons, connection.readiness.Reason) {
+			return fmt.Errorf("%w: %s", ErrOverloaded, connection.readiness.Reason)
+		}
+		reasons = append(reasons, connection.readiness.Reason)
+	}
+	return nil
+}
+
 // explainUnready says why getGrant fails.
 func (e *epoch) explainUnready(now time.Time) error {
+	if err := e.checkKeyLimit(); err != nil {
+		return wrapRefusal(err)
+	}
 	managers := e.trust.Current()
 	var problems [certificate.ManagerCount]error
 	readyCount, answerCount := 0, 0

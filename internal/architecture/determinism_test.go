@@ -115,7 +115,7 @@ func (c *determinismChecker) checkFormat(call *ast.CallExpr) {
 			switch letter := verb[len(verb)-1:]; {
 			case letter == "q" && !strings.Contains(verb, "+") && (isLibraryObject(typeutil.Callee(c.TypesInfo, call)) || !hasBasicInfo(operandType, types.IsString)):
 				c.addViolation(call, verb+" needs a string, and stable.Errorf or stable.Sprintf")
-			case !strings.Contains("qsdxwvtoc", letter), strings.Contains(operandType.String(), "*"+modulePrefix+"api."):
+			case !strings.ContainsAny(letter, "qsdxwvtoc"), strings.Contains(operandType.String(), "*"+modulePrefix+"api."):
 				c.addViolation(call, "the text that "+verb+" gives for "+operandType.String()+" is unspecified")
 			}
 		}

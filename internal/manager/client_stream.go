@@ -89,7 +89,7 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 		if status.Ready && committed != nil {
 			// The key's commands would wait without a result, so its clients are made to refuse them.
 			if err := committed.state.CheckSessionLimit(client.stream.PeerKey()); err != nil {
-				client.stream.Send(&api.ClientResponse{Readiness: &api.Readiness{Reason: err.Error(), ClockMs: response.Readiness.ClockMs}})
+				client.stream.Send(&api.ClientResponse{Readiness: &api.Readiness{Reason: link.KeyLimitPrefix + err.Error()}})
 				continue
 			}
 		}

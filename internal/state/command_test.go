@@ -79,7 +79,7 @@ func TestLevel1TreatsEveryLaterFieldAsUnknown(t *testing.T) {
 	for _, path := range paths {
 		field := path[len(path)-1]
 		for _, suffix := range encodeAtPath(path) {
-			encoded := append(c.openSession("root").buildCommand().Signed.Command, suffix...)
+			encoded := slices.Concat(c.openSession("root").buildCommand().Signed.Command, suffix)
 			command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: encoded})
 			require.NoError(t, err)
 			expected := fmt.Sprintf("field %d of %s is unknown at feature level 1", field.Number(), field.ContainingMessage().Name())

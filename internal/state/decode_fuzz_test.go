@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -21,7 +22,7 @@ func FuzzDecodeCommand(f *testing.F) {
 		for _, base := range clusters {
 			c := *base
 			block := Block{Height: c.state.Height() + 1}
-			encoded := append(c.openSession("root").buildCommand().Signed.Command, commandSuffix...)
+			encoded := slices.Concat(c.openSession("root").buildCommand().Signed.Command, commandSuffix)
 			command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: encoded})
 			if err == nil {
 				block.Commands = []*Command{command}

@@ -26,7 +26,12 @@ func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
 		buildBegin(random.Uint32N(4), deriveManager(fmt.Sprint("m", 3+c.state.Managers().Epoch), c.state.Managers().Epoch+1)),
 		c.buildStage(), c.buildComplete(),
 	)
-	return operations[random.IntN(len(operations))]
+	operation := operations[random.IntN(len(operations))]
+	if added := operation.GetAddWorker(); added != nil && !c.state.IsLevel1() {
+		// The key of a removed worker cannot return.
+		added.Spec.Key = derivePublicKey(fmt.Sprint(added.Spec.Name, c.state.Height()/10))
+	}
+	return operation
 }
 
 func drawReport(c *cluster, random *rand.Rand, silentWorker uint32) *api.Report {

@@ -63,6 +63,7 @@ func (g *historyGenerator) drawLabel() *api.Label {
 func (g *historyGenerator) drawWorkerSpec(name string) *api.WorkerSpec {
 	spec := buildWorkerSpec(name)
 	spec.Region, spec.Address, spec.Labels = drawElement(g.random, "east", "West", "north", ""), "host.test", []*api.Label{g.drawLabel()}
+	spec.Key = derivePublicKey(fmt.Sprint(name, "/", g.state.Height()/20))
 	spec.CpuMillis = drawElement[uint32](g.random, 1000, 4000, 64_000)
 	return spec
 }
