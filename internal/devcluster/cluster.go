@@ -27,6 +27,8 @@ type Config struct {
 	Executable string
 	// Workers is the worker count. If negative, it is that of the directory, or DefaultWorkers for a new one.
 	Workers int
+	// Driver is the name of the workers' driver. If it is empty, bootstrap.SelectDriver chooses.
+	Driver string
 	// AllowCommands lets the workers run the commands of specs.
 	AllowCommands bool
 	// Notify receives a sentence about each unexpected event, from any goroutine.

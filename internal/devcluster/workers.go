@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/wait"
 	"github.com/quorate/quorate/internal/worker"
-	"github.com/quorate/quorate/internal/worker/process"
 )
 
 // enrolledFile marks a worker that the cluster has enrolled once, so that `node rm` outlasts a restart.
@@ -69,6 +67,7 @@ func (c *Cluster) startWorkers(ctx context.Context, abort context.CancelCauseFun
 		}
 		agent := &child{name: name, directory: directory, arguments: []string{
 			"worker", "--data-dir", directory, "--stop-tasks-on-exit", fmt.Sprintf("--allow-commands=%t", c.config.AllowCommands),
+			"--driver", bootstrap.SelectDriver(directory, c.config.Driver),
 		}}
 		c.children = append(c.children, agent)
 		if err := c.startChild(agent, func() { abort(fmt.Errorf("%s exited", name)) }); err != nil {
@@ -91,9 +90,13 @@ func (c *Cluster) enrolWorker(ctx context.Context, directory, region string) err
 	if err != nil {
 		return err
 	}
-	key := identity.Key.Public()
+	key, runtime := identity.Key.Public(), api.Runtime_RUNTIME_STAND_IN
+	if bootstrap.SelectDriver(directory, c.config.Driver) == bootstrap.DockerDriver {
+		runtime = api.Runtime_RUNTIME_CONTAINER
+	}
 	return c.Client.Execute(ctx, &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: &api.WorkerSpec{
 		Name: identity.Name, Key: key[:], Region: region, Address: "127.0.0.1", CpuMillis: workerCPUMillis, MemoryMib: workerMemoryMiB,
+		Runtime: runtime,
 	}}}}).Err
 }
 
@@ -114,14 +117,11 @@ func (c *Cluster) stopLeftoverTasks() error {
 	var group errgroup.Group
 	for index := range c.countWorkerDirectories() {
 		group.Go(func() error {
-			driver, err := process.Open(process.Config{
-				Directory: bootstrap.GetTaskDirectory(c.getWorkerDirectory(index)),
-				Logger:    slog.New(slog.DiscardHandler),
-			})
+			_, closeDriver, err := bootstrap.OpenDriver(ctx, c.getWorkerDirectory(index), bootstrap.DriverOptions{StopsTasksOnClose: true})
 			if err != nil {
 				return err
 			}
-			return errors.Join(driver.StopAll(ctx), driver.Close())
+			return closeDriver(ctx)
 		})
 	}
 	return group.Wait()

@@ -97,6 +97,14 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	return d, nil
 }
 
+// HasBeenOpened reports whether a Driver with directory has ever reached its engine.
+func HasBeenOpened(directory string) bool {
+	_, err := os.Stat(getLogDirectory(directory))
+	return err == nil
+}
+
+func getLogDirectory(directory string) string { return filepath.Join(directory, "logs") }
+
 func (d *Driver) openDirectory() error {
 	directory := d.config.Directory
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -135,7 +143,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		}
 		identities = append(identities, adopted.getIdentity())
 	}
-	if d.logs, err = logstore.Open(filepath.Join(d.config.Directory, "logs"), identities); err != nil {
+	if d.logs, err = logstore.Open(getLogDirectory(d.config.Directory), identities); err != nil {
 		return err
 	}
 	d.mutex.Lock()

@@ -104,7 +104,8 @@ func (d *Driver) waitForExit(t *task) {
 		waiter := d.engine.ContainerWait(t.ctx, t.containerID, client.ContainerWaitOptions{})
 		select {
 		case <-waiter.Result:
-		case <-waiter.Error:
+		case err := <-waiter.Error:
+			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
 		}
 		if state, err := d.inspectState(t.ctx, t); err == nil && !isRunning(state) {
 			d.mutex.Lock()

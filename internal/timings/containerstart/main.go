@@ -1,0 +1,161 @@
+// Command containerstart measures the time from a request to a running container for Docker Engine alone, Quorate and
+// Swarm, in turns on one private engine that has the image. bench/README.md describes the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/internal/dockertest"
+	"github.com/quorate/quorate/internal/wait"
+)
+
+const (
+	// warmUpCount is the number of each system's first containers that are not measured.
+	warmUpCount    = 3
+	maxSampleCount = 300
+	startTimeout   = time.Minute
+	// systemLabel names the system that a container belongs to.
+	systemLabel = "system"
+)
+
+// system is one way to start containers.
+type system struct {
+	name string
+	// prepare, if set, precedes each request and is not measured.
+	prepare func(ctx context.Context) error
+	// scaleUp asks for one more container, which makes replicaCount in all.
+	scaleUp   func(ctx context.Context, replicaCount uint32) error
+	latencies []time.Duration
+}
+
+func main() {
+	executable := flag.String("quorate", "bin/quorate", "`path` of the quorate executable")
+	sampleCount := flag.Int("samples", 40, "measured containers of each system")
+	flag.Parse()
+	if *sampleCount < 1 || *sampleCount > maxSampleCount {
+		log.Fatalf("--samples is %d, expected 1 to %d", *sampleCount, maxSampleCount)
+	}
+	// The outer process outlasts a signal too, so that the inner one can remove its containers.
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGINT)
+	os.Exit(dockertest.RunIsolated(func() int {
+		if err := compareSystems(ctx, *executable, *sampleCount); err != nil {
+			log.Print(err)
+			return 1
+		}
+		return 0
+	}))
+}
+
+func compareSystems(ctx context.Context, executable string, sampleCount int) (err error) {
+	engine, err := dockertest.NewEngine(dockertest.EngineOptions{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, engine.Close()) }()
+	registry := dockertest.NewRegistry()
+	defer registry.Close()
+	image, err := registry.PushProgram("program:1", v1.Config{Cmd: []string{"wait"}})
+	if err != nil {
+		return err
+	}
+	pull, err := engine.ImagePull(ctx, image, client.ImagePullOptions{})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(pull.Wait(ctx), os.Setenv(client.EnvOverrideHost, engine.Host)); err != nil {
+		return err
+	}
+	swarm, err := startSwarm(ctx, engine, image)
+	if err != nil {
+		return fmt.Errorf("start Swarm: %w", err)
+	}
+	quorate, stopQuorate, err := startQuorate(ctx, executable, image)
+	if err != nil {
+		return fmt.Errorf("start Quorate: %w", err)
+	}
+	defer func() { err = errors.Join(err, stopQuorate()) }()
+	systems := []*system{newEngineSystem(engine, image), quorate, swarm}
+	if err := measureSystems(ctx, engine, systems, sampleCount); err != nil {
+		return err
+	}
+	return printTable(ctx, engine, systems)
+}
+
+// measureSystems sends one request a second. The systems take turns in a random order, so that each sees the same number
+// of containers on the engine.
+func measureSystems(ctx context.Context, engine *dockertest.Engine, systems []*system, sampleCount int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	starts := engine.Events(ctx, client.EventsListOptions{Filters: client.Filters{}.Add("type", "container").Add("event", "start")})
+	requestedAt := time.Now()
+	for round := range warmUpCount + sampleCount {
+		for _, index := range rand.Perm(len(systems)) {
+			// The jitter keeps the requests out of phase with the systems' timers.
+			if err := wait.Sleep(ctx, 900*time.Millisecond+rand.N(200*time.Millisecond)-time.Since(requestedAt)); err != nil {
+				return err
+			}
+			s := systems[index]
+			if s.prepare != nil {
+				if err := s.prepare(ctx); err != nil {
+					return err
+				}
+			}
+			requestedAt = time.Now()
+			if err := s.scaleUp(ctx, uint32(round+1)); err != nil {
+				return fmt.Errorf("%s: %w", s.name, err)
+			}
+			select {
+			case event := <-starts.Messages:
+				if owner := event.Actor.Attributes[systemLabel]; owner != s.name {
+					return fmt.Errorf("a container of %q started, expected one of %q", owner, s.name)
+				}
+				if round >= warmUpCount {
+					s.latencies = append(s.latencies, time.Unix(0, event.TimeNano).Sub(requestedAt))
+				}
+			case err := <-starts.Err:
+				return err
+			case <-time.After(startTimeout):
+				return fmt.Errorf("%s started no container within %v", s.name, startTimeout)
+			}
+		}
+	}
+	return nil
+}
+
+// getPercentileMs returns a nearest-rank percentile.
+func (s *system) getPercentileMs(percent int) float64 {
+	return slices.Sorted(slices.Values(s.latencies))[(len(s.latencies)*percent+99)/100-1].Seconds() * 1000
+}
+
+// printTable compares each system with the first.
+func printTable(ctx context.Context, engine *dockertest.Engine, systems []*system) error {
+	result, err := engine.Info(ctx, client.InfoOptions{})
+	if err != nil {
+		return err
+	}
+	info, sampleCount := result.Info, len(systems[0].latencies)
+	if expected := len(systems) * (warmUpCount + sampleCount); info.ContainersRunning != expected {
+		return fmt.Errorf("%d containers run, expected %d", info.ContainersRunning, expected)
+	}
+	fmt.Printf("From a request to the engine's start event, in ms; %d containers each; Docker Engine %s with %s on %d cores:\n\n",
+		sampleCount, info.ServerVersion, info.Driver, info.NCPU)
+	fmt.Println("| | p50 | p90 | maximum | p50 above the engine's |\n| --- | ---: | ---: | ---: | ---: |")
+	for _, s := range systems {
+		fmt.Printf("| %s | %.1f | %.1f | %.1f | %.1f |\n", s.name, s.getPercentileMs(50), s.getPercentileMs(90), s.getPercentileMs(100),
+			s.getPercentileMs(50)-systems[0].getPercentileMs(50))
+	}
+	return nil
+}
