@@ -34,3 +34,8 @@ func (r Runtime) FormatName() string {
 	}
 	return "stand-in"
 }
+
+// SelectsContainers reports whether a deploy of t runs containers. current is the service's task spec until now, or nil.
+func (t *TaskSpec) SelectsContainers(current *TaskSpec, containerWorkerCount uint64) bool {
+	return t.IsContainer() || t != nil && t.Runtime == nil && (containerWorkerCount > 0 || current.IsContainer())
+}

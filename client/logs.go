@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ type LogLine struct {
 	Service string
 	Slot    uint32
 	Worker  string
+	// Time is when the engine received the line. It is zero for a stand-in.
+	Time time.Time
 	// Text has no terminator. It is whatever the task wrote, control characters included.
 	Text string
 	// Err, if set, replaces Text and says why some of the task's output is missing.
@@ -110,6 +113,8 @@ type logReader struct {
 type loggedTask struct {
 	info  *api.TaskInfo
 	lines *tasklog.LineReader
+	// lineTime is the timestamp of a container's last line, which the further parts of a split line share.
+	lineTime time.Time
 	// hasEnded is set once the task can write no more, and isDone once all that it wrote has been read.
 	hasEnded, isDone bool
 	// hasFailed is set after a reported failure, so that a lasting one is reported once.
@@ -256,7 +261,12 @@ func (r *logReader) emitLine(task *loggedTask, text string, cause error) error {
 	r.handleMutex.Lock()
 	defer r.handleMutex.Unlock()
 	info := task.info
-	return r.handle(LogLine{TaskID: info.Id, Service: info.Service, Slot: info.Slot, Worker: info.Worker, Text: text, Err: cause})
+	if prefix, rest, _ := strings.Cut(text, " "); info.Runtime == api.Runtime_RUNTIME_CONTAINER {
+		if timestamp, err := time.Parse(time.RFC3339Nano, prefix); err == nil {
+			task.lineTime, text = timestamp, rest
+		}
+	}
+	return r.handle(LogLine{TaskID: info.Id, Service: info.Service, Slot: info.Slot, Worker: info.Worker, Time: task.lineTime, Text: text, Err: cause})
 }
 
 // requestChunks tries each manager as the relay until one returns the worker's reply.

@@ -37,6 +37,7 @@ func (a *app) newDevCommand() *cobra.Command {
 	flags.StringVar(&config.Directory, "data-dir", "", "`directory` of all keys, data and logs (default ~/.local/state/quorate/dev)")
 	countValue.bind(flags, "workers", fmt.Sprintf("number of workers (default: as before, or %d)", devcluster.DefaultWorkers),
 		func(count uint32) { config.Workers = int(count) })
+	addDriverFlag(flags, &config.Driver)
 	flags.BoolVar(&config.AllowCommands, "allow-commands", false, "run the commands of specs instead of sleeping processes")
 	withSample := flags.Bool("sample", false, fmt.Sprintf("create a service named %s with %d replicas", sampleServiceName, sampleServiceReplicas))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -104,6 +105,9 @@ func (a *app) runDevCluster(ctx context.Context, config devcluster.Config, withS
 func (a *app) createSampleService(ctx context.Context, cluster *devcluster.Cluster) error {
 	s := &session{app: a, config: cluster.AdminConfig, client: cluster.Client}
 	spec := &api.ServiceSpec{Name: sampleServiceName, Replicas: new(uint32(sampleServiceReplicas)), Task: &api.TaskSpec{Image: "nginx"}}
+	if _, err := s.adaptSpec(ctx, &specEditor{}, &imageOptions{}, spec, nil); err != nil {
+		return err
+	}
 	outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))
 	if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_CONFLICT {
 		return nil // The directory was resumed.

@@ -13,14 +13,14 @@ import (
 )
 
 var nodeListing = listing[*api.WorkerInfo]{
-	headers: []any{"NAME", "STATUS", "AVAILABILITY", "REGION", "TASKS", "CPUS", "MEMORY", "LABELS", "MESSAGE"},
+	headers: []any{"NAME", "STATUS", "AVAILABILITY", "REGION", "TASKS", "CPUS", "MEMORY", "RUNTIME", "LABELS", "MESSAGE"},
 	getRow: func(node *api.WorkerInfo) []any {
 		spec := node.GetSpec()
 		return []any{
 			spec.GetName(), getNodeStatus(node), apijson.FormatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
 			formatCPUs(node.ReservedCpuMillis) + "/" + formatCPUs(spec.GetCpuMillis()),
 			formatMemory(node.ReservedMemoryMib) + "/" + formatMemory(spec.GetMemoryMib()),
-			formatLabels(spec.GetLabels()), node.Message,
+			spec.GetRuntime().FormatName(), formatLabels(spec.GetLabels()), node.Message,
 		}
 	},
 	filters: map[string]filterKey[*api.WorkerInfo]{

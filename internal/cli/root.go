@@ -108,6 +108,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newNodeCommand(),
 		a.newJoinTokenCommand(),
 		a.newOperatorCommand(),
+		a.newGrantCommand(),
 		a.newTrustCommand(),
 		a.newBackupCommand(),
 		a.newFeatureLevelCommand(),

@@ -71,7 +71,7 @@ func (a *app) newServiceCreateCommand() *cobra.Command {
 	command.Flags().SetInterspersed(false)
 	spec := &api.ServiceSpec{}
 	command.Flags().StringVar(&spec.Name, "name", "", "service name (default: the image's name)")
-	editor := newSpecEditor(command.Flags(), false)
+	editor, image := newSpecEditor(command.Flags(), false), addImageFlags(command)
 	wait := addWaitFlags(command)
 	command.Args = func(_ *cobra.Command, arguments []string) error {
 		if err := editor.apply(spec); err != nil {
@@ -80,10 +80,11 @@ func (a *app) newServiceCreateCommand() *cobra.Command {
 		return setImageAndCommand(spec, arguments, command.Flags())
 	}
 	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
-		if err := s.adaptSpec(ctx, editor, spec, nil); err != nil {
+		secretWrites, err := s.adaptSpec(ctx, editor, image, spec, nil)
+		if err != nil {
 			return err
 		}
-		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))
+		outcome, err := s.execute(ctx, append(secretWrites, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))...)
 		if err != nil {
 			return err
 		}
@@ -92,19 +93,31 @@ func (a *app) newServiceCreateCommand() *cobra.Command {
 	return command
 }
 
-// adaptSpec reduces spec to what the cluster can do with it, and prints the notices that editor has collected.
-// current is the service's task spec until now, or nil.
-func (s *session) adaptSpec(ctx context.Context, editor *specEditor, spec *api.ServiceSpec, current *api.TaskSpec) error {
-	if !current.IsContainer() && !spec.Task.EqualVT(current) && compose.DependsOnCluster(spec) {
-		cluster, err := s.getCluster(ctx)
-		if err != nil {
-			return err
+// adaptSpec reduces spec to what the cluster can do with it, pins a container's image, and prints the notices that editor
+// has collected. It returns the operations that must precede the deploy. current is the service's task spec until now, or nil.
+func (s *session) adaptSpec(
+	ctx context.Context, editor *specEditor, image *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
+) (secretWrites []*api.Operation, err error) {
+	var cluster *api.ClusterInfo
+	if !current.IsContainer() {
+		if cluster, err = s.getCluster(ctx); err != nil {
+			return nil, err
 		}
-		editor.addNotice(compose.AdaptToCluster(spec, current, cluster)...)
+		if !spec.Task.EqualVT(current) {
+			editor.addNotice(compose.AdaptToCluster(spec, current, cluster)...)
+		}
 	}
 	s.printNotices(editor.notices)
 	editor.notices = nil
-	return nil
+	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
+		return nil, nil
+	}
+	written, err := s.applyImageOptions(ctx, image, spec, current)
+	if len(written) == 0 {
+		return nil, err
+	}
+	write, err := s.client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, nil)
+	return []*api.Operation{write}, err
 }
 
 func setImageAndCommand(spec *api.ServiceSpec, arguments []string, flags *pflag.FlagSet) error {
@@ -137,7 +150,7 @@ func isOwnFlag(flags *pflag.FlagSet, argument string) bool {
 
 func (a *app) newServiceUpdateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "update [flags] SERVICE", Short: "Change a service and roll its tasks"}
-	editor := newSpecEditor(command.Flags(), true)
+	editor, image := newSpecEditor(command.Flags(), true), addImageFlags(command)
 	wait := addWaitFlags(command)
 	rollback := command.Flags().Bool("rollback", false, "return to the previous revision")
 	expectedVersion := command.Flags().Uint64("if-version", 0, "reject the update unless the service has this version")
@@ -151,7 +164,7 @@ func (a *app) newServiceUpdateCommand() *cobra.Command {
 		if *rollback {
 			return s.rollBackService(ctx, wait, names[0], 0)
 		}
-		outcome, err := s.updateService(ctx, names[0], editor, *expectedVersion)
+		outcome, err := s.updateService(ctx, names[0], editor, image, *expectedVersion)
 		if err != nil {
 			return err
 		}
@@ -162,7 +175,7 @@ func (a *app) newServiceUpdateCommand() *cobra.Command {
 
 // updateService edits the current spec and writes it back with compare-and-set, so that it never undoes a concurrent
 // change.
-func (s *session) updateService(ctx context.Context, name string, editor *specEditor, expectedVersion uint64) (client.Outcome, error) {
+func (s *session) updateService(ctx context.Context, name string, editor *specEditor, image *imageOptions, expectedVersion uint64) (client.Outcome, error) {
 	for attempt := 1; ; attempt++ {
 		before, err := s.getService(ctx, name)
 		if err != nil {
@@ -173,10 +186,12 @@ func (s *session) updateService(ctx context.Context, name string, editor *specEd
 		if err := editor.apply(spec); err != nil {
 			return client.Outcome{}, err
 		}
-		if err := s.adaptSpec(ctx, editor, spec, before.Spec.Task); err != nil {
+		secretWrites, err := s.adaptSpec(ctx, editor, image, spec, before.Spec.Task)
+		if err != nil {
 			return client.Outcome{}, err
 		}
-		outcome, err := s.execute(ctx, newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version)))
+		deploy := newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version))
+		outcome, err := s.execute(ctx, append(secretWrites, deploy)...)
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
 			return outcome, err
 		}

@@ -47,7 +47,7 @@ func (e *specEditor) readEnvironmentFile(path string) ([]string, error) {
 }
 
 func (e *specEditor) defineTaskFlags() {
-	defineEdit(e, stringValue, "image", "image", func(s *api.ServiceSpec, v string) { s.Task.Image = v })
+	defineEdit(e, stringValue, "image", "image", func(s *api.ServiceSpec, v string) { s.Task.Image, s.Task.UnresolvedImage = v, false })
 	defineList(e, environmentValue, "env,e", "environment variable, KEY=VALUE", getEnvironmentKey, func(s *api.ServiceSpec) *[]string { return &s.Task.Env })
 	valueType[[]string]{"file", e.readEnvironmentFile}.bind(e.flags, "env-file", "file of environment variables", func(entries []string) {
 		e.fileEdits = append(e.fileEdits, func(s *api.ServiceSpec) {

@@ -13,12 +13,13 @@ import (
 )
 
 var serviceListing = listing[*api.ServiceInfo]{
-	headers: []any{"NAME", "MODE", "REPLICAS", "IMAGE", "PORTS", "STATUS"},
+	headers: []any{"NAME", "MODE", "REPLICAS", "IMAGE", "RUNTIME", "PORTS", "STATUS"},
 	getRow: func(service *api.ServiceInfo) []any {
 		spec := service.GetSpec()
 		return []any{
 			spec.GetName(), getServiceMode(service), fmt.Sprintf("%d/%d", service.RunningTasks, service.DesiredTasks),
-			spec.GetTask().GetImage(), joinItems(spec.GetTask().GetPorts(), formatPort), describeServiceStatus(service),
+			removeDigest(spec.GetTask().GetImage()), spec.GetTask().GetRuntime().FormatName(),
+			joinItems(spec.GetTask().GetPorts(), formatPort), describeServiceStatus(service),
 		}
 	},
 	filters: map[string]filterKey[*api.ServiceInfo]{
@@ -93,7 +94,7 @@ func describeRollout(service *api.ServiceInfo) string {
 }
 
 var taskListing = listing[*api.TaskInfo]{
-	headers: []any{"ID", "NAME", "IMAGE", "NODE", "DESIRED STATE", "CURRENT STATE", "MESSAGE"},
+	headers: []any{"ID", "NAME", "IMAGE", "NODE", "DESIRED STATE", "CURRENT STATE", "RUNTIME", "MESSAGE"},
 	getRow: func(task *api.TaskInfo) []any {
 		var id any = task.Id
 		state := apijson.FormatEnum(task.State)
@@ -102,7 +103,10 @@ var taskListing = listing[*api.TaskInfo]{
 		} else {
 			state += " " + formatAge(task.UpdatedAtMs)
 		}
-		return []any{id, formatTaskName(task.Service, task.Slot), task.Image, task.Worker, getDesiredState(task), state, task.Message}
+		return []any{
+			id, formatTaskName(task.Service, task.Slot), task.Image, task.Worker, getDesiredState(task), state,
+			task.Runtime.FormatName(), task.Message,
+		}
 	},
 	filters: map[string]filterKey[*api.TaskInfo]{
 		"id":            newTextFilter(strings.EqualFold, func(task *api.TaskInfo) string { return fmt.Sprint(task.Id) }),
@@ -135,7 +139,8 @@ func getDesiredState(task *api.TaskInfo) string {
 func (a *app) newTaskListCommand(use, summary string, checkArguments cobra.PositionalArgs, newQuery func(name string) *api.Query) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
 	printer := taskListing.addFlags(a, command)
-	addRedundantFlags(command, "no-trunc", "no-resolve")
+	showsDigests := command.Flags().Bool("no-trunc", false, "show the digests of images")
+	addRedundantFlags(command, "no-resolve")
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
 		queries := mapItems(removeDuplicates(names), newQuery)
 		if len(queries) == 0 {
@@ -148,6 +153,11 @@ func (a *app) newTaskListCommand(use, summary string, checkArguments cobra.Posit
 				return err
 			}
 			tasks = append(tasks, result.Tasks...)
+		}
+		for _, task := range tasks {
+			if !*showsDigests && !a.useJSON {
+				task.Image = removeDigest(task.Image)
+			}
 		}
 		return printer.printItems(tasks)
 	})

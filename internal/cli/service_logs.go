@@ -12,6 +12,9 @@ import (
 	"github.com/quorate/quorate/internal/apijson"
 )
 
+// logTimeLayout has a fixed width, so that lines sort by time.
+const logTimeLayout = "2006-01-02T15:04:05.000000000Z07:00"
+
 func (a *app) newServiceLogsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "logs SERVICE",
@@ -26,6 +29,7 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 	valueType[int]{"string", parseTailLines}.bind(flags, "tail,n", "lines to print from the end of each task's output (default all)",
 		func(count int) { options.TailLines = count })
 	raw := flags.Bool("raw", false, "omit the task and worker before each line")
+	showsTimestamps := flags.BoolP("timestamps", "t", false, "show when each line of a container was written")
 
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
 		failureCount := 0
@@ -37,14 +41,21 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 				return nil
 			}
 			if a.useJSON {
-				return apijson.Write(a.stdout, object{
+				document := object{
 					"service": line.Service, "slot": line.Slot, "task_id": line.TaskID, "worker": line.Worker, "text": line.Text,
-				}, false)
+				}
+				if !line.Time.IsZero() {
+					document["time"] = line.Time.Format(logTimeLayout)
+				}
+				return apijson.Write(a.stdout, document, false)
 			}
 			// Tabs are common in logs, and can hide nothing.
 			text := strings.Join(mapItems(strings.Split(strings.TrimSuffix(line.Text, "\r"), "\t"), sanitize), "\t")
 			if !*raw {
 				text = sanitize(source) + " | " + text
+			}
+			if *showsTimestamps && !line.Time.IsZero() {
+				text = line.Time.Format(logTimeLayout) + " " + text
 			}
 			_, err := fmt.Fprintln(a.stdout, text)
 			return err

@@ -19,6 +19,7 @@ type stackDeployOptions struct {
 	paths         []string
 	prune, dryRun bool
 	wait          *waitOptions
+	image         *imageOptions
 }
 
 func (a *app) newStackDeployCommand() *cobra.Command {
@@ -28,7 +29,7 @@ func (a *app) newStackDeployCommand() *cobra.Command {
 		Example: "  quorate stack deploy -c stack.yml shop\n" +
 			"  quorate stack deploy -c stack.yml -c production.yml --prune --dry-run shop",
 	}
-	options := &stackDeployOptions{wait: addWaitFlags(command)}
+	options := &stackDeployOptions{wait: addWaitFlags(command), image: addImageFlags(command)}
 	flags := command.Flags()
 	addStackFileFlag(command, &options.paths)
 	flags.BoolVar(&options.prune, "prune", false, "remove the stack's services that the files no longer have")
@@ -133,6 +134,9 @@ func (s *session) deployStack(ctx context.Context, stack *compose.Stack, options
 		return err
 	}
 	s.printNotices(stack.AdaptToCluster(current.Services, current.Cluster))
+	if err := s.applyImageOptionsToStack(ctx, options.image, stack, current); err != nil {
+		return err
+	}
 	// The reads have followed any handover, so the client's trust names the current managers.
 	plan, err := stack.PlanDeploy(current.Services, current.Secrets, compose.Sealer{Trust: s.client.Trust(), OperatorKey: s.config.Key}, options.prune)
 	if err != nil {

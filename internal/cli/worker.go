@@ -13,6 +13,7 @@ import (
 
 	"github.com/docker/go-units"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
@@ -20,9 +21,6 @@ import (
 	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/transport"
 	"github.com/quorate/quorate/internal/worker"
-	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/memory"
-	"github.com/quorate/quorate/internal/worker/process"
 )
 
 const (
@@ -32,10 +30,10 @@ const (
 
 // workerOptions are the flags of `quorate worker`.
 type workerOptions struct {
-	dataDirectory, token, tokenPath, trustPath, secretsDirectory string
+	dataDirectory, token, tokenPath, trustPath, secretsDirectory, driverName string
 	// spec is what the worker states when it joins.
-	spec                                            *api.WorkerSpec
-	useMemoryDriver, allowCommands, stopTasksOnExit bool
+	spec                           *api.WorkerSpec
+	allowCommands, stopTasksOnExit bool
 }
 
 func (a *app) newWorkerCommand() *cobra.Command {
@@ -58,8 +56,7 @@ func (a *app) newWorkerCommand() *cobra.Command {
 	flags.StringVar(&options.spec.Address, "address", "", "`host` at which the tasks are reachable (default: the host name)")
 	cpuValue.bind(flags, "cpus", "CPUs that tasks may reserve (default: all)", func(millis uint32) { options.spec.CpuMillis = millis })
 	memoryValue.bind(flags, "memory", "memory that tasks may reserve (default: all)", func(size uint32) { options.spec.MemoryMib = size })
-	newChoiceValue(map[string]bool{"process": false, "memory": true}).
-		bind(flags, "driver", "process runs each task as a process; memory only records it (default process)", func(v bool) { options.useMemoryDriver = v })
+	addDriverFlag(flags, &options.driverName)
 	flags.BoolVar(&options.allowCommands, "allow-commands", false, "run the commands of specs, as this user and without isolation, instead of sleeping processes")
 	flags.StringVar(&options.secretsDirectory, "secrets-dir", "", "`directory` in memory for the tasks' secrets (default /dev/shm)")
 	flags.BoolVar(&options.stopTasksOnExit, "stop-tasks-on-exit", false, "stop all tasks when the worker exits")
@@ -89,11 +86,15 @@ func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) 
 		return fmt.Errorf("%s holds no enrolled worker; pass a token from `quorate join-token create` in --join or --join-file", options.dataDirectory)
 	}
 	// The driver locks the directory, so it opens before anything there changes.
-	tasks, closeDriver, err := openDriver(options, d.logger)
+	tasks, closeDriver, err := bootstrap.OpenDriver(ctx, options.dataDirectory, bootstrap.DriverOptions{
+		Name: options.driverName, AllowCommands: options.allowCommands, SecretsDirectory: options.secretsDirectory,
+		StopsTasksOnClose: options.stopTasksOnExit, Logger: d.logger,
+	})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, closeDriver()) }()
+	defer func() { err = errors.Join(err, closeDriver(context.WithoutCancel(ctx))) }()
+	options.spec.Runtime = tasks.GetTraits().Runtime
 	identity, err := a.enrolWorker(ctx, options, d.logger)
 	if err != nil {
 		return err
@@ -143,22 +144,11 @@ func getStatedSpec(flags *api.WorkerSpec, identity worker.Identity, logger *slog
 	return spec.NormalizeWorker(stated)
 }
 
-func openDriver(options *workerOptions, logger *slog.Logger) (_ driver.Driver, closeDriver func() error, _ error) {
-	if options.useMemoryDriver {
-		return memory.New(), func() error { return nil }, nil
-	}
-	processes, err := process.Open(process.Config{
-		Directory:        bootstrap.GetTaskDirectory(options.dataDirectory),
-		AllowCommands:    options.allowCommands,
-		SecretsDirectory: options.secretsDirectory,
-		Logger:           logger,
-	})
-	return processes, func() (err error) {
-		if options.stopTasksOnExit {
-			err = processes.StopAll(context.Background())
-		}
-		return errors.Join(err, processes.Close())
-	}, err
+func addDriverFlag(flags *pflag.FlagSet, name *string) {
+	const docker, process, memory = bootstrap.DockerDriver, bootstrap.ProcessDriver, bootstrap.MemoryDriver
+	newChoiceValue(map[string]string{docker: docker, process: process, memory: memory}).bind(flags, "driver",
+		"docker runs containers on the engine at $DOCKER_HOST or the default socket; process runs stand-in processes; memory only records tasks "+
+			"(default: docker for a worker that ran with it last, else process)", func(chosen string) { *name = chosen })
 }
 
 // enrolWorker applies --join and --trust, and returns the worker's identity.

@@ -9,18 +9,11 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// DependsOnCluster reports whether AdaptToCluster may change service, or have a notice for it.
-func DependsOnCluster(service *api.ServiceSpec) bool {
-	adapted := service.CloneVT()
-	AdaptToCluster(adapted, nil, &api.ClusterInfo{FeatureLevel: 1})
-	return !adapted.EqualVT(service)
-}
-
 // AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss. It does nothing if
 // the tasks will be containers. current is the service's task spec until now, or nil.
 func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *api.ClusterInfo) (notices []string) {
 	task := service.Task
-	if task.IsContainer() || current.IsContainer() || task.Runtime == nil && cluster.GetFleet().GetContainerWorkers() > 0 {
+	if task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
 		return nil
 	}
 	for _, port := range task.Ports {

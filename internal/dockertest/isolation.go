@@ -50,8 +50,8 @@ func RunIsolated(run func() int) int {
 	}
 	executable, err := os.Executable()
 	command := exec.Command(isolationCommand[0], slices.Concat(isolationCommand[1:], []string{executable}, os.Args[1:])...)
-	// The user's own engine address, credentials and credential helpers stay out of reach too.
-	command.Env = append(os.Environ(), isolationVariable+"=1", "DOCKER_HOST=", "DOCKER_CONFIG=/run/docker-config")
+	// The user's own engine address, credentials and development clusters stay out of reach too.
+	command.Env = append(os.Environ(), isolationVariable+"=1", "DOCKER_HOST=", "DOCKER_CONFIG=/run/docker-config", "XDG_STATE_HOME=/run/state")
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// Pdeathsig follows the thread that starts the child.
 	runtime.LockOSThread()

@@ -92,6 +92,9 @@ func (g *gateway) newCommandHandler(parse func(*http.Request, []byte) (*api.Oper
 			return nil, newBadRequest("read the body, of at most %d bytes: %w", maxBodyBytes, err)
 		}
 		operation, err := parse(request, body)
+		if err == nil {
+			err = g.pinImage(ctx, operation.GetDeployService().GetSpec().GetTask())
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -61,6 +61,12 @@ function rankService(service) {
   return service.rollout_state in rolloutTones || service.running_tasks !== service.desired_tasks ? 1 : 2;
 }
 
+/** @param {{image: string, runtime?: string} | undefined} task */
+function createImageCell(task) {
+  const image = task?.image.replace(/@sha256:(.{12}).*/, "@$1") ?? "";
+  return createElement("span", "", image, task?.runtime === "container" ? "" : createElement("span", "muted", " (stand-in)"));
+}
+
 /**
  * @param {Service[]} services
  * @returns {Service | undefined} The service in the first row.
@@ -73,7 +79,7 @@ export function renderServices(services) {
     const tone = rolloutTones[rollout];
     return [
       createScopeButton("service", service.spec.name),
-      service.spec.task?.image ?? "",
+      createImageCell(service.spec.task),
       createBar(running < desired ? "warning" : "good", running / desired, `${formatNumber(running)}/${formatNumber(desired)}`),
       createElement("span", "",
         tone ? createBar(tone, service.updated_tasks / desired, `${rollout.replace("_", " ")} ${service.updated_tasks}/${desired} `) : "",
@@ -94,7 +100,7 @@ export function renderTasks(scope, tasks) {
   tasks.sort((first, second) => states.indexOf(first.state) - states.indexOf(second.state));
   setTable("tasks", ["Task", "ID", "Worker", "Image", "State", "Reason"], tasks, (task) => [
     createElement("span", "", createScopeButton("service", task.service), task.slot ? `.${task.slot}` : ""), task.id ? String(task.id) : "",
-    createScopeButton("worker", task.worker), task.image, createBadge(taskTones[task.state] ?? "", task.state),
+    createScopeButton("worker", task.worker), createImageCell(task), createBadge(taskTones[task.state] ?? "", task.state),
     createElement("span", "muted", task.message),
   ]);
 }

@@ -12,10 +12,10 @@
  * @typedef {{cluster_id: string, epoch: number, managers: Manager[],
  *   suspicions: {suspect: string, by: string, reason: string}[],
  *   evidence: {manager: string, epoch: number, description: string}[]}} StatusDocument
- * @typedef {{spec: {name: string, task?: {image: string}}, desired_tasks: number, running_tasks: number,
+ * @typedef {{spec: {name: string, task?: {image: string, runtime?: string}}, desired_tasks: number, running_tasks: number,
  *   updated_tasks: number, pending_tasks: number, pending_reason: string, rollout_state: string,
  *   rollout_message: string, last_failure: string}} Service
- * @typedef {{id: number, service: string, slot: number, worker: string, image: string, state: string, message: string}} Task
+ * @typedef {{id: number, service: string, slot: number, worker: string, image: string, runtime: string, state: string, message: string}} Task
  * @typedef {{spec: {name: string, region: string, cpu_millis: number}, availability: string, down: boolean,
  *   reserved_cpu_millis: number, task_count: number, message: string}} Worker
  * @typedef {{time_ms: number, signer: string, code: string, action: string, target: string, message: string}} AuditEvent

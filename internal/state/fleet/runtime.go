@@ -16,7 +16,7 @@ func (f *Fleet) selectRuntime(existing *service, next *api.ServiceSpec) error {
 	if existing != nil {
 		current = existing.config.spec.GetTask()
 	}
-	if err := spec.SelectRuntime(next.GetTask(), current, f.countContainerWorkers() > 0); err != nil {
+	if err := spec.SelectRuntime(next.GetTask(), current, uint64(f.countContainerWorkers())); err != nil {
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "service %q: %v", next.GetName(), err)
 	}
 	return nil

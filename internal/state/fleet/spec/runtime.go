@@ -20,8 +20,8 @@ func GetRuntimeConstraint(task *api.TaskSpec) Constraint {
 
 // SelectRuntime sets the runtime of task if it has none, and checks that a container's image names the exact code.
 // current is the service's task spec until now, or nil.
-func SelectRuntime(task, current *api.TaskSpec, hasContainerWorkers bool) error {
-	if task.Runtime == nil && (hasContainerWorkers || current.IsContainer()) {
+func SelectRuntime(task, current *api.TaskSpec, containerWorkerCount uint64) error {
+	if task.SelectsContainers(current, containerWorkerCount) {
 		task.Runtime = api.Runtime_RUNTIME_CONTAINER.Enum()
 	}
 	switch {

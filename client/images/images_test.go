@@ -1,0 +1,83 @@
+package images
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/google/go-containerregistry/pkg/name"
+	"github.com/google/go-containerregistry/pkg/v1/random"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/dockertest"
+	"github.com/quorate/quorate/internal/require"
+)
+
+// startRegistry also hides the user's own credentials.
+func startRegistry(t *testing.T) *dockertest.Registry {
+	for _, variable := range []string{"HOME", "DOCKER_CONFIG", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME"} {
+		t.Setenv(variable, t.TempDir())
+	}
+	return dockertest.StartRegistry(t)
+}
+
+func TestPolicyDecidesWhetherAMovedTagIsFollowed(t *testing.T) {
+	registry := startRegistry(t)
+	pushImage := func(tag string) string {
+		return require.Value(registry.PushImage(tag, require.Value(random.Image(1, 1))))
+	}
+	earlier, moved, other := pushImage("web:1"), pushImage("web:1"), pushImage("web:2")
+	tag, otherTag := registry.Address+"/web:1", registry.Address+"/web:2"
+	for _, test := range []struct {
+		policy          Policy
+		image, expected string
+	}{
+		{ResolveAlways, tag, moved}, {ResolveAlways, earlier, earlier},
+		{ResolveChanged, tag, earlier}, {ResolveChanged, otherTag, other},
+		{ResolveNever, tag, earlier}, {ResolveNever, otherTag, otherTag},
+	} {
+		task := &api.TaskSpec{Image: test.image}
+		require.NoError(t, (&Pinner{Policy: test.policy}).PinImage(t.Context(), task, &api.TaskSpec{Image: earlier}))
+		if task.Image != test.expected || task.UnresolvedImage == task.HasImageDigest() {
+			t.Errorf("policy %d turns %s into %v, expected %s", test.policy, test.image, task, test.expected)
+		}
+	}
+
+	var pinner Pinner
+	for range 2 {
+		task := &api.TaskSpec{Image: tag}
+		if err := pinner.PinImage(t.Context(), task, nil); task.Image != moved {
+			t.Errorf("within one deploy the image is %s with the error %v, expected %s", task.Image, err, moved)
+		}
+		pushImage("web:1")
+	}
+}
+
+func TestImageWithSeveralPlatformsResolvesToItsIndex(t *testing.T) {
+	image, index := startRegistry(t).Address+"/web", require.Value(random.Index(1, 1, 2))
+	require.NoError(t, remote.WriteIndex(require.Value(name.NewTag(image+":latest")), index))
+	if actual, err := ResolveDigest(t.Context(), image); actual != image+"@"+require.Value(index.Digest()).String() {
+		t.Errorf("the image is %s with the error %v", actual, err)
+	}
+}
+
+var errSent = errors.New("the request was sent")
+
+// refusingTransport opens no connection.
+type refusingTransport struct{}
+
+func (refusingTransport) RoundTrip(*http.Request) (*http.Response, error) { return nil, errSent }
+
+func TestOnlyLoopbackMayUsePlainHTTP(t *testing.T) {
+	for url, isSent := range map[string]bool{
+		"http://127.0.0.1:5000": true, "http://[::1]:5000": true, "http://localhost": true, "https://registry.test": true,
+		"http://registry.test": false, "http://127.0.0.1.registry.test": false,
+	} {
+		_, err := tlsOnlyTransport{refusingTransport{}}.RoundTrip(require.Value(http.NewRequest(http.MethodGet, url, nil))) //nolint:bodyclose // There is no response.
+		if errors.Is(err, errSent) != isSent || !isSent && !strings.Contains(err.Error(), "HTTPS") {
+			t.Errorf("%s gives %v", url, err)
+		}
+	}
+}
