@@ -153,6 +153,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		switch {
 		case isRunning(state):
 			t.hasBeenStarted = true
+			d.lockFiles(t)
 			d.superviseTask(t)
 		case state == nil || state.Status != container.StateCreated || state.Error != "":
 			t.hasBeenStarted = true
@@ -168,6 +169,11 @@ func (d *Driver) Close() error {
 	d.cancel()
 	d.mutex.Unlock()
 	d.background.Wait()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, t := range d.tasks {
+		t.lockedFiles.Unlock()
+	}
 	return errors.Join(d.engine.Close(), d.lock.Close())
 }
 

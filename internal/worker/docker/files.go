@@ -15,6 +15,7 @@ import (
 	"github.com/moby/moby/api/types/mount"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/secret/memlock"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -68,6 +69,8 @@ func (d *Driver) writeFiles(t *task, request driver.Task) (mounts []mount.Mount,
 	if err != nil {
 		return nil, err
 	}
+	// This precedes the change of owner, after which the agent may be unable to read a file.
+	d.lockFiles(t)
 	for index, reference := range references {
 		if err := setAccess(mounts[index].Source, reference); err != nil {
 			return nil, err
@@ -93,7 +96,19 @@ func setAccess(path string, reference fileReference) error {
 	return fmt.Errorf("the worker needs CAP_CHOWN to give %s the owner %d:%d", reference.GetPath(), uid, gid)
 }
 
+// lockFiles keeps the task's files out of swap while the agent runs.
+func (d *Driver) lockFiles(t *task) {
+	if t.FilesDirectory == "" || !memlock.CanSwap() {
+		return
+	}
+	var err error
+	if t.lockedFiles, err = memlock.LockDirectory(t.FilesDirectory); err != nil {
+		d.config.Logger.Warn("cannot keep the secrets of a task out of swap", "task", t.ID, "error", err)
+	}
+}
+
 func (d *Driver) removeFiles(t *task) {
+	t.lockedFiles.Unlock()
 	if err := os.RemoveAll(t.FilesDirectory); err != nil {
 		d.config.Logger.Error("cannot remove the secrets of a task", "task", t.ID, "error", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
 
+	"github.com/quorate/quorate/internal/secret/memlock"
 	"github.com/quorate/quorate/internal/wait"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -29,7 +30,8 @@ type task struct {
 	hasBeenStarted, isStopping bool
 	status                     driver.Status
 	// failure, if set, is why the driver stopped the task by itself. The task then fails whatever its exit code.
-	failure string
+	failure     string
+	lockedFiles memlock.Files
 }
 
 func (d *Driver) newTask(r record) *task {
