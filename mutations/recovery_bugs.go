@@ -2,10 +2,28 @@ package main
 
 var recoveryBugs = []plantedBug{
 	{
-		name: "no fsync before a vote", file: "internal/replica/node/log.go",
-		original:    "\treturn l.records.Sync()",
-		replacement: "\treturn nil",
+		name: "no fsync before a vote", file: "internal/storage/journal.go",
+		original:    "j.getCurrentFile().SyncData()",
+		replacement: "error(nil)",
 		test:        "internal/simulation TestPowerLossAtEveryWriteNeverCausesConflictingSignatures",
+	},
+	{
+		name: "a vote is journaled without its block", file: "internal/replica/node/journal.go",
+		original:    "len(blocks) > 0",
+		replacement: "false",
+		test:        "internal/simulation TestPowerLossOfAllManagersKeepsEveryCommit",
+	},
+	{
+		name: "the journal drops blocks that the log has not synced", file: "internal/replica/node/journal.go",
+		original:    "journal.rotationSync = n.log.requestSync()",
+		replacement: "return true",
+		test:        "internal/simulation TestPowerLossOfAllManagersKeepsEveryCommit",
+	},
+	{
+		name: "the migration leaves the mark usable by the previous release", file: "internal/replica/node/open.go",
+		original:    "; mark.isRetired {",
+		replacement: "; true {",
+		test:        "internal/replica/node TestMigrationKeepsAVoteAcrossPowerLossAtEveryWrite",
 	},
 	{
 		name: "no fsync of a directory", file: "internal/storage/file.go",
@@ -14,15 +32,15 @@ var recoveryBugs = []plantedBug{
 		test:        "internal/storage TestFilesAreOldOrNewAfterPowerLossAtEveryWrite",
 	},
 	{
-		name: "no high-water mark", file: "internal/replica/node/replay.go",
-		original:    "mark.sequence > last.Sequence",
+		name: "the log does not expose a stale journal", file: "internal/replica/node/open.go",
+		original:    "content.journalSequence > journal.sequence",
 		replacement: "false",
-		test:        "internal/simulation TestManagerThatLostAVoteDoesNotVoteInThatViewAgain",
+		test:        "internal/simulation TestLogExposesARollbackOfTheKeyDirectory",
 	},
 	{
-		name: "a wiped manager votes without rejoining", file: "internal/replica/node/open.go",
-		original:    "return n.beginRejoin(max(signedEpoch, mark.epoch), cause.Error())",
-		replacement: "return n.writeSummary()",
+		name: "a manager without its journal votes without rejoining", file: "internal/replica/node/open.go",
+		original:    "n.beginRejoin(max(n.trust.Current().Epoch(), n.log.last.Epoch), loss.Error())",
+		replacement: "",
 		test:        "internal/simulation TestManagerThatLostAVoteDoesNotVoteInThatViewAgain",
 	},
 	{
@@ -42,6 +60,42 @@ var recoveryBugs = []plantedBug{
 		original:    "check.commit != nil && n.isCoreCurrent()",
 		replacement: "false",
 		test:        "internal/simulation TestCommitShownOnlyInAStartupReplyIsApplied",
+	},
+	{
+		name: "a wiped manager does not vouch for its own snapshots", file: "internal/replica/node/download.go",
+		original:    "!n.isReplacingState() && n.journal",
+		replacement: "false && n.journal",
+		test:        "internal/simulation TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData",
+	},
+	{
+		name: "a stalled peer gets no common snapshot", file: "internal/replica/node/serve.go",
+		original:    "n.scheduleSnapshotForStalledPeer(client)",
+		replacement: "",
+		test:        "internal/simulation TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon",
+	},
+	{
+		name: "snapshots ignore the work of replay", file: "internal/replica/node/snapshot.go",
+		original:    " + committed.Execution.ReplayWeight",
+		replacement: "",
+		test:        "internal/simulation TestSnapshotsFollowTheWorkOfReplay",
+	},
+	{
+		name: "a long chain under one certificate is never accepted", file: "internal/replica/node/batch.go",
+		original:    " && !reader.isUnlimited",
+		replacement: "",
+		test:        "internal/simulation TestCommitsResumeAfterOneCertificateCoversALongChain",
+	},
+	{
+		name: "a fetched block need not match its certificate", file: "internal/replica/node/batch.go",
+		original:    "certificate.HashHeader(signed.Header) != reader.expectedHash",
+		replacement: "false",
+		test:        "internal/replica/node TestManagerHoldsOnlyVerifiedEntriesThatItLacks",
+	},
+	{
+		name: "catch-up responses have no budget", file: "internal/replica/node/serve.go",
+		original:    "return excess <= 0",
+		replacement: "return true",
+		test:        "internal/simulation TestRequestFloodsAtMostDoubleWhatAManagerSends",
 	},
 	{
 		name: "one peer vouches for a snapshot", file: "internal/replica/node/download.go",

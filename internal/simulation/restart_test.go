@@ -33,6 +33,33 @@ func TestPowerLossAtEveryWriteNeverCausesConflictingSignatures(t *testing.T) {
 	}
 }
 
+func TestPowerLossOfAllManagersKeepsEveryCommit(t *testing.T) {
+	s := newScenario(t, 0)
+	s.startAll()
+	for _, commandCount := range []int{1, 100, 7, 30} {
+		s.commitCommands(commandCount, managerA)
+		s.cutPower(0, 1, 2, 3)
+		s.startAll()
+		s.requireLiveness()
+	}
+}
+
+func TestSnapshotsFollowTheWorkOfReplay(t *testing.T) {
+	const blocksPerInterval = 8
+	s := newScenario(t, 0)
+	s.workload.(*ledgerWorkload).replayWeight = s.tuning.SnapshotWeight / blocksPerInterval
+	s.startAll()
+	s.commitCommands(100, 0, 1, 2, 3)
+	s.runFor(time.Second)
+	restarted := s.machines[managerA]
+	restarted.killProcess()
+	restarted.statistics = consensus.Statistics{}
+	restarted.startProcess(false)
+	if s.waitUntilApplied(0, managerA); restarted.statistics.CommittedBlocks > blocksPerInterval {
+		t.Errorf("the start replayed %d blocks, expected at most %d", restarted.statistics.CommittedBlocks, blocksPerInterval)
+	}
+}
+
 func TestSkipVotesAreResentAfterARestart(t *testing.T) {
 	s := newScenario(t, 0)
 	s.silenceLiar()

@@ -37,6 +37,7 @@ type ledgerWorkload struct {
 	commandCount       uint64
 	snapshotPadding    int
 	sequentialCommands uint64
+	replayWeight       uint64
 	// isRestored means that newcomers lack the genesis state.
 	isRestored bool
 }
@@ -49,7 +50,10 @@ func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
 }
 
 func (l *ledgerWorkload) StartApplication(isNewcomer bool) consensus.Application {
-	return &ledger.Ledger{SnapshotPadding: l.snapshotPadding, SequentialCommands: l.sequentialCommands, LacksGenesis: isNewcomer && l.isRestored}
+	return &ledger.Ledger{
+		SnapshotPadding: l.snapshotPadding, SequentialCommands: l.sequentialCommands, ReplayWeight: l.replayWeight,
+		LacksGenesis: isNewcomer && l.isRestored,
+	}
 }
 
 func (l *ledgerWorkload) CreateCommand(time.Time) Command {

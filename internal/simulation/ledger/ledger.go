@@ -46,6 +46,8 @@ type Ledger struct {
 	SnapshotPadding int
 	// SequentialCommands is the number of commands after which views may hold several blocks.
 	SequentialCommands uint64
+	// ReplayWeight is that of every block.
+	ReplayWeight uint64
 	// LacksGenesis makes GetGenesisState fail.
 	LacksGenesis bool
 	// OnCommit is called after each Commit and Install. It is optional.
@@ -147,7 +149,7 @@ func (l *Ledger) Execute(parent consensus.State, managers *certificate.Managers,
 	if l.isFaulty {
 		state.Hash[0]++
 	}
-	return consensus.Execution{State: &state, StateHash: state.Hash, NextManagers: nextManagers}, nil
+	return consensus.Execution{State: &state, StateHash: state.Hash, NextManagers: nextManagers, ReplayWeight: l.ReplayWeight}, nil
 }
 
 func decodeNextManagers(current *certificate.Managers, encoded []byte) *api.ManagerSet {

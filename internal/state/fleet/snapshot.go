@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
@@ -86,10 +87,8 @@ func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
 		reader.Fail(loader.readWorker())
 	}
 	loader.removals.readSnapshot(reader)
-	for _, s := range loader.services.Ascend(0) {
-		if reader.Err() == nil {
-			reader.Fail(loader.checkSlots(s))
-		}
+	if reader.Err() == nil {
+		reader.Fail(loader.checkAllSlots())
 	}
 	if reader.Err() != nil {
 		return nil, reader.Err()
@@ -195,6 +194,25 @@ func (l *snapshotLoader) loadTask(w *worker, record *api.TaskRecord) error {
 	}
 	l.writeTask(nil, t)
 	return nil
+}
+
+// checkAllSlots runs checkSlots in parallel, because its cache misses are a fifth of the work of a load.
+func (l *snapshotLoader) checkAllSlots() error {
+	var errs [4]error
+	var finishes [len(errs)]func()
+	for part := range uint32(len(errs)) {
+		finishes[part] = parallel.Start(l.workers.Len() >= minParallelWorkers, func() {
+			for index, s := range l.services.Ascend(0) {
+				if index%uint32(len(errs)) == part && errs[part] == nil {
+					errs[part] = l.checkSlots(s)
+				}
+			}
+		})
+	}
+	for _, finish := range finishes {
+		finish()
+	}
+	return cmp.Or(errs[:]...)
 }
 
 // checkSlots checks that every task and worker that a slot refers to exists.
