@@ -53,7 +53,7 @@ var recoveryBugs = []plantedBug{
 		name: "no voting floor after a rejoin", file: "internal/replica/node/rejoin.go",
 		original:    "\t\tn.core.SetFloor()\n",
 		replacement: "",
-		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewAfterItsFloor",
+		test:        "internal/simulation TestRejoinedManagerOnlySkipsTheViewsAfterItsFloor",
 	},
 	{
 		name: "a commit in a start-up reply is dropped", file: "internal/replica/node/rejoin.go",

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/testcluster"
@@ -27,11 +28,11 @@ const refusalWindow = 500 * time.Millisecond
 // commit certificate and shows it only to a client or a worker.
 type voteFilter struct {
 	mutex sync.Mutex
-	// isTrigger selects the first vote to drop. The votes of all later views are dropped with it.
+	// isTrigger selects the first vote to drop. The votes of all later blocks are dropped with it.
 	isTrigger func(certificate.Checkpoint) bool
-	// deliveredView is the highest view of a delivered block vote, so no later view has a commit. A view is delivered
-	// whole or not at all: the cluster could stall in one whose votes are partly delivered, and never cast the trigger.
-	deliveredView uint64
+	// delivered is the highest position of a delivered block vote, so no later block has a commit. A block's votes are all
+	// delivered or all dropped: the cluster could otherwise stall, and never cast the trigger.
+	delivered consensus.Position
 	// trigger is nil until a vote is dropped.
 	trigger *api.Vote
 }
@@ -50,7 +51,10 @@ func (f *voteFilter) wrapNetwork(_ int, network transport.Network) transport.Net
 // shouldSend also looks into locks, whose votes count towards a commit at the receiver.
 func (f *voteFilter) shouldSend(message api.Message) bool {
 	sent, _ := message.(*api.PeerMessage)
-	votes := slices.Concat([]*api.Vote{sent.GetVote()}, sent.GetJustification().GetLock().GetVotes(), sent.GetBlock().GetJustification().GetLock().GetVotes())
+	votes := []*api.Vote{sent.GetVote()}
+	for _, justification := range []*api.Justification{sent.GetJustification(), sent.GetBlock().GetJustification()} {
+		votes = slices.Concat(votes, justification.GetLock().GetVotes(), justification.GetClosingVotes())
+	}
 	return !slices.ContainsFunc(votes, f.shouldDrop)
 }
 
@@ -58,14 +62,15 @@ func (f *voteFilter) shouldDrop(vote *api.Vote) bool {
 	checkpoint, err := certificate.DecodeCheckpoint(vote.GetCheckpoint())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err != nil || checkpoint.View <= f.deliveredView {
+	position := consensus.Position{View: checkpoint.View, Height: checkpoint.Height}
+	if err != nil || f.delivered.Reaches(position) {
 		return false
 	}
 	if f.trigger == nil && f.isTrigger != nil && f.isTrigger(checkpoint) {
 		f.trigger = vote
 	}
 	if f.trigger == nil {
-		f.deliveredView = checkpoint.View
+		f.delivered = position
 	}
 	return f.trigger != nil
 }
@@ -76,7 +81,7 @@ func (f *voteFilter) waitForVoter(cluster *testcluster.Cluster) (voter int) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		if f.trigger == nil {
-			return fmt.Errorf("no block vote above view %d was dropped", f.deliveredView)
+			return fmt.Errorf("no block vote above %+v was dropped", f.delivered)
 		}
 		voter = int(f.trigger.Signer)
 		return nil

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 type simulatedApplication struct {
 	application
 	workload *stateWorkload
+	// lacksGenesis forces a snapshot transfer, as in a restored cluster.
+	lacksGenesis bool
 	// pending is keyed by sequence number.
 	pending map[uint64]pendingSubmission
 }
@@ -26,10 +29,10 @@ type pendingSubmission struct {
 	arrival time.Time
 }
 
-func (w *stateWorkload) StartApplication(bool) consensus.Application {
+func (w *stateWorkload) StartApplication(isNewcomer bool) consensus.Application {
 	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: newReportInbox(), history: newHistory()}
 	manager.metrics = newMetrics(manager)
-	return &simulatedApplication{application: application{manager}, workload: w, pending: map[uint64]pendingSubmission{}}
+	return &simulatedApplication{application: application{manager}, workload: w, lacksGenesis: isNewcomer, pending: map[uint64]pendingSubmission{}}
 }
 
 func (*stateWorkload) Submit(target consensus.Application, now time.Time, command any) {
@@ -49,7 +52,7 @@ func (a *simulatedApplication) findNext(parent consensus.State) (pendingSubmissi
 func (a *simulatedApplication) BuildPayload(opaque consensus.State) []byte {
 	parent, payload := getState(opaque), &api.Payload{}
 	var reports [certificate.ManagerCount]*api.SignedReport
-	for next, found := a.findNext(opaque); found; next, found = a.pending[next.command.Body.Sequence+1] {
+	for next, found := a.findNext(opaque); found && len(payload.Commands) < pool.MaxSignerCommandsPerBlock; next, found = a.pending[next.command.Body.Sequence+1] {
 		payload.Commands = append(payload.Commands, next.command.Signed)
 		for _, report := range next.reports {
 			if next.epoch == parent.Managers().Epoch && next.command.Body.Sequence+genesisReportSequence > parent.GetReportSequence(int(report.Signer)) {
@@ -66,23 +69,21 @@ func (a *simulatedApplication) BuildPayload(opaque consensus.State) []byte {
 }
 
 func (a *simulatedApplication) HasWork(parent consensus.State) bool {
-	_, found := a.GetOldestPending(parent)
+	_, _, found := a.ForwardWork(parent, 0, time.Time{})
 	return found
 }
 
-func (a *simulatedApplication) GetOldestPending(parent consensus.State) (time.Time, bool) {
-	if getState(parent).HasWork() {
-		return time.Time{}, true
+func (a *simulatedApplication) ForwardWork(parent consensus.State, _ uint64, _ time.Time) ([]byte, time.Time, bool) {
+	if next, found := a.findNext(parent); found && getState(parent).Classify(next.command) == state.Executable {
+		return nil, next.arrival, true
 	}
-	return a.GetOldestOmitted(parent, 0)
-}
-
-func (a *simulatedApplication) GetOldestOmitted(after consensus.State, _ int) (time.Time, bool) {
-	next, found := a.findNext(after)
-	return next.arrival, found && getState(after).Classify(next.command) == state.Executable
+	return nil, time.Time{}, getState(parent).HasWork()
 }
 
 func (a *simulatedApplication) GetGenesisState() (consensus.State, error) {
+	if a.lacksGenesis {
+		return nil, errors.New("the newcomer has no genesis state")
+	}
 	return &blockState{state: a.workload.genesis}, nil
 }
 

@@ -171,6 +171,7 @@ func TestLiarCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 // Z completes a commit with the votes of B and C, and shows it only to the start-up check of A, whose vote is needed.
 func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 	s := newScenario(t, 0)
+	s.useSequentialViews()
 	s.startAll()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.cutPower(managerA)

@@ -126,7 +126,8 @@ func (n *Node) checkJournal(content *logContent, loss error) error {
 		loss = fmt.Errorf("the journal ends at record %d, and the log has seen record %d", journal.sequence, content.journalSequence)
 	}
 	if loss != nil {
-		journal.sequence = max(journal.sequence, content.journalSequence)
+		// The clock exceeds the sequences of the lost journal, which a backup of either directory may still hold.
+		journal.sequence = max(journal.sequence, content.journalSequence, uint64(max(n.now.UnixMicro(), 0)))
 		n.beginRejoin(max(n.trust.Current().Epoch(), n.log.last.Epoch), loss.Error())
 	}
 	if loss != nil || isMigrating {
