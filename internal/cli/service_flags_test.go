@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/encoding/prototext"
@@ -155,6 +156,15 @@ func TestBadFlagValuesNameTheCause(t *testing.T) {
 	} {
 		if err := applyFlags(&api.ServiceSpec{}, true, flags); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: got %v, expected an error with %q", flags, err, expected)
+		}
+	}
+}
+
+func TestParseSince(t *testing.T) {
+	expected := time.Date(2027, 1, 2, 0, 0, 0, 0, time.UTC)
+	for _, text := range []string{"1h", "1798848000", "2027-01-02", "2027-01-02T00:00", "2027-01-02T02:00:00.0+02:00"} {
+		if actual, err := parseSince(text, expected.Add(time.Hour)); err != nil || !actual.Equal(expected) {
+			t.Errorf("parseSince(%q) = %v, %v, expected %v", text, actual, err, expected)
 		}
 	}
 }

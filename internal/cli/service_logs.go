@@ -3,8 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,14 +34,30 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 		func(count int) { options.TailLines = count })
 	raw := flags.Bool("raw", false, "omit the task and worker before each line")
 	showsTimestamps := flags.BoolP("timestamps", "t", false, "show when each line of a container was written")
+	omitsTaskIDs := flags.Bool("no-task-ids", false, "omit the task ID before each line")
+	addRedundantFlags(command, "no-trunc", "no-resolve", "details")
+	var since time.Time
+	valueType[time.Time]{"time", func(text string) (time.Time, error) { return parseSince(text, time.Now()) }}.
+		bind(flags, "since", "omit the lines of containers from before a time, or from more than a duration ago", func(value time.Time) { since = value })
+	warnOfMissingTime := sync.OnceFunc(func() {
+		printLine(a.stderr, "Warning: the output of stand-ins has no times, so --since does not filter it")
+	})
 
 	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
 		failureCount := 0
 		err := s.client.ReadLogs(ctx, names[0], options, func(line client.LogLine) error {
 			source := fmt.Sprintf("%s.%d@%s", formatTaskName(line.Service, line.Slot), line.TaskID, line.Worker)
+			if *omitsTaskIDs {
+				source = formatTaskName(line.Service, line.Slot) + "@" + line.Worker
+			}
 			if line.Err != nil {
 				failureCount++
 				printLine(a.stderr, "Warning: %s: %v", source, line.Err)
+				return nil
+			}
+			if !since.IsZero() && line.Time.IsZero() {
+				warnOfMissingTime()
+			} else if line.Time.Before(since) {
 				return nil
 			}
 			if a.useJSON {
@@ -74,9 +94,25 @@ func (a *app) newServiceLogsCommand() *cobra.Command {
 
 // parseTailLines converts Docker's --tail to client.LogOptions.TailLines, in which 0 means all and -1 none.
 func parseTailLines(text string) (int, error) {
-	if strings.EqualFold(text, "all") {
+	if strings.EqualFold(text, "all") || text == "-1" {
 		return 0, nil
 	}
 	count, err := parseCount(text)
 	return cmp.Or(int(count), -1), err
+}
+
+// parseSince accepts what Docker's --since does: a duration before now, Unix seconds, or a time, by default in now's zone.
+func parseSince(text string, now time.Time) (time.Time, error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.UnixMicro(int64(seconds * 1e6)), nil
+	}
+	if age, err := time.ParseDuration(text); err == nil {
+		return now.Add(-age), nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if parsed, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, errors.New("expected a duration such as 42m, or a time such as 2027-01-02T13:23:37Z")
 }
