@@ -51,6 +51,10 @@ func TestPackageRunsMainJob(t *testing.T) {
 		// The worker's unit has no such sandbox, because its tasks would inherit it.
 		outside.runProgram("systemd-analyze", "security", "--offline=true", "--threshold=20", "root/lib/systemd/system/quorate-manager.service")
 	}
+	dropIn := "root/usr/share/quorate/docker.conf"
+	outside.runProgram("grep", "-q", "^ExecStart=.* --driver docker ", dropIn)
+	outside.runProgram("cp", dropIn, filepath.Join(root, "with-docker.service"))
+	checkUnit(outside, filepath.Join(root, "with-docker.service"), binaryPath)
 	outside.runProgram("grep", "-qx", "KillMode=process", "root/lib/systemd/system/quorate-worker.service")
 	runMainJob(t, binaryPath)
 }
