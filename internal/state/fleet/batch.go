@@ -103,16 +103,20 @@ func (s *service) mayHaveOutdatedSlots() bool {
 		len(s.uses) > countIf(s.findTemplateUse(s.config.template) >= 0)
 }
 
-// findWorkerForUpdate returns the worker on which the slot with number would start the current revision, or nil.
-func (f *Fleet) findWorkerForUpdate(s *service, number uint32) *worker {
+// findWorker returns the worker on which the slot with number would start a task of r, or nil.
+func (f *Fleet) findWorker(s *service, r *parsedRevision, number uint32) *worker {
 	if !s.isGlobal() {
-		if index, found := f.newTargetSelector(s, s.config.parsedRevision).peek(); found {
+		if index, found := f.newTargetSelector(s, r).peek(); found {
 			return f.workers.Get(index)
 		}
-	} else if w := f.workers.Get(number - 1); f.acceptsInSlot(w, s.config.parsedRevision, number) {
+	} else if w := f.workers.Get(number - 1); f.acceptsInSlot(w, r, number) {
 		return w
 	}
 	return nil
+}
+
+func (f *Fleet) findWorkerForUpdate(s *service, number uint32) *worker {
+	return f.findWorker(s, s.config.parsedRevision, number)
 }
 
 // stopsReadyTask reports whether updating sl would stop a ready task before its replacement is ready.
@@ -124,11 +128,14 @@ func (f *Fleet) stopsReadyTask(s *service, sl *slot) bool {
 // Replicas that will not run do not count: finished ones, and those outside the batch that fit on no worker. Nor do
 // the failures that the policy has tolerated.
 func (f *Fleet) canStopReadyTask(s *service) bool {
-	r, policy := &s.rollout, s.getRolloutPolicy()
-	limit := int(min(spec.GetBatchSize(policy), MaxTotalReplicas)) + int(r.failures)
-	unready := s.unreadySlots.Len() + int(s.getMissingCount()) - int(s.phaseCounts[phaseFinished])
-	pending := int(s.getMissingCount() + s.phaseCounts[phaseVacant] + s.phaseCounts[phaseUnplaced] - r.batch.unassigned + r.batch.evicted)
-	return unready < limit || unready-pending < limit && (s.isGlobal() || s.blocked || f.findWorkerForUpdate(s, 0) == nil)
+	r, missing := &s.rollout, int(s.getMissingCount())
+	limit := int(min(spec.GetBatchSize(s.getRolloutPolicy()), MaxTotalReplicas) + r.failures)
+	unready := s.unreadySlots.Len() + missing - int(s.phaseCounts[phaseFinished])
+	if unready >= limit && missing > 0 && f.findWorker(s, s.getNewSlotRevision(), 0) == nil {
+		unready -= missing
+	}
+	unassigned := int(s.phaseCounts[phaseVacant] + s.phaseCounts[phaseUnplaced] - r.batch.unassigned + r.batch.evicted)
+	return unready < limit || unready-unassigned < limit && (s.isGlobal() || f.findWorkerForUpdate(s, 0) == nil)
 }
 
 // isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
@@ -164,15 +171,35 @@ func (f *Fleet) updateSlot(s *service, number uint32) {
 	case !outdated && next.phase <= phaseDelayed:
 		next.revision = s.config.revision
 		f.writeSlot(s, number, &next)
-	case readinessOfPhase[next.phase] != readinessUnassigned || next.rollout != 0:
+	case readinessOfPhase[next.phase] != readinessUnassigned:
 		f.addToBatch(s, number, outdated)
 	default:
-		if w := f.findWorkerForUpdate(s, number); w != nil {
-			next.revision, next.rollout, next.restart = s.config.revision, r.number, nil
-			f.startTask(s, number, next, w.index)
-			f.countBatchSlot(r)
-		}
+		f.updateUnassignedSlot(s, number)
 	}
+}
+
+// updateUnassignedSlot is updateSlot for a slot that needs a worker. If there is none, the rollout waits for the slot
+// only if an update is to blame for that.
+func (f *Fleet) updateUnassignedSlot(s *service, number uint32) {
+	r, next := &s.rollout, *s.getSlot(number)
+	switch w := f.findWorkerForUpdate(s, number); {
+	case f.canReinstate(&next):
+		f.writeSlot(s, number, f.reinstate(&next))
+		f.revisitSlot(s, number, r.cause)
+	case w != nil:
+		next.revision, next.rollout, next.restart = s.config.revision, r.number, nil
+		f.startTask(s, number, next, w.index)
+		f.countBatchSlot(r)
+	case next.rollout != 0 && !next.evicted && f.isPendingBecauseOfUpdate(s, number):
+		f.addToBatch(s, number, false)
+	}
+}
+
+// isPendingBecauseOfUpdate reports whether a slot has no worker because of the current revision, and not because the
+// service has more replicas than the workers can hold.
+func (f *Fleet) isPendingBecauseOfUpdate(s *service, number uint32) bool {
+	return s.config.isCurrent(s.getSlot(number).revision) && s.getUpdatedCount() == 0 ||
+		len(s.config.retained) > 0 && f.findWorker(s, s.config.retained[0], number) != nil
 }
 
 // addToBatch makes the rollout wait for a slot, and replaces the slot's task if it is outdated.

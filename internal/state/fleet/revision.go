@@ -96,6 +96,14 @@ func (s *service) getSlotRevision(sl *slot) *parsedRevision {
 // slots left to visit, that is the stable revision, except for the replicas that the update itself asked for.
 func (s *service) getNewSlotRevision() *parsedRevision {
 	r, stable := &s.rollout, s.config.getStableRevision()
+	if r.isPaused() && stable == nil {
+		// No revision has succeeded, but one that still runs is a better choice than one that has failed.
+		for _, earlier := range s.config.retained {
+			if position := s.findTemplateUse(earlier.template); position >= 0 && s.uses[position].running > 0 {
+				return earlier
+			}
+		}
+	}
 	hasReachedAllSlots := r.stage == stageMonitoring && (r.hasReadyTask || spec.UpdatesAllAtOnce(s.getRolloutPolicy()))
 	if stable == nil || s.isNextSlotInRollout() || r.isRollingBack() || r.isActive() && hasReachedAllSlots {
 		return s.config.parsedRevision
@@ -175,20 +183,24 @@ func (f *Fleet) evaluateRevision(s *service) api.RevisionOutcome {
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	case s.rollout.isActive():
 		return api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN
-	case s.lastFailure != "" && !s.proven && !f.hasLongRunningTask(s):
-		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
-	case s.proven || s.getUpdatedCount()+s.getCompletedCount() > 0:
+	case s.proven || s.getCompletedCount() > 0 || s.lastFailure == "" && s.getUpdatedCount() > 0 || f.hasWorkingTask(s):
 		return api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+	case s.lastFailure != "":
+		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	}
 	return api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN
 }
 
-// hasLongRunningTask samples the first slots for a task that proves the current revision.
-func (f *Fleet) hasLongRunningTask(s *service) bool {
+// hasWorkingTask samples the first slots for a ready task of the current spec that is not in a crash loop.
+func (f *Fleet) hasWorkingTask(s *service) bool {
 	remaining := maxSampledSlots
 	for _, sl := range s.slots.Ascend(0) {
-		if sl.taskID != 0 && f.provesRevision(s, f.findTask(sl.taskID)) {
-			return true
+		// After a rollout in which most tasks failed, being ready is not enough.
+		isSuspect := s.config.fallback != nil || sl.restart != nil && sl.restart.consecutiveExits > 1
+		for _, t := range [...]*task{f.findTask(sl.taskID), f.findTask(sl.predecessorID)} {
+			if t != nil && t.isReady() && t.template.hash == s.config.template.hash && (!isSuspect || f.provesRevision(s, t)) {
+				return true
+			}
 		}
 		if remaining--; remaining == 0 {
 			break

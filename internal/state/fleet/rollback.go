@@ -48,15 +48,16 @@ func (s *service) findRollbackTarget(number uint64) (*api.Revision, error) {
 		return nil, reject(notFound, "service %q has no earlier revision %d; it keeps %d to %d", s.getName(), number, oldest, s.config.revision-1)
 	}
 	var unproven *api.Revision
-	for position, candidate := range slices.Backward(earlier) {
+	for _, candidate := range slices.Backward(earlier) {
 		if candidate.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
 			return candidate, nil
 		}
 		// A revision that differs from a failed one only in labels or policies has the same tasks.
-		hasFailed := slices.ContainsFunc(earlier[position:], func(later *api.Revision) bool {
-			return later.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_FAILED && !replacesTasks(candidate.GetSpec(), later.GetSpec())
+		hasFailed := slices.ContainsFunc(earlier, func(other *api.Revision) bool {
+			return other.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_FAILED && !replacesTasks(candidate.GetSpec(), other.GetSpec())
 		})
-		if unproven == nil && !hasFailed {
+		isUnfinished := len(s.config.retained) > 0 && !replacesTasks(candidate.GetSpec(), s.config.spec)
+		if unproven == nil && !hasFailed && !isUnfinished {
 			unproven = candidate
 		}
 	}
