@@ -532,8 +532,8 @@ type SlotRecord struct {
 	Restart       *RestartRecord         `protobuf:"bytes,9,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The revision of the slot's current or next task.
 	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The slot is in a batch, and has lost its task to an eviction.
-	Evicted       bool `protobuf:"varint,11,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	// No update is to blame if the slot's next task fits on no worker.
+	Exempt        bool `protobuf:"varint,11,opt,name=exempt,proto3" json:"exempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,9 +638,9 @@ func (x *SlotRecord) GetRevision() uint64 {
 	return 0
 }
 
-func (x *SlotRecord) GetEvicted() bool {
+func (x *SlotRecord) GetExempt() bool {
 	if x != nil {
-		return x.Evicted
+		return x.Exempt
 	}
 	return false
 }
@@ -1348,7 +1348,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x19removed_at_change_counter\x18\v \x01(\x04R\x16removedAtChangeCounter\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12(\n" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
-	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xdf\x02\n" +
+	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xdd\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1362,8 +1362,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05cause\x18\b \x01(\v2\x11.quorate.v1.CauseR\x05cause\x123\n" +
 	"\arestart\x18\t \x01(\v2\x19.quorate.v1.RestartRecordR\arestart\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\x12\x18\n" +
-	"\aevicted\x18\v \x01(\bR\aevicted\"\x91\x02\n" +
+	" \x01(\x04R\brevision\x12\x16\n" +
+	"\x06exempt\x18\v \x01(\bR\x06exempt\"\x91\x02\n" +
 	"\rRestartRecord\x12 \n" +
 	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
 	"dueClockMs\x12&\n" +

@@ -148,7 +148,7 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Cause = m.Cause.CloneVT()
 	r.Restart = m.Restart.CloneVT()
 	r.Revision = m.Revision
-	r.Evicted = m.Evicted
+	r.Exempt = m.Exempt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -572,7 +572,7 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	if this.Revision != that.Revision {
 		return false
 	}
-	if this.Evicted != that.Evicted {
+	if this.Exempt != that.Exempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1368,9 +1368,9 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Evicted {
+	if m.Exempt {
 		i--
-		if m.Evicted {
+		if m.Exempt {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2271,7 +2271,7 @@ func (m *SlotRecord) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
-	if m.Evicted {
+	if m.Exempt {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3918,7 +3918,7 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Evicted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Exempt", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3935,7 +3935,7 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Evicted = bool(v != 0)
+			m.Exempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -134,7 +134,7 @@ func (f *Fleet) canStopReadyTask(s *service) bool {
 	if unready >= limit && missing > 0 && f.findWorker(s, s.getNewSlotRevision(), 0) == nil {
 		unready -= missing
 	}
-	unassigned := int(s.phaseCounts[phaseVacant] + s.phaseCounts[phaseUnplaced] - r.batch.unassigned + r.batch.evicted)
+	unassigned := int(s.phaseCounts[phaseVacant] + s.phaseCounts[phaseUnplaced] - r.batch.unassigned + r.batch.exempt)
 	return unready < limit || unready-unassigned < limit && (s.isGlobal() || f.findWorkerForUpdate(s, 0) == nil)
 }
 
@@ -190,7 +190,7 @@ func (f *Fleet) updateUnassignedSlot(s *service, number uint32) {
 		next.revision, next.rollout, next.restart = s.config.revision, r.number, nil
 		f.startTask(s, number, next, w.index)
 		f.countBatchSlot(r)
-	case next.rollout != 0 && !next.evicted && f.isPendingBecauseOfUpdate(s, number):
+	case next.rollout != 0 && !next.exempt && f.isPendingBecauseOfUpdate(s, number):
 		f.addToBatch(s, number, false)
 	}
 }
@@ -205,6 +205,7 @@ func (f *Fleet) isPendingBecauseOfUpdate(s *service, number uint32) bool {
 // addToBatch makes the rollout wait for a slot, and replaces the slot's task if it is outdated.
 func (f *Fleet) addToBatch(s *service, number uint32, outdated bool) {
 	r, next := &s.rollout, *s.getSlot(number)
+	wasServing := f.findTask(next.taskID).isServing() || f.findTask(next.predecessorID).isServing()
 	if outdated {
 		next = f.retireTask(s, next)
 	}
@@ -212,6 +213,11 @@ func (f *Fleet) addToBatch(s *service, number uint32, outdated bool) {
 	switch {
 	case f.canReinstate(&next) && !f.isOutdated(s, next.predecessorID):
 		f.writeSlot(s, number, f.reinstate(&next))
+		return
+	case f.canReinstate(&next) && !s.getRolloutPolicy().GetStartFirst() && !f.isLevel1():
+		// The predecessor is left from a start-first update or a move. It is replaced like any other task.
+		f.writeSlot(s, number, f.reinstate(&next))
+		f.revisitSlot(s, number, r.cause)
 		return
 	case next.phase == phaseAwaitingExit && outdated && f.acceptsInSlot(f.workers.Get(getWorkerIndex(next.predecessorID)), s.config.parsedRevision, number):
 		// The worker starts a task only after the previous one of its slot has exited. Replacing the task on the same
@@ -222,9 +228,23 @@ func (f *Fleet) addToBatch(s *service, number uint32, outdated bool) {
 	case next.phase == phaseSteady:
 		f.writeSlot(s, number, next.settle())
 	default:
+		next.exempt = next.taskID == 0 && !f.isLevel1() && f.isExempt(s, number, &next, wasServing)
 		f.writeSlot(s, number, &next)
 	}
 	f.countBatchSlot(r)
+}
+
+// isExempt returns slot.exempt for a slot that joins the batch without a task. Pending replicas of the same service
+// may take the room that there is for it now, which is not the update's fault.
+func (f *Fleet) isExempt(s *service, number uint32, next *slot, wasServing bool) bool {
+	if !wasServing {
+		return next.exempt || f.findWorkerForUpdate(s, number) != nil || !f.isPendingBecauseOfUpdate(s, number)
+	}
+	// The slot may have lost its worker only because other tasks of the service are stopping there.
+	w := f.workers.Get(getWorkerIndex(next.predecessorID))
+	return next.phase == phaseAwaitingExit && w.isSchedulable() && s.config.placement.Admits(w.terms) &&
+		f.findShortage(w, s.config.parsedRevision, number) == shortageReplicaLimit &&
+		w.countAssignedTasks(s.id) < s.config.spec.GetPlacement().GetMaxReplicasPerWorker()
 }
 
 func (f *Fleet) countBatchSlot(r *rollout) {

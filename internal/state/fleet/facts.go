@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
 )
 
 // ApplyFact applies a confirmed fact. It ignores an unknown task, and forgets one that has exited.
@@ -68,7 +69,7 @@ func (f *Fleet) applyExit(t *task, fact *api.TaskFact) {
 	completed := fact.GetExitCode() == 0 && s.config.spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
 	previous := *s.getSlot(t.slot)
 	if previous.predecessorID == t.id {
-		if !completed || t.template.hash != s.getSlotRevision(&previous).template.hash || f.isLevel1() {
+		if !completed || !spec.EqualsExceptSecretVersions(t.template.spec, s.getSlotRevision(&previous).template.spec) || f.isLevel1() {
 			f.dropPredecessor(s, t.slot)
 			return
 		}
@@ -76,7 +77,7 @@ func (f *Fleet) applyExit(t *task, fact *api.TaskFact) {
 		previous.predecessorID = previous.taskID
 	}
 	next := previous.vacate(cause)
-	next.rollout, next.evicted = 0, false
+	next.rollout, next.exempt = 0, false
 	next.restart, next.phase = f.planRestart(s, t, previous.restart, fact.GetExitCode())
 	next.moving = next.moving && next.phase == phaseDelayed
 	if !f.isLevel1() {
@@ -92,6 +93,21 @@ func (f *Fleet) applyExit(t *task, fact *api.TaskFact) {
 	f.recordProgress(s, &previous, completed)
 	if !completed && f.isMonitored(s, t, &previous) {
 		f.countRolloutFailure(s, description)
+	}
+	if next.predecessorID != 0 && s.rollout.isPaused() && !f.isLevel1() {
+		f.revertSlot(s, t.slot, cause)
+	}
+}
+
+// revertSlot returns a slot whose start-first update has failed to the revision of its predecessor.
+func (f *Fleet) revertSlot(s *service, number uint32, cause *api.Cause) {
+	sl := s.getSlot(number)
+	switch revision := f.findTask(sl.predecessorID).revision; {
+	case s.config.resolveRevision(revision) == s.getSlotRevision(sl):
+	case f.canReinstate(sl):
+		f.writeSlot(s, number, f.reinstate(sl))
+	default:
+		f.writeSlot(s, number, slot{predecessorID: sl.predecessorID, revision: revision}.vacate(cause))
 	}
 }
 

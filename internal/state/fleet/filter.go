@@ -77,7 +77,7 @@ func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) sh
 		return t.isStopping() && t.slot == slotNumber && t.template.serviceID == requested.serviceID
 	}
 	isReplica := func(t *task) bool {
-		return t.template.serviceID == requested.serviceID && (!t.isStopping() || !isReplaced(t) && !f.isLevel1())
+		return t.template.serviceID == requested.serviceID && (!t.isStopping() || !isReplaced(t) && !f.isLevel1() && !w.hasWaitingSuccessor(t))
 	}
 	switch {
 	case w.free.cpuMillis < requested.demand.cpuMillis:
@@ -92,6 +92,14 @@ func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) sh
 		return shortageTaskLimit
 	}
 	return shortageNone
+}
+
+// hasWaitingSuccessor reports whether the next task of the same slot on w is assigned, and waits for the exit of stopping.
+func (w *worker) hasWaitingSuccessor(stopping *task) bool {
+	position := slices.IndexFunc(w.tasks, func(t *task) bool {
+		return t.slot == stopping.slot && t.template.serviceID == stopping.template.serviceID && t.id > stopping.id
+	})
+	return position >= 0 && !w.tasks[position].started && !w.tasks[position].isStopping()
 }
 
 func (f *Fleet) hasRoom(w *worker, r *parsedRevision, slotNumber uint32) bool {

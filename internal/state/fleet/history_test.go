@@ -151,6 +151,10 @@ func (h *history) getDueFact(p *process) *api.TaskFact {
 	case h.checker.down[p.worker] || h.timeMs < h.pausedUntilMs[p.worker] || behavior == "slow" && ageMs < 2500:
 	case !p.assigned || behavior == "job" && p.ready && ageMs >= 5000:
 		return &api.TaskFact{TaskId: p.id, Exited: true}
+	case !p.ready && slices.ContainsFunc(h.checker.processes, func(other *process) bool {
+		return other.precedes(p) && other.worker == p.worker && !other.assigned
+	}):
+		// A worker starts a task only after the previous one of its slot has exited.
 	case behavior == "crash" || behavior == "late" && p.ready && ageMs >= lateCrashMs:
 		return &api.TaskFact{TaskId: p.id, Exited: true, ExitCode: 1}
 	case !p.ready && behavior != "hang":

@@ -46,6 +46,7 @@ func satisfiesConstraints(worker *api.WorkerSpec, service *api.ServiceSpec) bool
 func fitsNaively(w *worker, s *service, r *parsedRevision) bool {
 	requested := r.spec.GetTask()
 	cpu, memory, replicas := requested.GetCpuMillis(), requested.GetMemoryMib(), uint32(0)
+	isSlotStopping := map[uint32]bool{}
 	for _, t := range w.tasks {
 		for _, port := range spec.ListPortTerms(t.template.spec) {
 			if slices.Contains(spec.ListPortTerms(requested), port) {
@@ -55,7 +56,11 @@ func fitsNaively(w *worker, s *service, r *parsedRevision) bool {
 		if !t.isStopping() {
 			cpu, memory = cpu+t.template.spec.GetCpuMillis(), memory+t.template.spec.GetMemoryMib()
 		}
-		replicas += uint32(countIf(t.template.serviceID == s.id))
+		// A stopping task and the task that waits for its exit count once.
+		if t.template.serviceID == s.id {
+			replicas += uint32(countIf(!isSlotStopping[t.slot] || t.started || t.isStopping()))
+			isSlotStopping[t.slot] = t.isStopping()
+		}
 	}
 	limit := r.spec.GetPlacement().GetMaxReplicasPerWorker()
 	return !w.down && !w.lacksLease && w.availability == active && satisfiesConstraints(w.spec, r.spec) && len(w.tasks) < MaxWorkerTasks &&

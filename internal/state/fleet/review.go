@@ -139,19 +139,19 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 		// keeps a task that never becomes ready from blocking a drain.
 		f.stopTask(t.id, cause)
 		next = *current.vacate(cause)
-		next.evicted, reinstates = w.evicted, !s.rollout.waitsFor(&next) && f.shouldReinstate(s, &next)
+		next.exempt, reinstates = !f.canReinstate(&next), !s.rollout.waitsFor(&next) && f.shouldReinstate(s, &next)
 	case isCurrent && w.evicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.demote(cause)
-		next.evicted = true
+		next.exempt = true
 	case isCurrent && w.isDraining() && current.phase != phaseDisplaced:
 		next.phase, next.cause = phaseDisplaced, cause
 	case isCurrent && !w.isDraining() && current.phase == phaseDisplaced:
 		next = *current.settle()
 	case !isCurrent && w.evicted && current.phase == phaseFinished:
 		next = *current.vacate(cause)
-	case !isCurrent && w.evicted && (current.moving || current.phase == phaseVacant && !current.evicted && !f.isLevel1()):
-		next.moving, next.evicted = false, current.phase == phaseVacant
+	case !isCurrent && w.evicted && (current.moving || current.phase == phaseVacant && !current.exempt && !f.isLevel1()):
+		next.moving, next.exempt = false, current.phase == phaseVacant
 	case !isCurrent && f.shouldReinstate(s, current):
 		reinstates = true
 	default:
@@ -171,7 +171,7 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
 // ended. An outdated one does too if no replacement has been placed; a rollout then replaces it as the policy says.
 func (f *Fleet) shouldReinstate(s *service, sl *slot) bool {
-	isUnplacedMove := sl.phase == phaseVacant && (sl.evicted || !s.rollout.waitsFor(sl)) && !s.removed && !f.isLevel1()
+	isUnplacedMove := sl.phase == phaseVacant && (sl.exempt || !s.rollout.waitsFor(sl)) && !s.removed && !f.isLevel1()
 	return f.canReinstate(sl) && (isUnplacedMove || !f.isOutdated(s, sl.predecessorID))
 }
 
@@ -180,7 +180,9 @@ func (f *Fleet) expelTask(t *task, cause *api.Cause) {
 	s := f.editServiceOf(t)
 	f.stopTask(t.id, cause)
 	if current := s.getSlot(t.slot); current.taskID == t.id {
-		f.writeSlot(s, t.slot, current.vacate(cause))
+		next := current.vacate(cause)
+		next.exempt = !f.canReinstate(next)
+		f.writeSlot(s, t.slot, next)
 	} else {
 		f.dropPredecessor(s, t.slot)
 	}

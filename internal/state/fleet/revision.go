@@ -179,7 +179,7 @@ func (f *Fleet) addRevision(s *service, nextSpec *api.ServiceSpec, isRollback bo
 // evaluateRevision returns the outcome of the current revision so far.
 func (f *Fleet) evaluateRevision(s *service) api.RevisionOutcome {
 	switch {
-	case s.rollout.isPaused():
+	case s.rollout.isPaused() || s.rollout.isActive() && (s.lastFailure != "" || s.config.repeatsFailedRevision()):
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	case s.rollout.isActive():
 		return api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN
@@ -189,6 +189,12 @@ func (f *Fleet) evaluateRevision(s *service) api.RevisionOutcome {
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	}
 	return api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN
+}
+
+// repeatsFailedRevision reports whether the previous revision failed, and has the same tasks as the current one.
+func (c *config) repeatsFailedRevision() bool {
+	previous := c.revisions[max(0, len(c.revisions)-2)]
+	return previous.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_FAILED && !replacesTasks(previous.GetSpec(), c.spec)
 }
 
 // hasWorkingTask samples the first slots for a ready task of the current spec that is not in a crash loop.

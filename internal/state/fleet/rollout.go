@@ -53,15 +53,15 @@ type rollout struct {
 // batchTally counts the slots of a rollout's current batch.
 type batchTally struct {
 	total uint32
-	// unassigned counts those that need a worker. evicted counts those among them that need one because of an eviction.
-	unassigned, evicted uint32
+	// unassigned counts those that need a worker. exempt counts the exempt ones among them.
+	unassigned, exempt uint32
 }
 
 func (b *batchTally) add(sl *slot, delta int) {
 	b.total += uint32(delta)
 	if sl.phase == phaseVacant || sl.phase == phaseUnplaced {
 		b.unassigned += uint32(delta)
-		b.evicted += uint32(delta * countIf(sl.evicted))
+		b.exempt += uint32(delta * countIf(sl.exempt))
 	}
 }
 
@@ -78,11 +78,11 @@ func (r *rollout) isPaused() bool {
 // waitsFor reports whether a slot is in the rollout's current batch.
 func (r *rollout) waitsFor(sl *slot) bool { return sl.rollout != 0 && sl.rollout == r.number }
 
-// isBatchUnfinished reports whether the rollout waits for a slot. It does not wait for a slot that an eviction left
-// without a suitable worker.
+// isBatchUnfinished reports whether the rollout waits for a slot. It does not wait for an exempt slot that
+// fits on no worker.
 func (s *service) isBatchUnfinished() bool {
 	batch := s.rollout.batch
-	return batch.total > 0 && (!s.blocked || batch.total > batch.evicted)
+	return batch.total > 0 && (!s.blocked || batch.total > batch.exempt)
 }
 
 func (s *service) getRolloutPolicy() *api.UpdatePolicy {

@@ -43,7 +43,7 @@ func (f *Fleet) findUnavailableSlot(s *service) (number uint32, canary *slot) {
 	needsCanary := r.isActive() && !r.hasReadyTask && r.stage != stageMonitoring && r.batch.total == 1 && s.replicas > 0
 	for number := range s.listUnavailableSlots() {
 		sl := s.getSlot(number)
-		if !needsCanary || !r.waitsFor(sl) || sl.evicted {
+		if !needsCanary || !r.waitsFor(sl) || sl.exempt {
 			return number, canary
 		}
 		canary = sl

@@ -43,8 +43,9 @@ type slot struct {
 	phase   phase
 	// moving is set while the slot counts against the disruption budget.
 	moving bool
-	// evicted is set from the eviction of the slot's task until its next task is placed.
-	evicted bool
+	// exempt is set while the slot has no task for a reason other than an update, such as an eviction. A rollout does
+	// not wait for such a slot if it fits on no worker.
+	exempt bool
 }
 
 // settle returns the slot in the phase of an assigned task that may stay on its worker.
@@ -107,7 +108,7 @@ func (s *service) findFirstSlot(p phase) (number uint32, first *slot) {
 func (f *Fleet) writeSlot(s *service, number uint32, next *slot) {
 	var before, after slot
 	if next != nil && f.isLevel1() {
-		next.revision, next.evicted = 0, false
+		next.revision, next.exempt = 0, false
 	}
 	previous := s.getSlot(number)
 	s.replaceUnreadyKey(f.getUnreadyKey(number, previous), f.getUnreadyKey(number, next))
@@ -195,7 +196,7 @@ func (f *Fleet) releaseAwaitingSlot(t *task) {
 	if sl == nil || sl.phase != phaseAwaitingExit || sl.predecessorID != t.id {
 		return
 	}
-	next := slot{revision: sl.revision, rollout: sl.rollout, evicted: w.evicted}.vacate(sl.cause)
+	next := slot{revision: sl.revision, rollout: sl.rollout, exempt: sl.exempt || w.evicted}.vacate(sl.cause)
 	// t may never have started, because an earlier task of the slot is still stopping.
 	for _, earlier := range w.tasks {
 		if earlier.isStopping() && earlier.slot == t.slot && earlier.template.serviceID == s.id && !w.evicted && !f.isLevel1() {

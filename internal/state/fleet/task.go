@@ -124,7 +124,7 @@ func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint
 	}
 	f.writeTask(nil, t)
 	f.recordChange(t, true, t.cause)
-	next.taskID, next.revision, next.evicted = t.id, r.revision, false
+	next.taskID, next.revision, next.exempt = t.id, r.revision, false
 	f.writeSlot(s, number, next.settle())
 	if r != s.config.parsedRevision {
 		f.revisitSlot(s, number, t.cause)
