@@ -156,9 +156,10 @@ func (f *Fleet) needsNewTask(s *service, sl *slot) bool {
 		return true
 	}
 	// A finished task runs again if the operator has changed it. A new secret version or placement retries only a task
-	// that failed, and under the condition "none" only one whose failure belongs to an unfinished update.
+	// that failed, and under the condition "none" only one that failed during the superseded update.
 	finished := s.getSlotRevision(sl)
-	mayRetry := s.config.spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_NONE || s.isRevised(sl)
+	mayRetry := s.config.spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_NONE ||
+		s.isRevised(sl) && sl.restart.exitRollout != 0 && sl.restart.exitRollout == s.rollout.number-1
 	return sl.restart.failed && mayRetry || !spec.EqualsExceptSecretVersions(finished.spec.GetTask(), s.config.spec.GetTask())
 }
 
@@ -169,7 +170,8 @@ func (f *Fleet) updateSlot(s *service, number uint32) {
 	switch outdated := f.needsNewTask(s, &next); {
 	case r.waitsFor(&next):
 	case !outdated && next.phase <= phaseDelayed:
-		next.revision = s.config.revision
+		next.revision, next.restart = s.config.revision, new(*next.restart)
+		next.restart.exitRollout = 0
 		f.writeSlot(s, number, &next)
 	case readinessOfPhase[next.phase] != readinessUnassigned:
 		f.addToBatch(s, number, outdated)

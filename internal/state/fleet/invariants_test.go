@@ -156,7 +156,11 @@ func (s *simulation) checkStart(id uint64) {
 	s.require(!w.down && (w.availability == active || owner.isGlobal() && (w.availability == pause || hasReplicatedTask)), "task %d started on unavailable %s", id, w.spec.GetName())
 	s.require(satisfiesConstraints(w.spec, owner.config.spec), "task %d started on %s against its constraints", id, w.spec.GetName())
 	limit := owner.config.spec.GetPlacement().GetMaxReplicasPerWorker()
-	s.require(limit == 0 || w.countAssignedTasks(owner.id) <= limit, "task %d exceeds %d replicas on %s", id, limit, w.spec.GetName())
+	// A later task of the block may have an earlier revision, with another limit.
+	count := w.countTasks(func(other *task) bool {
+		return other.template.serviceID == owner.id && !other.isStopping() && other.id <= id
+	})
+	s.require(limit == 0 || count <= limit, "task %d exceeds %d replicas on %s", id, limit, w.spec.GetName())
 }
 
 func (s *simulation) checkWorker(parent *Fleet, w *worker, changed bool) {

@@ -1,0 +1,154 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func (s *simulation) rollBackWeb(revision uint64) (err error) {
+	s.runBlock(func(f *Fleet) {
+		_, err = f.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "web", Revision: revision}, s.resolveSecret)
+	})
+	return err
+}
+
+func (s *simulation) updateSecret() Effects {
+	s.secretVersions["key"]++
+	version, digest, _ := s.resolveSecret("key")
+	return s.runBlock(func(f *Fleet) { f.RollSecret(s.nextCommandID(), "key", version, digest) })
+}
+
+func (s *simulation) failTask(id uint64) {
+	s.applyFacts(&api.TaskFact{TaskId: id, Exited: true, ExitCode: 1})
+}
+
+func (s *simulation) runSteps(count int) {
+	for range count {
+		s.runStep(maxClockStepMs)
+	}
+}
+
+func TestOnlyTheRolloutSpreadsARevision(t *testing.T) {
+	for name, isUpgraded := range map[string]bool{"level 2": false, "begun at level 1": true} {
+		t.Run(name, func(t *testing.T) {
+			var initial reporter = t
+			if isUpgraded {
+				initial = level1Reporter{t}
+			}
+			s, service := newRolloutSimulation(initial, 4, &api.UpdatePolicy{DelayMs: 3_600_000})
+			s.deployImage(service, "v2")
+			s.runSteps(1)
+			s.runBlock(func(f *Fleet) { f.RaiseFeatureLevel(newestFeatureLevel) })
+			s.failTask(s.listAssignedTasks("web")[3].GetId())
+			s.setAvailability("worker-1", drain)
+			s.setWorkersDown(true, 2)
+			s.scaleService("web", 6)
+			s.runSteps(10)
+			s.requireCounts(s.countImages(), map[string]int{"v1": 5, "v2": 1})
+		})
+	}
+}
+
+func TestRestartKeepsTheConstraintsOfItsRevision(t *testing.T) {
+	s, service := newRolloutSimulation(t, 3, &api.UpdatePolicy{ProgressDeadlineMs: 2000})
+	for _, constraint := range []string{"node.region==nroth", "node.region==nroth", "node.region==norht"} {
+		service.Placement = &api.Placement{Constraints: []string{constraint}}
+		s.deployService(service)
+		s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_PAUSED, 2)
+	}
+	s.failTask(s.listAssignedTasks("web")[0].GetId())
+	s.runUntilSettled()
+	s.require(s.getService("web").GetRunningTasks() == 2, "service: %v", s.getService("web"))
+}
+
+func TestNewWorkerGetsTheStableRevisionOfAPausedGlobalService(t *testing.T) {
+	s, service := newRegionalSimulation(t, 3), &api.ServiceSpec{Name: "web", Global: true, Task: &api.TaskSpec{Image: "v1"}}
+	s.deployService(service)
+	s.runUntilSettled()
+	s.deployImage(service, "crash")
+	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_PAUSED, 2)
+	s.addWorkers(3, 1, nil)
+	s.requireCounts(s.countImages(), map[string]int{"v1": 3})
+}
+
+func TestRetriesOfAFailingRevisionCostOneReplica(t *testing.T) {
+	for _, image := range []string{"crash", "hang", "ready-then-crash"} {
+		s, service := newRolloutSimulation(t, 3, &api.UpdatePolicy{ProgressDeadlineMs: 3000})
+		s.failTask(s.deployImage(service, image)[1].TaskID)
+		for range 3 {
+			s.deployService(service)
+			if s.runSteps(2); image == "ready-then-crash" {
+				s.failTask(s.listAssignedTasks("web")[0].GetId())
+			}
+			s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_PAUSED, 2)
+		}
+		s.require(s.countImages()["v1"] == 2, "%s: images %v", image, s.countImages())
+	}
+}
+
+func TestRollbackRestoresTheReplicaCountUnlessItWasScaledSince(t *testing.T) {
+	for scaledTo, expected := range map[uint32]uint32{0: 6, 3: 3} {
+		s, service := newRolloutSimulation(t, 6, &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK})
+		service.Replicas = new(uint32(2))
+		if s.deployImage(service, "crash"); scaledTo != 0 {
+			s.scaleService("web", scaledTo)
+		}
+		s.runUntilSettled()
+		s.requireCounts(s.countImages(), map[string]int{"v1": int(expected)})
+		s.requireNoError(s.rollBackWeb(0))
+		s.requireChanges(s.runUntilSettled(), 0, 0, 0)
+		s.requireCounts(s.countImages(), map[string]int{"v1": int(expected)})
+	}
+}
+
+func TestRollbackNeedsARevisionThatHasNotFailed(t *testing.T) {
+	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "crash", 2)
+	s.deployService(service)
+	s.runSteps(1)
+	s.deployImage(service, "v2")
+	s.runUntilSettled()
+	s.requireRejection(s.rollBackWeb(0), api.ResultCode_RESULT_CODE_NOT_FOUND, "has failed")
+	s.requireNoError(s.rollBackWeb(1))
+}
+
+func TestRollbackPassesOverAnUpdateThatContinuedDespiteFailing(t *testing.T) {
+	s, service := newRolloutSimulation(t, 3, &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_CONTINUE, ProgressDeadlineMs: 2000})
+	s.deployImage(service, "crash")
+	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_COMPLETED, 0)
+	service.Update.FailureAction = api.FailureAction_FAILURE_ACTION_ROLLBACK
+	s.deployImage(service, "hang")
+	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, 0)
+	s.requireCounts(s.countImages(), map[string]int{"v1": 3})
+}
+
+func TestRollbackUndoesAFailedSecretUpdate(t *testing.T) {
+	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "v1", 2)
+	s.secretVersions["key"], service.Task.Secrets = 1, []*api.SecretReference{{Name: "key"}}
+	s.deployService(service)
+	s.runUntilSettled()
+	s.failTask(s.updateSecret().TaskChanges[1].TaskID)
+	s.requireNoError(s.rollBackWeb(0))
+	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, 1)
+	s.require(!s.fleet.IsSecretVersionUsed("key", 2), "the rollback deployed the failed secret version")
+
+	service.Task.Secrets = nil
+	s.deployService(service)
+	s.runUntilSettled()
+	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Secret: "key", MatchRollbackTarget: true}
+	s.require(len(s.readAllPages(query).GetServices()) == 1, "the rollback target's secret is not reported")
+}
+
+func TestRecreatedServiceRejectsTheVersionsOfItsPredecessor(t *testing.T) {
+	for _, initial := range []reporter{t, level1Reporter{t}} {
+		s, service := newRolloutSimulation(initial, 0, nil)
+		version := s.getService("web").GetVersion()
+		s.runBlock(func(f *Fleet) { s.requireNoError(f.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "web"})) })
+		s.runBlock(func(f *Fleet) {
+			f.RaiseFeatureLevel(newestFeatureLevel)
+			s.submitDeploy(f, service)
+			_, err := f.DeployService(s.nextCommandID(), &api.DeployService{Spec: service, ExpectedVersion: version}, s.resolveSecret)
+			s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "expected 1")
+		})
+	}
+}
