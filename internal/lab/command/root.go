@@ -28,7 +28,7 @@ func Main() int {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		newDemoCommand(), newGenerateCommand(), newRunCommand(), newMatrixCommand(), newCoreCommand(),
+		newDemoCommand(), newGenerateCommand(), newRunCommand(), newMatrixCommand(), newSearchCommand(), newCoreCommand(),
 		newPrepareCommand(), newManagerCommand(), newFleetCommand(), newReplayCommand(), newReplaceManagerCommand(), newCheckCommand(),
 	)
 	if err := root.ExecuteContext(ctx); err != nil {

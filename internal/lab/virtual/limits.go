@@ -33,4 +33,5 @@ const (
 	allRegionsPercent = 30
 	// maxCommandCount bounds the memory of a run.
 	maxCommandCount = 10_000_000
+	maxPrintedTerms = 12
 )

@@ -46,14 +46,14 @@ func (r *Result) CountDepositions(leaders consensus.PeerSet) (count int) {
 	return count
 }
 
-// String gives the latencies, and each term as its leader and its seconds, with "!" after a deposition.
+// String gives the latencies, and the leaders and seconds of the first terms, with "!" after a deposition.
 func (r *Result) String() string {
 	var text strings.Builder
 	for index, value := range []time.Duration{r.P50, r.P99, r.WorstOperatorP99, r.Max, r.LongestCommitGap} {
 		fmt.Fprintf(&text, "%s %.1f ms, ", []string{"p50", "p99", "worst operator p99", "max", "commit gap"}[index], value.Seconds()*1000)
 	}
-	text.WriteString("terms")
-	for _, term := range r.Terms {
+	fmt.Fprintf(&text, "%d terms, %d deposed:", len(r.Terms), r.CountDepositions(consensus.AllManagers))
+	for _, term := range r.Terms[:min(len(r.Terms), maxPrintedTerms)] {
 		if fmt.Fprintf(&text, " %d:%.1f", term.GetLeader(), (term.End - term.Start).Seconds()); term.IsDeposed {
 			text.WriteString("!")
 		}

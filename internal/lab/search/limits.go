@@ -1,0 +1,22 @@
+package search
+
+import "time"
+
+const (
+	// Screening runs a shorter and lighter load, which costs about a twentieth of the full one.
+	screeningRate     = 50
+	screeningDuration = 20 * time.Second
+	// screeningsPerEvaluation is the number of screened strategies for each one that meets the full load.
+	screeningsPerEvaluation = 20
+	// generationSize strategies for each position are evaluated in parallel.
+	generationSize = 8
+	// randomPercent of the screening draws new strategies, before the worst ones are mutated.
+	randomPercent = 25
+	// complexityCostPerByte, of a strategy's JSON, removes the parts that have no effect.
+	complexityCostPerByte = time.Microsecond
+
+	// maxClientBytesPerSecond bounds the colluding client. More is a flood by an operator, which no leader policy can stop.
+	maxClientBytesPerSecond = 1 << 20
+	// minHonestMs keeps the start of an attack out of the setup phase of a real run.
+	minHonestMs = 12_000
+)
