@@ -28,6 +28,10 @@ const (
 
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = 500 * time.Millisecond
+	// mutualDialWindow is how far apart two managers that start together dial each other, if one packet is lost.
+	mutualDialWindow = 2 * time.Second
+	// deadStreamTimeout exceeds the time after which a stream to a vanished peer fails.
+	deadStreamTimeout = 7 * time.Second
 	// minReopenDelay and maxReopenDelay bound the pause after a disk failure, which counts toward the 10 s of P5.
 	minReopenDelay = 250 * time.Millisecond
 	maxReopenDelay = 2 * time.Second

@@ -33,13 +33,30 @@ type route struct {
 	inbox   *inbox
 
 	mutex sync.Mutex
-	// streams has at most one dialed and one accepted stream. The last is the newest, and is used for sending.
+	// streams has at most one dialed and one accepted stream. The last is the newest.
 	streams []*openStream
 }
 
 type openStream struct {
 	transport.Stream
 	isDialed bool
+	openedAt time.Time
+}
+
+// chooseStream returns the stream to send on, or nil. Only a dialed stream resists packet loss, but a much newer
+// accepted one suggests that the peer has restarted, and is preferred until the dialed one would have timed out.
+func (r *route) chooseStream() *openStream {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.streams) == 0 {
+		return nil
+	}
+	oldest, newest := r.streams[0], r.streams[len(r.streams)-1]
+	if r.channel == transport.ChannelPeer && oldest.isDialed &&
+		(newest.openedAt.Sub(oldest.openedAt) < mutualDialWindow || time.Since(newest.openedAt) > deadStreamTimeout) {
+		return oldest
+	}
+	return newest
 }
 
 func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
@@ -70,7 +87,7 @@ func (m *mesh) maintainStream(target *route) {
 			config.Logger.Debug("dialing a peer failed", "peer", target.peer, "channel", target.channel, "error", err)
 		} else {
 			openedAt := time.Now()
-			if m.serveStream(m.ctx, target, &openStream{stream, true}); time.Since(openedAt) > maxRedialDelay {
+			if m.serveStream(m.ctx, target, &openStream{stream, true, openedAt}); time.Since(openedAt) > maxRedialDelay {
 				delay = minRedialDelay
 			}
 		}
@@ -92,7 +109,7 @@ func (r *Replica) ServeStream(ctx context.Context, channel transport.Channel, st
 		return err
 	})
 	if err == nil {
-		current.serveStream(ctx, target, &openStream{stream, false})
+		current.serveStream(ctx, target, &openStream{stream, false, time.Now()})
 	}
 }
 
@@ -152,13 +169,7 @@ func (m *mesh) sendMessage(peer int, message *api.PeerMessage) {
 	if node.IsSyncMessage(message) {
 		target = m.routes[peer].sync
 	}
-	var stream *openStream
-	target.mutex.Lock()
-	if len(target.streams) > 0 {
-		stream = target.streams[len(target.streams)-1]
-	}
-	target.mutex.Unlock()
-	if stream != nil {
+	if stream := target.chooseStream(); stream != nil {
 		message = m.shortenBlock(peer, message)
 		m.loop.replica.metrics.sentBytes[classifyMessage(message)].Add(float64(message.SizeVT()))
 		stream.Send(message)

@@ -33,6 +33,38 @@ const (
 	maxPollDelay  = 50 * time.Millisecond
 )
 
+// Lanes.
+const (
+	// A stream opens laneCount lanes, and uses them if at least minLaneCount have opened.
+	laneCount    = 24
+	minLaneCount = maxDataShards + maxParityShards + 1
+	// maxShardBytes keeps a shard with its headers, TLS, TCP and IPv6 within a packet of 1,420 bytes, the MTU of common tunnels.
+	maxShardBytes   = 1300
+	maxDataShards   = 8
+	maxParityShards = 3
+	// maxPendingGroups bounds the groups that a receiver holds. It divides 2^32.
+	maxPendingGroups = 512
+	// laneIdleTimeout bounds the life of an unused lane.
+	laneIdleTimeout = time.Hour
+	// maxLaneAnnouncementBurst is how many sets of lanes a peer may announce faster than one for each laneCheckInterval.
+	maxLaneAnnouncementBurst = 32
+
+	// A stream measures its loss every laneCheckInterval. The counts decay with a half-life of about 9 s.
+	laneCheckInterval = 100 * time.Millisecond
+	lossDecay         = 0.992
+	// minLossSampleSegments keeps one lost packet on a new connection from counting as heavyLoss.
+	minLossSampleSegments = 100
+	// Lanes open at a loss fraction of openLanesLoss, close below closeLanesLoss, and get a third parity shard at heavyLoss.
+	openLanesLoss  = 0.0005
+	closeLanesLoss = 0.0001
+	heavyLoss      = 0.025
+	// Below minLaneRoundTrip, TCP repairs a loss quickly enough.
+	minLaneRoundTrip = 2 * time.Millisecond
+	// A round trip of congestedQueueDelay above the minimum closes the lanes, which then stay closed for congestionPause.
+	congestedQueueDelay = 60 * time.Millisecond
+	congestionPause     = 5 * time.Second
+)
+
 // limits holds the values that tests reduce.
 type limits struct {
 	// keepaliveInterval is the time without a write after which a stream sends a keepalive.

@@ -10,10 +10,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorate/quorate/certificate"
 )
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient}
+
+// channelLane names a connection that is part of a Peer stream. No Handler sees it.
+const channelLane Channel = "Lane"
 
 // alpnPrefix starts every TLS application protocol. The version of the frame format, a slash and the channel follow.
 const alpnPrefix = "quorate/"
@@ -52,23 +57,38 @@ func NewNetwork(dial DialFunc) Network {
 }
 
 func (n *network) Dial(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (Stream, error) {
+	opened, peerKey, err := n.dialWire(ctx, address, channel, key)
+	if err != nil {
+		return nil, err
+	}
+	if channel != ChannelPeer || !opened.hasFragments {
+		return newStream(opened, peerKey, &n.limits, nil, nil), nil
+	}
+	streamContext, cancel := context.WithCancel(context.Background())
+	dialed := newStream(opened, peerKey, &n.limits, nil, cancel)
+	go dialed.maintainLanes(streamContext, func(ctx context.Context, token laneToken) (*wire, error) {
+		return n.dialLane(ctx, address, key, laneKey{peerKey, token})
+	})
+	return dialed, nil
+}
+
+func (n *network) dialWire(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (_ *wire, peerKey certificate.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
 	config, err := newClientTLSConfig(n.listALPNs(channel), key)
 	if err != nil {
-		return nil, err
+		return nil, peerKey, err
 	}
 	raw, err := n.dial(ctx, address)
 	if err != nil {
-		return nil, err
+		return nil, peerKey, err
 	}
 	connection := tls.Client(newSocket(raw, n.limits.idleTimeout), config)
-	peerKey, err := runHandshake(ctx, connection)
-	if err != nil {
+	if peerKey, err = runHandshake(ctx, connection); err != nil {
 		_ = raw.Close()
-		return nil, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
+		return nil, peerKey, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
 	}
-	return newStream(newWire(connection, nil), peerKey, &n.limits, nil, nil), nil
+	return newWire(connection, nil), peerKey, nil
 }
 
 func runHandshake(ctx context.Context, connection *tls.Conn) (certificate.PublicKey, error) {
@@ -84,11 +104,13 @@ type server struct {
 	config  *tls.Config
 	handler Handler
 	budgets budgetTable
+	// laneReaders maps a laneKey to its *laneReader.
+	laneReaders sync.Map
 }
 
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
 	server := &server{
-		limits: &n.limits, config: newServerTLSConfig(n.listALPNs(allChannels...), getKey), handler: handler,
+		limits: &n.limits, config: newServerTLSConfig(n.listALPNs(append(allChannels, channelLane)...), getKey), handler: handler,
 		budgets: budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
 	}
 	admission := newAdmission(&n.limits)
@@ -126,34 +148,35 @@ func isTemporary(err error) bool {
 func (s *server) serveConnection(ctx context.Context, raw *socket, releaseSlot func()) {
 	defer releaseSlot()
 	defer raw.Close()
-	// The handshake needs a deep stack. On its own goroutine, that stack is not kept for the life of the stream.
-	var accepted *stream
-	var channel Channel
-	var handshake sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	handshake.Go(func() { accepted, channel = s.acceptStream(ctx, raw, releaseSlot, cancel) })
+	keepOpen := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	// The handshake needs a deep stack. On its own goroutine, that stack is not kept for the life of the stream.
+	connection := tls.Server(raw, s.config)
+	var peerKey certificate.PublicKey
+	var err error
+	var handshake sync.WaitGroup
+	handshake.Go(func() { peerKey, err = runHandshake(context.Background(), connection) })
 	handshake.Wait()
-	if accepted == nil {
+	if err != nil {
 		return
 	}
+	_, channel := parseALPN(connection)
+	if channel == channelLane {
+		s.acceptLane(newWire(connection, nil), peerKey, releaseSlot)
+		return
+	}
+	keepOpen()
+	opened := newWire(connection, s.budgets.addStream(peerKey, s.limits.maxKeyBytes))
+	defer s.budgets.removeStream(peerKey)
+	if channel == ChannelPeer {
+		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
+		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }
+	}
+	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)
 	defer context.AfterFunc(ctx, accepted.Close)()
 	s.handler(ctx, channel, accepted)
 	accepted.Close()
 	<-accepted.done
-	accepted.wire.releaseReceivedBytes()
-	s.budgets.removeStream(accepted.peerKey)
-}
-
-// acceptStream returns nil if the handshake fails. The error is dropped, because anyone can cause one.
-func (s *server) acceptStream(ctx context.Context, raw *socket, onFirstMessage, onFailure func()) (*stream, Channel) {
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	connection := tls.Server(raw, s.config)
-	peerKey, err := runHandshake(context.Background(), connection)
-	if err != nil {
-		return nil, ""
-	}
-	_, channel := parseALPN(connection)
-	budget := s.budgets.addStream(peerKey, s.limits.maxKeyBytes)
-	return newStream(newWire(connection, budget), peerKey, s.limits, onFirstMessage, onFailure), channel
+	opened.releaseReceivedBytes()
 }

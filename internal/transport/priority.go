@@ -11,6 +11,9 @@ const (
 	priorityBlock
 	priorityBulk
 	priorityCount
+	// priorityControl marks a frame for the transport itself, which is queued like an urgent message. With a laneToken
+	// as its body it announces lanes. Empty, it says that the bytes continue on the lanes, or return from them.
+	priorityControl = priorityCount
 )
 
 // getPriority returns a lower priority only for a message that its receiver lets others overtake. Orders are urgent

@@ -21,8 +21,10 @@ type fragmentQueue struct {
 
 // addMessage queues the size bytes that encode writes.
 func (q *sendQueue) addMessage(level priority, size int, encode func(body []byte) error) error {
-	waiting := &q.fragmented[level]
-	if level != priorityUrgent && (size > maxUnfragmentedBytes || len(waiting.messages) > 0) {
+	header := uint32(size)
+	if level == priorityControl {
+		header |= uint32(level) << framePriorityShift
+	} else if waiting := &q.fragmented[level]; level != priorityUrgent && (size > maxUnfragmentedBytes || len(waiting.messages) > 0) {
 		message := acquireBuffer()
 		message.data = slices.Grow(message.data, size)[:size]
 		if err := encode(message.data); err != nil {
@@ -34,7 +36,7 @@ func (q *sendQueue) addMessage(level priority, size int, encode func(body []byte
 	if q.frames == nil {
 		q.frames = acquireBuffer()
 	}
-	frames := binary.BigEndian.AppendUint32(q.frames.data, uint32(size))
+	frames := binary.BigEndian.AppendUint32(q.frames.data, header)
 	frames = append(frames, make([]byte, size)...)
 	if err := encode(frames[len(frames)-size:]); err != nil {
 		return err

@@ -23,6 +23,9 @@ func (s *socket) readStatistics() (path pathStatistics, ok bool) {
 			outstandingBytes:  int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked) + int(info.Notsent_bytes),
 			unsentBytes:       int(info.Notsent_bytes),
 			acknowledgedBytes: info.Bytes_acked,
+			sentSegments:      info.Data_segs_out,
+			lostSegments:      info.Total_retrans - info.Dsack_dups,
+			isStalled:         info.Unacked >= info.Snd_cwnd || info.Notsent_bytes+info.Sacked+info.Lost > 0,
 			segmentBytes:      int(info.Snd_mss),
 		}
 	})

@@ -43,6 +43,10 @@ type stream struct {
 	keepaliveTimer *time.Timer
 	closeTimer     *time.Timer
 
+	// The writer switches from activeLanes to selectedLanes. nil stands for the stream's own connection.
+	selectedLanes, activeLanes *laneWriter
+	parityCount                int
+
 	window fragmentWindow
 	// isPolling is set while a timer of pollDelay will restart the writer, which has found the window full.
 	isPolling bool
@@ -143,6 +147,7 @@ func (s *stream) runWriter() {
 
 // takeWriteLocked returns the frames to write next, or nil, and the number of queued bytes that the write releases.
 func (s *stream) takeWriteLocked() (*buffer, int) {
+	s.switchLanesLocked()
 	if frames := s.queue.takeFrames(); frames != nil {
 		return frames, len(frames.data)
 	}
@@ -150,7 +155,7 @@ func (s *stream) takeWriteLocked() (*buffer, int) {
 		return nil, 0
 	}
 	allowance := minWindowBytes
-	if path, ok := s.wire.socket.readStatistics(); ok && s.failure == nil {
+	if path, ok := s.wire.readStatistics(s.activeLanes); ok && s.failure == nil {
 		allowance = s.window.computeAllowance(path, time.Now())
 	}
 	if allowance > 0 {

@@ -8,7 +8,11 @@ type pathStatistics struct {
 	// outstandingBytes have been written and not acknowledged. They include unsentBytes.
 	outstandingBytes, unsentBytes int
 	acknowledgedBytes             uint64
-	segmentBytes                  int
+	// sentSegments and lostSegments wrap around.
+	sentSegments, lostSegments uint32
+	// isStalled is set if the congestion window is full, or the receiver waits for a lost segment.
+	isStalled    bool
+	segmentBytes int
 }
 
 // fragmentWindow bounds the outstanding bytes of a connection while it carries fragments.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 )
 
 // wire carries frames on a TLS connection. It reads only inside readMessage, so TCP flow control is the only receive buffer.
@@ -22,22 +24,66 @@ type wire struct {
 	// lastMessageBytes stays charged to budget until the next read, because the handler holds the decoded message.
 	lastMessageBytes atomic.Int64
 
-	readMutex  sync.Mutex
-	isDraining bool
-	header     [frameHeaderSize]byte
-	incomplete [priorityCount]*buffer
+	// laneWriter replaces connection for writes while it is set.
+	laneWriter atomic.Pointer[laneWriter]
+
+	readMutex sync.Mutex
+	// source is connection or laneReader.
+	source     io.Reader
+	laneReader *laneReader
+	// expectLanes is nil unless the peer may open lanes.
+	expectLanes       func(laneToken) *laneReader
+	laneAnnouncements *rate.Limiter
+	isDraining        bool
+	header            [frameHeaderSize]byte
+	incomplete        [priorityCount]*buffer
 }
 
 func newWire(connection *tls.Conn, budget *keyBudget) *wire {
 	version, _ := parseALPN(connection)
-	return &wire{connection: connection, socket: connection.NetConn().(*socket), budget: budget, hasFragments: version != "1"}
+	return &wire{connection: connection, source: connection, socket: connection.NetConn().(*socket), budget: budget, hasFragments: version != "1"}
 }
 
 // writeFrames sends whole frames, and takes ownership of the buffer.
 func (w *wire) writeFrames(frames *buffer) error {
 	defer frames.release()
-	_, err := w.connection.Write(frames.data)
+	lanes := w.laneWriter.Load()
+	if lanes == nil {
+		_, err := w.connection.Write(frames.data)
+		return err
+	}
+	err := lanes.write(frames.data)
+	if err != nil {
+		w.abort()
+	}
 	return err
+}
+
+// switchWrites continues the outgoing bytes on next, or on the connection if next is nil.
+func (w *wire) switchWrites(next *laneWriter) {
+	if previous := w.laneWriter.Load(); previous != nil {
+		_ = w.writeFrames(&buffer{appendFragment(nil, priorityControl, nil, true)})
+		previous.close()
+		w.laneWriter.Store(nil)
+	}
+	if next != nil {
+		_ = w.writeFrames(&buffer{appendFragment(nil, priorityControl, nil, true)})
+		w.laneWriter.Store(next)
+		// A concurrent abort may have missed next.
+		select {
+		case <-w.socket.closed:
+			next.close()
+		default:
+		}
+	}
+}
+
+// readStatistics describes lanes, or the connection if lanes is nil.
+func (w *wire) readStatistics(lanes *laneWriter) (pathStatistics, bool) {
+	if lanes != nil {
+		return lanes.readStatistics()
+	}
+	return w.socket.readStatistics()
 }
 
 // readMessage returns the next encoded message. The caller releases the buffer.
@@ -57,11 +103,19 @@ func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 
 // readFrame returns the message that the next frame completes, or nil.
 func (w *wire) readFrame(maxBytes int) (*buffer, error) {
-	if _, err := io.ReadFull(w.connection, w.header[:]); err != nil {
+	if _, err := io.ReadFull(w.source, w.header[:]); err != nil {
 		return nil, err
 	}
 	header := binary.BigEndian.Uint32(w.header[:])
 	level, size := priority(header>>framePriorityShift), int(header&frameSizeMask)
+	// The first message precedes authorization, and is read with a smaller limit.
+	if level == priorityControl && size <= len(laneToken{}) && maxBytes > maxFirstMessageBytes {
+		body := make([]byte, size)
+		if _, err := io.ReadFull(w.source, body); err != nil {
+			return nil, err
+		}
+		return nil, w.applyControl(body)
+	}
 	if isFragment := header > frameSizeMask; isFragment && (!w.hasFragments || level == priorityUrgent || level >= priorityCount) {
 		return nil, fmt.Errorf("receive: frame header %#x is invalid", header)
 	}
@@ -78,7 +132,7 @@ func (w *wire) readFrame(maxBytes int) (*buffer, error) {
 	}
 	w.incompleteBytes.Add(int64(size))
 	message.data = slices.Grow(message.data, size)[:offset+size]
-	if _, err := io.ReadFull(w.connection, message.data[offset:]); err != nil {
+	if _, err := io.ReadFull(w.source, message.data[offset:]); err != nil {
 		return nil, err
 	}
 	if header&frameIncompleteBit != 0 {
@@ -105,6 +159,7 @@ func (w *wire) interruptReads() { w.socket.interruptReads() }
 // finishWrites discards input until the peer closes. Closing a socket with unread input would reset the connection,
 // and drop what the kernel has not yet delivered.
 func (w *wire) finishWrites() {
+	w.switchWrites(nil)
 	if w.connection.CloseWrite() != nil {
 		return
 	}
@@ -116,4 +171,9 @@ func (w *wire) finishWrites() {
 }
 
 // abort closes the connection without blocking. It may be called repeatedly.
-func (w *wire) abort() { _ = w.socket.Close() }
+func (w *wire) abort() {
+	_ = w.socket.Close()
+	if lanes := w.laneWriter.Load(); lanes != nil {
+		lanes.close()
+	}
+}

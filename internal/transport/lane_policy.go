@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wait"
+)
+
+// lanePolicy decides whether a stream uses lanes. They cost bandwidth and CPU time, so a link gets them only while it
+// loses packets without a queue: a queue means congestion, which more packets would worsen.
+type lanePolicy struct {
+	// previous holds the counters of the last observation.
+	previous pathStatistics
+	// sentSegments and lostSegments decay by lossDecay at each observation.
+	sentSegments, lostSegments float64
+	// pausedCount is the number of observations for which lanes stay off after congestion.
+	pausedCount int
+}
+
+// chooseParity takes one observation, and returns the number of parity shards, or 0 for no lanes.
+func (p *lanePolicy) chooseParity(path pathStatistics, hasLanes bool) int {
+	p.sentSegments = lossDecay*p.sentSegments + float64(int32(path.sentSegments-p.previous.sentSegments))
+	p.lostSegments = max(lossDecay*p.lostSegments+float64(int32(path.lostSegments-p.previous.lostSegments)), 0)
+	p.previous, p.pausedCount = path, max(p.pausedCount-1, 0)
+	isCongested := path.roundTrip > path.minRoundTrip+congestedQueueDelay
+	if isCongested && hasLanes {
+		p.pausedCount = int(congestionPause / laneCheckInterval)
+	}
+	switch loss := p.lostSegments / max(p.sentSegments, minLossSampleSegments); {
+	case isCongested || p.pausedCount > 0 || path.minRoundTrip < minLaneRoundTrip || loss < closeLanesLoss || loss < openLanesLoss && !hasLanes:
+		return 0
+	case loss < heavyLoss:
+		return maxParityShards - 1
+	}
+	return maxParityShards
+}
+
+// maintainLanes opens and closes the lanes of s until ctx ends.
+func (s *stream) maintainLanes(ctx context.Context, dialLane func(context.Context, laneToken) (*wire, error)) {
+	var policy lanePolicy
+	var lanes *laneWriter
+	for wait.Sleep(ctx, laneCheckInterval) == nil {
+		path, ok := s.wire.readStatistics(lanes)
+		if !ok {
+			return
+		}
+		parityCount, previousLanes := policy.chooseParity(path, lanes != nil), lanes
+		if parityCount == 0 {
+			lanes = nil
+		} else if lanes == nil {
+			if lanes = s.openLanes(ctx, dialLane); lanes == nil {
+				policy.pausedCount = int(congestionPause / laneCheckInterval)
+			}
+		}
+		if lanes != previousLanes {
+			policy.previous, _ = s.wire.readStatistics(lanes)
+		}
+		s.selectLanes(lanes, parityCount)
+	}
+}
+
+// openLanes returns the lanes that have opened in time, or nil if those are fewer than minLaneCount.
+func (s *stream) openLanes(ctx context.Context, dialLane func(context.Context, laneToken) (*wire, error)) *laneWriter {
+	var token laneToken
+	rand.Read(token[:])
+	s.enqueueFrame(priorityControl, len(token), func(body []byte) error {
+		copy(body, token[:])
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(ctx, s.limits.handshakeTimeout)
+	defer cancel()
+	opened, start := &laneWriter{}, time.Now()
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for range laneCount {
+		group.Go(func() {
+			lane, err := dialLane(ctx, token)
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if opened.lanes = append(opened.lanes, lane); len(opened.lanes) == minLaneCount {
+				// A lost packet costs a handshake up to a second, which is not worth waiting for.
+				time.AfterFunc(time.Since(start)/4, cancel)
+			}
+		})
+	}
+	group.Wait()
+	if len(opened.lanes) < minLaneCount {
+		opened.close()
+		return nil
+	}
+	return opened
+}
+
+// selectLanes makes the writer continue on lanes, or on the stream's own connection if lanes is nil. The stream then
+// owns lanes.
+func (s *stream) selectLanes(lanes *laneWriter, parityCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	unused := s.selectedLanes
+	if s.failure != nil {
+		unused = lanes
+	} else if s.parityCount = parityCount; lanes != s.selectedLanes {
+		s.selectedLanes = lanes
+		s.startWriterLocked()
+	}
+	if unused != nil && unused != s.selectedLanes && unused != s.activeLanes {
+		unused.close()
+	}
+}
+
+// switchLanesLocked applies the last selectLanes. The writer calls it between frames.
+func (s *stream) switchLanesLocked() {
+	for s.activeLanes != s.selectedLanes {
+		s.activeLanes, s.window = s.selectedLanes, fragmentWindow{}
+		next := s.activeLanes
+		s.mutex.Unlock()
+		s.wire.switchWrites(next)
+		s.mutex.Lock()
+	}
+	if s.activeLanes != nil {
+		s.activeLanes.parityCount = s.parityCount
+	}
+}
+
+func (n *network) dialLane(ctx context.Context, address string, key *certificate.PrivateKey, owner laneKey) (*wire, error) {
+	lane, peerKey, err := n.dialWire(ctx, address, channelLane, key)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, lane.abort)
+	if err = ErrClosed; peerKey == owner.peerKey {
+		_, _ = lane.connection.Write(appendFragment(nil, priorityUrgent, owner.token[:], true)) // The read reports a failure.
+		_, err = lane.readMessage(0)
+	}
+	if !stop() {
+		return nil, context.Cause(ctx)
+	}
+	if err != nil {
+		lane.abort()
+		return nil, err
+	}
+	return lane, nil
+}
