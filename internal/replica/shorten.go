@@ -44,7 +44,7 @@ func copyShallow[Message proto.Message](source Message) Message {
 }
 
 // restoreBlock undoes the shortenBlock of peer, and returns by how many bytes message has grown. If a command is
-// missing it removes the block, which consensus then requests like any other that it lacks.
+// missing it leaves the block without a payload, which makes consensus fetch it.
 func (m *mesh) restoreBlock(peer int, message *api.PeerMessage) (addedBytes int, err error) {
 	m.relayBlock(peer, message)
 	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
@@ -52,10 +52,7 @@ func (m *mesh) restoreBlock(peer int, message *api.PeerMessage) (addedBytes int,
 		return 0, nil
 	}
 	payload, err := shortener.RestorePayload(peer, message.Block.Payload, message.OmittedCommands)
-	if message.OmittedCommands = nil; payload == nil {
-		message.Block = nil
-		return 0, err
-	}
-	addedBytes, message.Block.Payload = len(payload)-len(message.Block.Payload), payload
-	return addedBytes, nil
+	addedBytes = max(len(payload)-len(message.Block.Payload), 0)
+	message.Block.Payload, message.OmittedCommands = payload, nil
+	return addedBytes, err
 }

@@ -25,7 +25,7 @@ func getPriority(message api.Message, size int) priority {
 		if message.Block != nil {
 			return priorityBlock
 		}
-		isBulk = message.SyncResponse != nil || isLarge && len(message.Gossip) > 0
+		isBulk = message.SyncResponse != nil || isLarge && (len(message.Gossip) > 0 || len(message.FetchedBlocks) > 0)
 	case *api.ClientRequest:
 		isBulk = len(message.Commands) > 0
 	case *api.ClientResponse:

@@ -48,11 +48,12 @@ func TestVotesOvertakeBlocksAndBlocksOvertakeBulkData(t *testing.T) {
 func TestSmallMessagesOfClientsAndWorkersOvertakeBulkData(t *testing.T) {
 	data := make([]byte, largeMessageBytes)
 	for name, test := range map[string]struct{ bulk, small, received api.Message }{
-		"receipt after a listing":  {&api.ClientResponse{Read: &api.ReadReply{Result: data}}, &api.ClientResponse{Receipts: &api.ReceiptBatch{}}, &api.ClientResponse{}},
-		"read after a backup":      {&api.ClientResponse{Backup: &api.BackupReply{Chunk: data}}, &api.ClientResponse{Read: &api.ReadReply{}}, &api.ClientResponse{}},
-		"read after a command":     {&api.ClientRequest{Commands: []*api.SignedCommand{{Command: data}}}, &api.ClientRequest{Read: &api.ReadRequest{}}, &api.ClientRequest{}},
-		"lease after a secret":     {&api.WorkerResponse{Secret: &api.SecretReply{Share: data}}, &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{}}, &api.WorkerResponse{}},
-		"heartbeat after task log": {&api.WorkerRequest{Relay: &api.RelayMessage{Body: data}}, &api.WorkerRequest{Heartbeat: &api.Heartbeat{}}, &api.WorkerRequest{}},
+		"receipt after a listing":   {&api.ClientResponse{Read: &api.ReadReply{Result: data}}, &api.ClientResponse{Receipts: &api.ReceiptBatch{}}, &api.ClientResponse{}},
+		"vote after fetched blocks": {&api.PeerMessage{FetchedBlocks: []*api.Block{{Payload: data}}}, &api.PeerMessage{Vote: &api.Vote{}}, &api.PeerMessage{}},
+		"read after a backup":       {&api.ClientResponse{Backup: &api.BackupReply{Chunk: data}}, &api.ClientResponse{Read: &api.ReadReply{}}, &api.ClientResponse{}},
+		"read after a command":      {&api.ClientRequest{Commands: []*api.SignedCommand{{Command: data}}}, &api.ClientRequest{Read: &api.ReadRequest{}}, &api.ClientRequest{}},
+		"lease after a secret":      {&api.WorkerResponse{Secret: &api.SecretReply{Share: data}}, &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{}}, &api.WorkerResponse{}},
+		"heartbeat after task log":  {&api.WorkerRequest{Relay: &api.RelayMessage{Body: data}}, &api.WorkerRequest{Heartbeat: &api.Heartbeat{}}, &api.WorkerRequest{}},
 	} {
 		runOnNetwork(t, func(t *testing.T, n *network) {
 			dialed, accepted := openPair(t, n)

@@ -9,10 +9,23 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 )
+
+func serveEchoes(listener net.Listener) {
+	for {
+		accepted, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer accepted.Close()
+			// The wrappers keep io.Copy from splicing, which takes two more descriptors.
+			_, _ = io.CopyBuffer(struct{ io.Writer }{accepted}, struct{ io.Reader }{accepted}, make([]byte, 4096))
+		}()
+	}
+}
 
 // startEchoLink returns a link, and the address of a server that echoes.
 func startEchoLink(t testing.TB, roundTrip time.Duration) (*Link, string) {
@@ -21,19 +34,7 @@ func startEchoLink(t testing.TB, roundTrip time.Duration) (*Link, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() {
-		for {
-			accepted, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go func() {
-				defer accepted.Close()
-				// The wrappers keep io.Copy from splicing, which takes two more descriptors.
-				_, _ = io.CopyBuffer(struct{ io.Writer }{accepted}, struct{ io.Reader }{accepted}, make([]byte, 4096))
-			}()
-		}
-	}()
+	go serveEchoes(listener)
 	emulator := &Emulator{}
 	t.Cleanup(func() {
 		emulator.Close()
@@ -137,40 +138,5 @@ func TestCloseDeliversDataInFlightAndInterruptsRead(t *testing.T) {
 	}
 	if err := <-readError; !errors.Is(err, net.ErrClosed) {
 		t.Errorf("Read after Close: %v", err)
-	}
-}
-
-// BenchmarkDelayError reports by how much round trips exceed 40 ms, with one connection and with 2,000 busy ones.
-func BenchmarkDelayError(b *testing.B) {
-	const roundTrip = 40 * time.Millisecond
-	for name, connectionCount := range map[string]int{"idle": 1, "busy": 2000} {
-		b.Run(name, func(b *testing.B) {
-			_, address := startEchoLink(b, 0)
-			var emulator Emulator
-			defer emulator.Close()
-			var clients sync.WaitGroup
-			excesses := make([][]time.Duration, connectionCount)
-			for i := range connectionCount {
-				link, err := emulator.NewLink(roundTrip)
-				if err != nil {
-					b.Fatal(err)
-				}
-				clients.Go(func() {
-					time.Sleep(time.Duration(i) * 10 * roundTrip / time.Duration(connectionCount))
-					opened := dialLink(b, link, address)
-					for range b.N {
-						elapsed, err := measureRoundTrip(opened)
-						if err != nil {
-							b.Error(err)
-						}
-						excesses[i] = append(excesses[i], elapsed-roundTrip)
-					}
-				})
-			}
-			clients.Wait()
-			sorted := slices.Sorted(slices.Values(slices.Concat(excesses...)))
-			b.ReportMetric(float64(sorted[len(sorted)/2].Microseconds()), "p50-excess-us")
-			b.ReportMetric(float64(sorted[len(sorted)*99/100].Microseconds()), "p99-excess-us")
-		})
 	}
 }
