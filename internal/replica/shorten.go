@@ -46,7 +46,6 @@ func copyShallow[Message proto.Message](source Message) Message {
 // restoreBlock undoes the shortenBlock of peer, and returns by how many bytes message has grown. If a command is
 // missing it leaves the block without a payload, which makes consensus fetch it.
 func (m *mesh) restoreBlock(peer int, message *api.PeerMessage) (addedBytes int, err error) {
-	m.relayBlock(peer, message)
 	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
 	if message.Block == nil || len(message.OmittedCommands) == 0 || !isSupported || peer == node.ObserverSlot {
 		return 0, nil

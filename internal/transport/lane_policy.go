@@ -43,7 +43,7 @@ func (p *lanePolicy) chooseParity(path pathStatistics, hasLanes bool) int {
 func (s *stream) maintainLanes(ctx context.Context, dialLane func(context.Context, laneToken) (*wire, error)) {
 	var policy lanePolicy
 	var lanes *laneWriter
-	for wait.Sleep(ctx, laneCheckInterval) == nil && laneCount > 0 && (!usesQUIC || lanes == nil) {
+	for wait.Sleep(ctx, laneCheckInterval) == nil {
 		path, ok := s.wire.readStatistics(lanes)
 		if !ok {
 			return
@@ -74,12 +74,6 @@ func (s *stream) openLanes(ctx context.Context, dialLane func(context.Context, l
 	ctx, cancel := context.WithTimeout(ctx, s.limits.handshakeTimeout)
 	defer cancel()
 	opened, start := &laneWriter{}, time.Now()
-	if usesQUIC {
-		if lane, err := dialLane(ctx, token); err == nil {
-			return &laneWriter{lanes: []*wire{lane}}
-		}
-		return nil
-	}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for range laneCount {
@@ -136,9 +130,6 @@ func (s *stream) switchLanesLocked() {
 }
 
 func (n *network) dialLane(ctx context.Context, address string, key *certificate.PrivateKey, owner laneKey) (*wire, error) {
-	if usesQUIC {
-		return dialQUIC(ctx, address, key, owner.token)
-	}
 	lane, peerKey, err := n.dialWire(ctx, address, channelLane, key)
 	if err != nil {
 		return nil, err

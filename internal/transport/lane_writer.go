@@ -26,16 +26,9 @@ func (w *laneWriter) write(data []byte) error {
 			return err
 		}
 		// Each shard may pass over its share of the spare lanes, so no lane gets two shards of a group.
-		if fixedParity >= 0 {
-			w.parityCount = fixedParity
-		}
 		shards = shards[:header.dataCount+w.parityCount]
 		for index, shard := range shards {
 			header.index = index
-			if usesQUIC {
-				sendQUICShard(w.lanes[0].quic, header, shard)
-				continue
-			}
 			w.frame = header.appendFrame(w.frame[:0], shard)
 			if _, err := w.chooseLane(len(w.lanes) / len(shards)).connection.Write(w.frame); err != nil {
 				return err
@@ -52,7 +45,7 @@ func (w *laneWriter) chooseLane(candidateCount int) *wire {
 	for ; ; candidateCount-- {
 		lane := w.lanes[w.nextLane]
 		w.nextLane = (w.nextLane + 1) % len(w.lanes)
-		if candidateCount <= 1 || HasExperiment("round-robin") {
+		if candidateCount <= 1 {
 			return lane
 		}
 		if path, _ := lane.socket.readStatistics(); !path.isStalled {

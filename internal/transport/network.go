@@ -123,9 +123,6 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		<-ctx.Done()
 		_ = listener.Close()
 	})
-	if usesQUIC {
-		group.Go(func() { server.serveQUIC(ctx, listener.Addr(), getKey) })
-	}
 	for {
 		raw, err := listener.Accept()
 		switch {

@@ -27,7 +27,6 @@ func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
 	s := &socket{Conn: useRawSyscalls(connection), idleTimeout: idleTimeout, closed: make(chan struct{})}
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
-		applySocketExperiments(s.raw)
 	}
 	return s
 }

@@ -9,13 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 )
 
 // wire carries frames on a TLS connection. It reads only inside readMessage, so TCP flow control is the only receive buffer.
 type wire struct {
-	quic       *quic.Conn
 	connection *tls.Conn
 	socket     *socket
 	budget     *keyBudget
@@ -174,10 +172,6 @@ func (w *wire) finishWrites() {
 
 // abort closes the connection without blocking. It may be called repeatedly.
 func (w *wire) abort() {
-	if w.quic != nil {
-		_ = w.quic.CloseWithError(0, "")
-		return
-	}
 	_ = w.socket.Close()
 	if lanes := w.laneWriter.Load(); lanes != nil {
 		lanes.close()
