@@ -11,32 +11,50 @@ import (
 )
 
 // lanePolicy decides whether a stream uses lanes. They cost bandwidth and CPU time, so a link gets them only while it
-// loses packets without a queue: a queue means congestion, which more packets would worsen.
+// loses packets without a queue. A queue means congestion, which more packets would worsen: it stops the parity shards
+// at once, and closes the lanes if it lasts.
 type lanePolicy struct {
 	// previous holds the counters of the last observation.
 	previous pathStatistics
 	// sentSegments and lostSegments decay by lossDecay at each observation.
 	sentSegments, lostSegments float64
-	// pausedCount is the number of observations for which lanes stay off after congestion.
-	pausedCount int
+	// uncongestedAt is the time of the last observation without a queue.
+	uncongestedAt time.Time
+	// Until pausedUntil, no lanes open and open ones carry no parity. pause is the length of that time.
+	pausedUntil time.Time
+	pause       time.Duration
 }
 
-// chooseParity takes one observation, and returns the number of parity shards, or 0 for no lanes.
-func (p *lanePolicy) chooseParity(path pathStatistics, hasLanes bool) int {
+// chooseLanes takes one observation, and returns whether to use lanes, and with how many parity shards.
+func (p *lanePolicy) chooseLanes(path pathStatistics, hasLanes bool, now time.Time) (usesLanes bool, parityCount int) {
 	p.sentSegments = lossDecay*p.sentSegments + float64(int32(path.sentSegments-p.previous.sentSegments))
 	p.lostSegments = max(lossDecay*p.lostSegments+float64(int32(path.lostSegments-p.previous.lostSegments)), 0)
-	p.previous, p.pausedCount = path, max(p.pausedCount-1, 0)
+	p.previous = path
 	isCongested := path.roundTrip > path.minRoundTrip+congestedQueueDelay
-	if isCongested && hasLanes {
-		p.pausedCount = int(congestionPause / laneCheckInterval)
+	if !isCongested {
+		p.uncongestedAt = now
+	} else if hasLanes {
+		p.startPause(now)
 	}
 	switch loss := p.lostSegments / max(p.sentSegments, minLossSampleSegments); {
-	case isCongested || p.pausedCount > 0 || path.minRoundTrip < minLaneRoundTrip || loss < closeLanesLoss || loss < openLanesLoss && !hasLanes:
-		return 0
+	case path.minRoundTrip < minLaneRoundTrip || loss < closeLanesLoss || loss < openLanesLoss && !hasLanes:
+		return false, 0
+	case isCongested || now.Before(p.pausedUntil):
+		return hasLanes && now.Sub(p.uncongestedAt) < maxCongestedLaneDuration, 0
 	case loss < heavyLoss:
-		return maxParityShards - 1
+		return true, maxParityShards - 1
 	}
-	return maxParityShards
+	return true, maxParityShards
+}
+
+// startPause doubles the pause if the last one has ended recently.
+func (p *lanePolicy) startPause(now time.Time) {
+	if sinceEnd := now.Sub(p.pausedUntil); sinceEnd > p.pause {
+		p.pause = minLanePause
+	} else if sinceEnd >= 0 {
+		p.pause = min(2*p.pause, maxLanePause)
+	}
+	p.pausedUntil = now.Add(p.pause)
 }
 
 // maintainLanes opens and closes the lanes of s until ctx ends.
@@ -48,12 +66,13 @@ func (s *stream) maintainLanes(ctx context.Context, dialLane func(context.Contex
 		if !ok {
 			return
 		}
-		parityCount, previousLanes := policy.chooseParity(path, lanes != nil), lanes
-		if parityCount == 0 {
+		previousLanes := lanes
+		usesLanes, parityCount := policy.chooseLanes(path, lanes != nil, time.Now())
+		if !usesLanes {
 			lanes = nil
 		} else if lanes == nil {
 			if lanes = s.openLanes(ctx, dialLane); lanes == nil {
-				policy.pausedCount = int(congestionPause / laneCheckInterval)
+				policy.startPause(time.Now())
 			}
 		}
 		if lanes != previousLanes {

@@ -245,30 +245,34 @@ func FuzzFrames(f *testing.F) {
 
 func TestLanePolicyFollowsLossAndBacksOffUnderCongestion(t *testing.T) {
 	var policy lanePolicy
-	path, parityCount := pathStatistics{minRoundTrip: 30 * time.Millisecond}, 0
+	path, now, usesLanes, parityCount := pathStatistics{minRoundTrip: 30 * time.Millisecond}, time.Unix(0, 0), false, 0
 	for _, phase := range []struct {
 		name                 string
 		duration, queueDelay time.Duration
 		lossPercent          uint32
+		expectsLanes         bool
 		expectedParity       int
 	}{
-		{"no loss", time.Minute, 0, 0, 0},
-		{"loss begins", time.Second, 0, 1, 2},
-		{"bulk data builds its queue", time.Second, targetQueueDelay, 1, 2},
-		{"heavy loss", 20 * time.Second, 0, 5, 3},
-		{"congestion begins", laneCheckInterval, 100 * time.Millisecond, 5, 0},
-		{"closing the lanes has drained the queue", congestionPause / 2, 0, 5, 0},
-		{"congestion without lanes", time.Minute, 100 * time.Millisecond, 1, 0},
-		{"congestion ends", time.Second, 0, 1, 2},
-		{"loss ends", 2 * time.Minute, 0, 0, 0},
+		{"no loss", time.Minute, 0, 0, false, 0},
+		{"loss begins", time.Second, 0, 1, true, 2},
+		{"bulk data builds its queue", time.Second, targetQueueDelay, 1, true, 2},
+		{"heavy loss", 20 * time.Second, 0, 5, true, 3},
+		{"brief congestion", laneCheckInterval, time.Second, 5, true, 0},
+		{"its pause ends", minLanePause, 0, 5, true, 3},
+		{"the parity congests the link again", laneCheckInterval, time.Second, 5, true, 0},
+		{"the second pause is longer", minLanePause, 0, 5, true, 0},
+		{"lasting congestion", maxCongestedLaneDuration, time.Second, 1, false, 0},
+		{"congestion without lanes", time.Minute, time.Second, 1, false, 0},
+		{"congestion ends", time.Second, 0, 1, true, 2},
+		{"loss ends", 2 * time.Minute, 0, 0, false, 0},
 	} {
 		for range phase.duration / laneCheckInterval {
 			path.sentSegments, path.lostSegments = path.sentSegments+100, path.lostSegments+phase.lossPercent
-			path.roundTrip = path.minRoundTrip + phase.queueDelay
-			parityCount = policy.chooseParity(path, parityCount > 0)
+			path.roundTrip, now = path.minRoundTrip+phase.queueDelay, now.Add(laneCheckInterval)
+			usesLanes, parityCount = policy.chooseLanes(path, usesLanes, now)
 		}
-		if parityCount != phase.expectedParity {
-			t.Errorf("%s: got %d parity shards, expected %d", phase.name, parityCount, phase.expectedParity)
+		if usesLanes != phase.expectsLanes || parityCount != phase.expectedParity {
+			t.Errorf("%s: got lanes %t with %d parity shards, expected %t with %d", phase.name, usesLanes, parityCount, phase.expectsLanes, phase.expectedParity)
 		}
 	}
 }

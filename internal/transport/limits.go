@@ -60,9 +60,12 @@ const (
 	heavyLoss      = 0.025
 	// Below minLaneRoundTrip, TCP repairs a loss quickly enough.
 	minLaneRoundTrip = 2 * time.Millisecond
-	// A round trip of congestedQueueDelay above the minimum closes the lanes, which then stay closed for congestionPause.
-	congestedQueueDelay = 60 * time.Millisecond
-	congestionPause     = 5 * time.Second
+	// A round trip of congestedQueueDelay above the minimum is congestion. Lanes close after maxCongestedLaneDuration of it.
+	congestedQueueDelay      = 60 * time.Millisecond
+	maxCongestedLaneDuration = 5 * time.Second
+	// minLanePause and maxLanePause bound the time without parity after congestion, and between attempts to open lanes.
+	minLanePause = time.Second
+	maxLanePause = 30 * time.Second
 )
 
 // limits holds the values that tests reduce.
