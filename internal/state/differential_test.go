@@ -36,7 +36,8 @@ func runReplay(t *testing.T, executablePath string, steps []replayStep) []string
 	command.Stdin, command.Stderr = &input, &stderr
 	output, err := command.Output()
 	if err != nil {
-		t.Fatalf("%s: %v\n%s", executablePath, err, &stderr)
+		// A restore fails after a divergence, whose start the output still shows.
+		t.Errorf("%s: %v\n%.2000s", executablePath, err, &stderr)
 	}
 	return strings.Split(string(output), "\n")
 }

@@ -32,7 +32,7 @@ type replayer struct {
 
 func checkError(err error) {
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 }
 
@@ -40,6 +40,7 @@ func main() {
 	var steps []step
 	checkError(gob.NewDecoder(os.Stdin).Decode(&steps))
 	r := replayer{output: bufio.NewWriter(os.Stdout)}
+	defer func() { checkError(r.output.Flush()) }()
 	for _, next := range steps {
 		if next.Genesis != nil {
 			r.applyGenesis(next.Genesis)
@@ -56,7 +57,6 @@ func main() {
 			r.printValue("QueryResult", api.Encode(r.state.Query(next.Reader, query)))
 		}
 	}
-	checkError(r.output.Flush())
 }
 
 func (r *replayer) printValue(label string, value []byte) {
