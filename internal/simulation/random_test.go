@@ -69,6 +69,8 @@ func TestSeedDeterminesTheRun(t *testing.T) {
 // Each of these schedules has exposed a fault that the first few hundred seeds do not reach.
 func TestSchedulesThatOnceFailed(t *testing.T) {
 	for seed, fault := range map[uint64]string{
+		5077:   "a rejoin waited for the end of an idle view",
+		17733:  "a newer vote before the journal's summary hid the older ones",
 		276588: "a directory that a crashed process had created was never synced",
 		395684: "a restart after a crashed start found its data incomplete",
 		551609: "a snapshot became durable before the blocks below it",

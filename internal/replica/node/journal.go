@@ -165,6 +165,8 @@ func (n *Node) writeJournal() {
 	}
 	write := journal.file.Append
 	if n.prepareRotation() {
+		// The summary covers the pending records. Restored before it, their votes would hide the older ones in it.
+		journal.pending = journal.pending[:0]
 		n.appendSummary()
 		write, journal.summaryBytes, journal.rotationSync = journal.file.Rotate, len(journal.pending), 0
 	}

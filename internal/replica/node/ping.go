@@ -50,7 +50,8 @@ func (n *Node) buildPing(peer int) *api.PeerMessage {
 	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
 	}
-	if phase == PhaseRejoining && n.mustRejoin() {
+	// If the nonce has committed through a block in the middle of a view, the next nonce makes the leader end that view.
+	if phase == PhaseRejoining && (n.mustRejoin() || n.core.IsRecovering()) {
 		nonce := n.recovery.nonce
 		ping.RejoinNonce = nonce[:]
 	}
