@@ -221,14 +221,19 @@ func (c *invariantChecker) checkAvailability(web *api.ServiceInfo, tasks []*api.
 }
 
 // countSchedulableSlots returns the number of slots of web that have a task on a worker that is up, or that wait for
-// something other than a worker.
+// something other than a worker. An unready predecessor of a pending task does not count.
 func countSchedulableSlots(tasks []*api.TaskInfo) int {
-	slots := map[uint32]bool{}
+	slots, isPending := map[uint32]bool{}, map[uint32]bool{}
 	for _, info := range tasks {
 		isWaiting := info.GetState() == api.TaskState_TASK_STATE_PENDING &&
 			(strings.Contains(info.GetMessage(), "restart is delayed") || strings.Contains(info.GetMessage(), "has not stopped"))
 		if info.GetService() == "web" && (isWaiting || info.GetAssigned() && info.GetState() != api.TaskState_TASK_STATE_LOST) {
-			slots[info.GetSlot()] = true
+			// A slot lists its pending task before its predecessor.
+			if !isPending[info.GetSlot()] || info.GetState() == api.TaskState_TASK_STATE_RUNNING {
+				slots[info.GetSlot()] = true
+			}
+		} else if info.GetService() == "web" && info.GetState() == api.TaskState_TASK_STATE_PENDING {
+			isPending[info.GetSlot()] = true
 		}
 	}
 	return len(slots)

@@ -134,12 +134,12 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 	current := s.getSlot(t.slot)
 	next, reinstates := *current, false
 	switch isCurrent := current.taskID == t.id; {
-	case isCurrent && (w.evicted || w.isDraining()) && (current.predecessorID != 0 || !w.down && !t.isReady() && !f.isLevel1()):
+	case isCurrent && (w.evicted || w.isDraining()) && (current.predecessorID != 0 || f.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
 		f.stopTask(t.id, cause)
 		next = *current.vacate(cause)
-		next.exempt, reinstates = !f.canReinstate(&next), !s.rollout.waitsFor(&next) && f.shouldReinstate(s, &next)
+		next.exempt, reinstates = w.evicted && !f.canReinstate(&next), !s.rollout.waitsFor(&next) && f.shouldReinstate(s, &next)
 	case isCurrent && w.evicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.demote(cause)
@@ -166,6 +166,11 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 		f.revisitSlot(s, t.slot, cause)
 	}
 	f.scheduleService(s, cause)
+}
+
+// canMoveAtOnce reports whether t, on the draining worker w, is unready and has another worker to go to.
+func (f *Fleet) canMoveAtOnce(s *service, w *worker, t *task) bool {
+	return !f.isLevel1() && !w.down && !t.isReady() && f.findWorker(s, s.getSlotRevision(s.getSlot(t.slot)), t.slot) != nil
 }
 
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
