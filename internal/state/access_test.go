@@ -199,3 +199,10 @@ func TestLargeListsArePaged(t *testing.T) {
 	expectEqual(t, "item count", itemCount, 3000)
 	expectEqual(t, "page count", pageCount, 2)
 }
+
+func TestKeyOfARemovedWorkerNeverReturns(t *testing.T) {
+	c, worker := newCluster(t), &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: buildWorkerSpec("w0")}}}
+	c.expectResult("root", codeApplied, "", worker)
+	c.expectResult("root", codeApplied, "", &api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: "w0"}}})
+	c.expectResult("root", codeConflict, "has been removed", worker)
+}

@@ -214,3 +214,22 @@ func TestKilledSupervisorLeavesNoProcessOfItsTask(t *testing.T) {
 	f.expectExit(1, 137, "killed")
 	waitUntil(t, "the task's processes exit", func() bool { return !slices.ContainsFunc(pids, isRunning) })
 }
+
+func TestTaskWithoutASupervisorIsAdoptedAndItsLogTrimmed(t *testing.T) {
+	f := openFixture(t, Config{AllowCommands: true})
+	output := require.Value(os.OpenFile(f.getLogPath("web", 1), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	defer output.Close()
+	earlier := exec.CommandContext(t.Context(), "sh", "-c", "head -c $0 /dev/zero; exec sleep 1000", strconv.Itoa(2*maxLogBytes))
+	earlier.Stdout, earlier.SysProcAttr = output, &syscall.SysProcAttr{Setsid: true}
+	require.NoError(t, earlier.Start())
+	stat := require.Value(readProcessStat(earlier.Process.Pid))
+	f.saveEntry(&entry{ID: 1, Service: "web", RunsCommand: true, Token: "token", BootID: f.bootID, PID: stat.pid, StartTicks: stat.startTicks})
+	f = f.reopen()
+	waitUntil(t, "the log is trimmed", func() bool {
+		info := require.Value(output.Stat())
+		return info.Size() == 2*maxLogBytes && info.Sys().(*syscall.Stat_t).Blocks*512 < maxLogBytes*3/2
+	})
+	f.Stop(1)
+	f.expectExit(1, 143, "terminated")
+	_ = earlier.Wait()
+}

@@ -11,9 +11,6 @@ const (
 	// acceptPollInterval is the time between two checks of whether such a connection has been accepted.
 	acceptPollInterval = 10 * time.Millisecond
 
-	// maxRetiredLogBytes bounds the logs of removed tasks. Each counts as at least minRetiredLogBytes.
-	maxRetiredLogBytes = 256 << 20
-	minRetiredLogBytes = 1 << 20
 	// trimInterval is the time between two trims of a log that no supervisor writes.
 	trimInterval = 250 * time.Millisecond
 

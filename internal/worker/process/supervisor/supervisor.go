@@ -121,6 +121,10 @@ func superviseCommand() int {
 	}
 	_ = s.output.SetReadDeadline(time.Now().Add(drainTimeout))
 	<-copied
+	// After a slow write to the log, the timeout can leave output in the pipe.
+	if remainingBytes, err := unix.IoctlGetInt(int(s.output.Fd()), unix.TIOCINQ); err == nil && s.output.SetReadDeadline(time.Time{}) == nil {
+		s.log.copyFrom(io.LimitReader(s.output, int64(remainingBytes)))
+	}
 	if status.Signaled() {
 		return 128 + int(status.Signal())
 	}
