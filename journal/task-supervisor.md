@@ -19,10 +19,12 @@ Five faults of the process driver had one cause: nothing outlived the agent exce
 | One supervisor for each command: the agent's own program, started again | Chosen. Its interface is one JSON object, one reply, two signals and one file. |
 
 A sleeping task has no output and no meaningful exit code, so it gets no supervisor, and the lab's effect latency does not include one.
-The supervisor takes over in the `init` of a package with few imports, so that most of the program is never initialized. For that reason the
-trimming of a log is in `logstore/logfile`, apart from `logstore`, which imports the schema.
+The supervisor takes over in the `init` of a package with few imports, so that much of the program is never initialized. For that reason the
+trimming of a log is in `logstore/logfile`, apart from `logstore`, which imports `net/http` through the driver interface.
 
-MEASUREMENTS
+With `GODEBUG=inittrace=1`, a supervisor runs 127 initializers that allocate 0.4 MB, and the whole program 233 with 3.9 MB (7.5 ms against 34 ms, in single runs
+on a busy machine). I had expected far fewer. Go initializes ready packages in the order of their paths, so `os/signal` follows every ready package under `github.com`.
+One running supervisor had 1.5 MiB of anonymous memory and 6 threads.
 
 ## Finding tasks without the ledger
 

@@ -222,8 +222,8 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "no grace period after a manager's outage", file: "internal/manager/witness/liveness.go",
-		original:    "isPastGrace := now.Sub(w.graceStartedAt) >= api.SilenceTimeout",
-		replacement: "isPastGrace := true",
+		original:    "graceAge := now.Sub(w.graceStartedAt)",
+		replacement: "graceAge := time.Hour",
 		test:        "internal/manager/witness TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod",
 	},
 	{

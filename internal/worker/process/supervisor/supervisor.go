@@ -2,7 +2,7 @@
 // is recorded, its log stays bounded and its secrets are erased while no agent runs.
 //
 // A program that imports the package runs as a supervisor, and not as itself, if its first argument is ProgramName.
-// The package has few imports, so that this happens before most other packages are initialized.
+// The package has few imports, so that this happens before the expensive packages are initialized.
 package supervisor
 
 import (
