@@ -43,8 +43,9 @@ func startCluster(t *testing.T) *cluster {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for name := range c.agents {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.agents[name].Process.Pid))
 			if c.killAgent(name); t.Failed() {
-				t.Logf("log of %s:\n%s", name, c.readFile(name+".log"))
+				t.Logf("log of %s (%.32s, then %v):\n%s", name, stat, c.agents[name].ProcessState, c.readFile(name+".log"))
 			}
 		}
 		require.NoError(t, c.Stop())
