@@ -117,3 +117,36 @@ func TestCrashLoopShowsInCountsAndInFewEvents(t *testing.T) {
 	}
 	s.require(strings.Join(actions, " ") == "task.failed task.crash-loop", "events: %v", s.events)
 }
+
+func TestWorkerWithoutALeaseBlocksNoScaleOrUpdate(t *testing.T) {
+	for _, isGlobal := range []bool{false, true} {
+		for _, hasStarted := range []bool{false, true} {
+			s, service := newRegionalSimulation(t, 3), makeServiceSpec("web", "v1", 3)
+			if service.Global = isGlobal; isGlobal {
+				service.Replicas = nil
+			}
+			setLacksLease := func(lacksLease bool) {
+				s.runBlock(func(f *Fleet) {
+					f.SetWorkerCondition(&api.WorkerCondition{WorkerKey: f.GetWorkerSpec(0).GetKey(), LacksLease: lacksLease})
+				})
+			}
+			if s.deployService(service); hasStarted {
+				s.runUntilSettled()
+			}
+			setLacksLease(true)
+			for _, image := range []string{"v1", "v2"} {
+				s.deployImage(service, image)
+				for range 10 {
+					s.timeMs += maxClockStepMs
+					s.applyFacts(slices.DeleteFunc(s.listFacts(), func(fact *api.TaskFact) bool { return getWorkerIndex(fact.GetTaskId()) == 0 })...)
+				}
+				info := s.getService("web")
+				s.require(info.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_UPDATING && info.GetStoppingTasks() == 0 &&
+					info.GetUpdatedTasks()+info.GetPendingTasks() == 3 && info.GetPendingTasks() <= uint32(countIf(isGlobal)), "service: %v", info)
+			}
+			setLacksLease(false)
+			s.runUntilSettled()
+			s.requireCounts(s.countImages(), map[string]int{"v2": 3})
+		}
+	}
+}

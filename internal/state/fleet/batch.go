@@ -239,7 +239,7 @@ func (f *Fleet) addToBatch(s *service, number uint32, outdated bool) {
 // isExempt returns slot.exempt for a slot that joins the batch without a task. Pending replicas of the same service
 // may take the room that there is for it now, which is not the update's fault.
 func (f *Fleet) isExempt(s *service, number uint32, next *slot, wasServing bool) bool {
-	if !wasServing {
+	if !wasServing || next.exempt && next.predecessorID == 0 {
 		return next.exempt || f.findWorkerForUpdate(s, number) != nil || !f.isPendingBecauseOfUpdate(s, number)
 	}
 	// The slot may have lost its worker only because other tasks of the service are stopping there.
@@ -260,6 +260,11 @@ func (f *Fleet) retireTask(s *service, current slot) slot {
 	current.restart = nil
 	if current.taskID == 0 || current.predecessorID != 0 {
 		f.stopTask(current.taskID, cause)
+		return *current.vacate(cause)
+	}
+	if f.workers.Get(getWorkerIndex(current.taskID)).lacksLease && (s.isGlobal() || !s.getRolloutPolicy().GetStartFirst()) {
+		f.stopTask(current.taskID, cause)
+		current.exempt = true
 		return *current.vacate(cause)
 	}
 	if s.getRolloutPolicy().GetStartFirst() && f.findTask(current.taskID).isReady() || f.isLevel1() && f.IsWorkerDown(getWorkerIndex(current.taskID)) {

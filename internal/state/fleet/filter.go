@@ -109,7 +109,8 @@ func (f *Fleet) hasRoom(w *worker, r *parsedRevision, slotNumber uint32) bool {
 // acceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still
 // updates and restarts the global tasks that it has, which have nowhere else to go.
 func (f *Fleet) acceptsInSlot(w *worker, r *parsedRevision, slotNumber uint32) bool {
-	return (w.isSchedulable() || r.template.global && !w.down && !f.releasesGlobalSlots(w)) && r.placement.Admits(w.terms) && f.hasRoom(w, r, slotNumber)
+	return (w.isSchedulable() || r.template.global && !w.down && !w.lacksLease && !f.releasesGlobalSlots(w)) &&
+		r.placement.Admits(w.terms) && f.hasRoom(w, r, slotNumber)
 }
 
 func (w *worker) countTasks(selects func(*task) bool) (count uint32) {

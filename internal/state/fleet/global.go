@@ -101,7 +101,9 @@ func (f *Fleet) placeGlobalSlot(s *service, number uint32, next slot) {
 		f.removeSlotAndSchedule(s, number, deferCause(next.cause))
 	default:
 		next.phase, next.cause = phaseUnplaced, deferCause(next.cause)
-		f.writeSlot(s, number, &next)
+		if f.writeSlot(s, number, &next); next.exempt && s.rollout.waitsFor(&next) {
+			f.enqueueService(s)
+		}
 	}
 }
 

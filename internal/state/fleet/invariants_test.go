@@ -64,7 +64,8 @@ func fitsNaively(w *worker, s *service, r *parsedRevision) bool {
 	}
 	limit := r.spec.GetPlacement().GetMaxReplicasPerWorker()
 	return !w.down && !w.lacksLease && w.availability == active && satisfiesConstraints(w.spec, r.spec) && len(w.tasks) < MaxWorkerTasks &&
-		cpu <= w.spec.GetCpuMillis() && memory <= w.spec.GetMemoryMib() && (limit == 0 || replicas < limit)
+		(cpu <= w.spec.GetCpuMillis() || requested.GetCpuMillis() == 0) && (memory <= w.spec.GetMemoryMib() || requested.GetMemoryMib() == 0) &&
+		(limit == 0 || replicas < limit)
 }
 
 // selectNaively returns the worker on which a service starts or stops its next task, or nil.

@@ -190,8 +190,9 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 func (s *simulation) checkConverged(current *service) {
 	info := s.getService(current.getName())
 	s.require((info.GetPendingTasks() > 0) == (info.GetPendingReason() != ""), "pending tasks and reason disagree: %v", info)
+	canaryCount := uint32(countIf(current.rollout.isActive() && current.slots.Len() > int(info.GetDesiredTasks())))
 	s.require(current.phaseCounts[phaseSteady]+current.phaseCounts[phaseDisplaced]+current.phaseCounts[phaseFinished]+info.GetPendingTasks() ==
-		info.GetDesiredTasks(), "slots by phase %v do not add up: %v", current.phaseCounts, info)
+		info.GetDesiredTasks()+canaryCount, "slots by phase %v do not add up: %v", current.phaseCounts, info)
 	if info.GetPendingTasks() > 0 || current.rollout.isPaused() || current.phaseCounts[phaseFinished] > 0 {
 		return
 	}

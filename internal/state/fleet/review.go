@@ -68,9 +68,11 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 		t = f.updateLostFlag(w, t)
 		switch s := f.findService(t.template.serviceID); {
 		case t.isStopping():
-			if w.evicted {
+			if w.isGivenUp() {
 				f.releaseAwaitingSlot(t)
 			}
+		case w.lacksLease && !t.started:
+			f.expelTask(t, cause)
 		case t.template.global:
 		case w.relabeled && !s.config.placement.Admits(w.terms):
 			f.reviewExcludedTask(w, t, cause)
@@ -97,8 +99,9 @@ func (f *Fleet) updateLostFlag(w *worker, t *task) *task {
 	if f.isLevel1() {
 		return t
 	}
-	if t = f.findTask(t.id); t.lost != w.down {
-		t = f.setLostFlag(t, w.down)
+	t = f.findTask(t.id)
+	if lost := w.down || w.lacksLease && t.isStopping(); t.lost != lost {
+		t = f.setLostFlag(t, lost)
 		f.wakeRollout(f.editServiceOf(t))
 	}
 	if sl := f.findService(t.template.serviceID).getSlot(t.slot); t.isServing() && sl.phase != phaseSteady {

@@ -82,7 +82,8 @@ func (r *rollout) waitsFor(sl *slot) bool { return sl.rollout != 0 && sl.rollout
 // fits on no worker.
 func (s *service) isBatchUnfinished() bool {
 	batch := s.rollout.batch
-	return batch.total > 0 && (!s.blocked || batch.total > batch.exempt)
+	isBlocked := s.blocked || s.isGlobal() && s.phaseCounts[phaseVacant] == 0
+	return batch.total > 0 && (!isBlocked || batch.total > batch.exempt)
 }
 
 func (s *service) getRolloutPolicy() *api.UpdatePolicy {

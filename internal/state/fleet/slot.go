@@ -196,10 +196,10 @@ func (f *Fleet) releaseAwaitingSlot(t *task) {
 	if sl == nil || sl.phase != phaseAwaitingExit || sl.predecessorID != t.id {
 		return
 	}
-	next := slot{revision: sl.revision, rollout: sl.rollout, exempt: sl.exempt || w.evicted}.vacate(sl.cause)
+	next := slot{revision: sl.revision, rollout: sl.rollout, exempt: sl.exempt || w.isGivenUp()}.vacate(sl.cause)
 	// t may never have started, because an earlier task of the slot is still stopping.
 	for _, earlier := range w.tasks {
-		if earlier.isStopping() && earlier.slot == t.slot && earlier.template.serviceID == s.id && !w.evicted && !f.isLevel1() {
+		if earlier.isStopping() && earlier.slot == t.slot && earlier.template.serviceID == s.id && !w.isGivenUp() && !f.isLevel1() {
 			next.phase, next.predecessorID = phaseAwaitingExit, earlier.id
 		}
 	}

@@ -22,7 +22,8 @@ type task struct {
 	// rollout is the number of the rollout that started the task, or 0.
 	rollout          uint32
 	started, healthy bool
-	// lost is set while the task's worker is down, from the review that follows each change.
+	// lost is set while the task's worker is down, from the review that follows each change. A stopping task is also
+	// lost while its worker lacks a lease, without which it stops nothing.
 	lost bool
 }
 
@@ -141,6 +142,7 @@ func (f *Fleet) stopTask(id uint64, cause *api.Cause) {
 	f.markAssignmentChanged(w)
 	next := *t
 	next.removedAt, next.cause, next.updatedAtMs = w.changeCounter, cause, f.timeMs
+	next.lost = t.lost || w.lacksLease
 	f.writeTask(t, &next)
 	f.recordChange(t, false, cause)
 }

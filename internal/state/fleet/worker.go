@@ -72,6 +72,9 @@ func (w *workerStatus) isSchedulable() bool {
 // keepsTasks reports whether tasks that are on the worker may stay there.
 func (w *workerStatus) keepsTasks() bool { return !w.down && !w.isDraining() }
 
+// isGivenUp reports whether no slot waits any longer for the worker to start or stop a task.
+func (w *workerStatus) isGivenUp() bool { return w.evicted || w.lacksLease }
+
 func (w *workerStatus) awaitsEviction() bool { return w.down && !w.evicted }
 
 // getEvictionKey orders the eviction queue by time, and then by index.

@@ -15,6 +15,7 @@ func (s *simulation) setCondition(condition *api.WorkerCondition) []TaskChange {
 func TestWorkerWithoutALeaseKeepsItsTasksAndGetsNoNewOnes(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeServiceSpec("web", "v1", 1))
+	s.runUntilSettled()
 	s.requireChanges(s.setCondition(&api.WorkerCondition{LacksLease: true}), 0, 0, 0)
 	s.requireChanges(s.scaleService("web", 3).TaskChanges, 0, 0, 0)
 	s.requireContains(s.getWorker("worker-0").GetMessage(), "fewer than three managers")
