@@ -43,7 +43,10 @@ type FleetRecord struct {
 	RecoveryEndClockMs   int64 `protobuf:"varint,21,opt,name=recovery_end_clock_ms,json=recoveryEndClockMs,proto3" json:"recovery_end_clock_ms,omitempty"`
 	RecoveryGraceMs      int64 `protobuf:"varint,22,opt,name=recovery_grace_ms,json=recoveryGraceMs,proto3" json:"recovery_grace_ms,omitempty"`
 	// The number of workers that have been removed at feature level 2 or later.
-	RemovalCount  uint64 `protobuf:"varint,23,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
+	RemovalCount uint64 `protobuf:"varint,23,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
+	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
+	// clusters on one machine get different subnets. 0 until then.
+	SubnetOffset  uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +172,13 @@ func (x *FleetRecord) GetRemovalCount() uint64 {
 	return 0
 }
 
+func (x *FleetRecord) GetSubnetOffset() uint32 {
+	if x != nil {
+		return x.SubnetOffset
+	}
+	return 0
+}
+
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
 type WorkerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,8 +197,10 @@ type WorkerRecord struct {
 	DrainCause        *Cause `protobuf:"bytes,10,opt,name=drain_cause,json=drainCause,proto3" json:"drain_cause,omitempty"`
 	LacksLease        bool   `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
 	HasDuplicateAgent bool   `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Where the search for the next task's address begins.
+	AddressCursor uint32 `protobuf:"varint,30,opt,name=address_cursor,json=addressCursor,proto3" json:"address_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -305,6 +317,13 @@ func (x *WorkerRecord) GetHasDuplicateAgent() bool {
 	return false
 }
 
+func (x *WorkerRecord) GetAddressCursor() uint32 {
+	if x != nil {
+		return x.AddressCursor
+	}
+	return 0
+}
+
 // TemplateRecord is a task spec of one service.
 type TemplateRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -386,8 +405,10 @@ type TaskRecord struct {
 	UpdatedAtMs            int64  `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
 	RunningClockMs         int64  `protobuf:"varint,13,opt,name=running_clock_ms,json=runningClockMs,proto3" json:"running_clock_ms,omitempty"`
 	Cause                  *Cause `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// AssignedTask.address.
+	Address       uint32 `protobuf:"fixed32,30,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
@@ -516,6 +537,13 @@ func (x *TaskRecord) GetCause() *Cause {
 		return x.Cause
 	}
 	return nil
+}
+
+func (x *TaskRecord) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
 }
 
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
@@ -1295,7 +1323,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\vfleet.proto\x12\n" +
 	"quorate.v1\x1a\vquery.proto\x1a\n" +
-	"spec.proto\"\xa4\x04\n" +
+	"spec.proto\"\xc9\x04\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1310,7 +1338,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x17recovery_start_clock_ms\x18\x14 \x01(\x03R\x14recoveryStartClockMs\x121\n" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
-	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\"\xe8\x03\n" +
+	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
+	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\"\x8f\x04\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1326,11 +1355,12 @@ const file_fleet_proto_rawDesc = "" +
 	"drainCause\x12\x1f\n" +
 	"\vlacks_lease\x18\x14 \x01(\bR\n" +
 	"lacksLease\x12.\n" +
-	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\"_\n" +
+	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12%\n" +
+	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xd4\x03\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xee\x03\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1348,7 +1378,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x19removed_at_change_counter\x18\v \x01(\x04R\x16removedAtChangeCounter\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12(\n" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
-	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xdd\x02\n" +
+	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
+	"\aaddress\x18\x1e \x01(\aR\aaddress\"\xdd\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +

@@ -5,6 +5,7 @@
 package api
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -37,6 +38,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.RecoveryEndClockMs = m.RecoveryEndClockMs
 	r.RecoveryGraceMs = m.RecoveryGraceMs
 	r.RemovalCount = m.RemovalCount
+	r.SubnetOffset = m.SubnetOffset
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -65,6 +67,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.DrainCause = m.DrainCause.CloneVT()
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
+	r.AddressCursor = m.AddressCursor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -117,6 +120,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.UpdatedAtMs = m.UpdatedAtMs
 	r.RunningClockMs = m.RunningClockMs
 	r.Cause = m.Cause.CloneVT()
+	r.Address = m.Address
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -391,6 +395,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 	if this.RemovalCount != that.RemovalCount {
 		return false
 	}
+	if this.SubnetOffset != that.SubnetOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -441,6 +448,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if this.HasDuplicateAgent != that.HasDuplicateAgent {
+		return false
+	}
+	if this.AddressCursor != that.AddressCursor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -524,6 +534,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 		return false
 	}
 	if !this.Cause.EqualVT(that.Cause) {
+		return false
+	}
+	if this.Address != that.Address {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -938,6 +951,13 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubnetOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubnetOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RemovalCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalCount))
 		i--
@@ -1043,6 +1063,13 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AddressCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressCursor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HasDuplicateAgent {
 		i--
@@ -1237,6 +1264,14 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Address != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Address))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf5
 	}
 	if m.Cause != nil {
 		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
@@ -2104,6 +2139,9 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.RemovalCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalCount))
 	}
+	if m.SubnetOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubnetOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2152,6 +2190,9 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	}
 	if m.HasDuplicateAgent {
 		n += 3
+	}
+	if m.AddressCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddressCursor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2228,6 +2269,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Cause != nil {
 		l = m.Cause.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Address != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2799,6 +2843,25 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubnetOffset", wireType)
+			}
+			m.SubnetOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubnetOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3134,6 +3197,25 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDuplicateAgent = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressCursor", wireType)
+			}
+			m.AddressCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddressCursor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3640,6 +3722,16 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,7 +101,9 @@ type AssignedTask struct {
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Slot    uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// certificate.HashTaskSpec of the encoded TaskSpec.
-	SpecHash      []byte `protobuf:"bytes,4,opt,name=spec_hash,json=specHash,proto3" json:"spec_hash,omitempty"`
+	SpecHash []byte `protobuf:"bytes,4,opt,name=spec_hash,json=specHash,proto3" json:"spec_hash,omitempty"`
+	// The IPv4 address of a container that is not on the host's network, or 0 if the worker's subnet is full.
+	Address       uint32 `protobuf:"fixed32,5,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *AssignedTask) GetSpecHash() []byte {
 		return x.SpecHash
 	}
 	return nil
+}
+
+func (x *AssignedTask) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
 }
 
 // Order is an assignment with its proof.
@@ -328,6 +337,7 @@ type WorkerRequest struct {
 	ProbeReply uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
 	// Set in the first request of a stream.
 	Agent         *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
+	Directory     *DirectoryRequest `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +417,13 @@ func (x *WorkerRequest) GetProbeReply() uint64 {
 func (x *WorkerRequest) GetAgent() *AgentDescription {
 	if x != nil {
 		return x.Agent
+	}
+	return nil
+}
+
+func (x *WorkerRequest) GetDirectory() *DirectoryRequest {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -507,7 +524,8 @@ type WorkerResponse struct {
 	IsDuplicateAgent bool `protobuf:"varint,8,opt,name=is_duplicate_agent,json=isDuplicateAgent,proto3" json:"is_duplicate_agent,omitempty"`
 	// Set in the answer to a read: the sorted IDs of the assigned tasks above WorkerStatus.last_started_task_id whose
 	// start the cluster has confirmed. An agent that has no record of such a task must not start it.
-	StartedTaskIds []uint64 `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
+	StartedTaskIds []uint64         `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
+	Directory      *DirectoryUpdate `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -601,6 +619,13 @@ func (x *WorkerResponse) GetIsDuplicateAgent() bool {
 func (x *WorkerResponse) GetStartedTaskIds() []uint64 {
 	if x != nil {
 		return x.StartedTaskIds
+	}
+	return nil
+}
+
+func (x *WorkerResponse) GetDirectory() *DirectoryUpdate {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -1115,7 +1140,7 @@ var File_worker_proto protoreflect.FileDescriptor
 const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"\fworker.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
+	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\x0fdirectory.proto\x1a\n" +
 	"spec.proto\"\x9c\x01\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
@@ -1123,12 +1148,13 @@ const file_worker_proto_rawDesc = "" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12.\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x18.quorate.v1.AssignedTaskR\x05tasks\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\bR\aremoved\"i\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\"\x83\x01\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tspec_hash\x18\x04 \x01(\fR\bspecHash\"\xab\x01\n" +
+	"\tspec_hash\x18\x04 \x01(\fR\bspecHash\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\aR\aaddress\"\xab\x01\n" +
 	"\x05Order\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\fR\n" +
@@ -1144,7 +1170,7 @@ const file_worker_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xeb\x02\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xa7\x03\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
@@ -1153,7 +1179,8 @@ const file_worker_proto_rawDesc = "" +
 	"\x1asupports_deltas_and_probes\x18\x05 \x01(\bR\x17supportsDeltasAndProbes\x12\x1f\n" +
 	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
 	"probeReply\x122\n" +
-	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\"\xcb\x01\n" +
+	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\x12:\n" +
+	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\"\xcb\x01\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1164,7 +1191,7 @@ const file_worker_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x122\n" +
 	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01B\n" +
 	"\n" +
-	"\b_runtime\"\xac\x03\n" +
+	"\b_runtime\"\xe7\x03\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12'\n" +
 	"\x05order\x18\x02 \x01(\v2\x11.quorate.v1.OrderR\x05order\x12/\n" +
@@ -1175,7 +1202,8 @@ const file_worker_proto_rawDesc = "" +
 	"orderDelta\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
-	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\"\xb5\x01\n" +
+	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\xb5\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1244,9 +1272,11 @@ var file_worker_proto_goTypes = []any{
 	(*MerkleProof)(nil),       // 14: quorate.v1.MerkleProof
 	(*CommitCertificate)(nil), // 15: quorate.v1.CommitCertificate
 	(*Signature)(nil),         // 16: quorate.v1.Signature
-	(Runtime)(0),              // 17: quorate.v1.Runtime
-	(*TaskFact)(nil),          // 18: quorate.v1.TaskFact
-	(*SecretPayload)(nil),     // 19: quorate.v1.SecretPayload
+	(*DirectoryRequest)(nil),  // 17: quorate.v1.DirectoryRequest
+	(Runtime)(0),              // 18: quorate.v1.Runtime
+	(*DirectoryUpdate)(nil),   // 19: quorate.v1.DirectoryUpdate
+	(*TaskFact)(nil),          // 20: quorate.v1.TaskFact
+	(*SecretPayload)(nil),     // 21: quorate.v1.SecretPayload
 }
 var file_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
@@ -1258,21 +1288,23 @@ var file_worker_proto_depIdxs = []int32{
 	10, // 6: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
 	13, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
 	5,  // 8: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
-	17, // 9: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	8,  // 10: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 11: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
-	11, // 12: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	13, // 13: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	12, // 14: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 15: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
-	18, // 16: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
-	19, // 17: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	19, // 18: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 9: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
+	18, // 10: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	8,  // 11: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 12: quorate.v1.WorkerResponse.order:type_name -> quorate.v1.Order
+	11, // 13: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	13, // 14: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	12, // 15: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 16: quorate.v1.WorkerResponse.order_delta:type_name -> quorate.v1.OrderDelta
+	19, // 17: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	20, // 18: quorate.v1.WorkerStatus.facts:type_name -> quorate.v1.TaskFact
+	21, // 19: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	21, // 20: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_worker_proto_init() }
@@ -1282,6 +1314,7 @@ func file_worker_proto_init() {
 	}
 	file_certificate_proto_init()
 	file_command_proto_init()
+	file_directory_proto_init()
 	file_spec_proto_init()
 	file_worker_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -58,6 +58,7 @@ func (m *AssignedTask) CloneVT() *AssignedTask {
 	r.Id = m.Id
 	r.Service = m.Service
 	r.Slot = m.Slot
+	r.Address = m.Address
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -165,6 +166,7 @@ func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	r.SupportsDeltasAndProbes = m.SupportsDeltasAndProbes
 	r.ProbeReply = m.ProbeReply
 	r.Agent = m.Agent.CloneVT()
+	r.Directory = m.Directory.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -212,6 +214,7 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 	r.OrderDelta = m.OrderDelta.CloneVT()
 	r.Probe = m.Probe
 	r.IsDuplicateAgent = m.IsDuplicateAgent
+	r.Directory = m.Directory.CloneVT()
 	if rhs := m.Shares; rhs != nil {
 		tmpContainer := make([]*PushedShare, len(rhs))
 		for k, v := range rhs {
@@ -454,6 +457,9 @@ func (this *AssignedTask) EqualVT(that *AssignedTask) bool {
 	if string(this.SpecHash) != string(that.SpecHash) {
 		return false
 	}
+	if this.Address != that.Address {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -576,6 +582,9 @@ func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 	if !this.Agent.EqualVT(that.Agent) {
 		return false
 	}
+	if !this.Directory.EqualVT(that.Directory) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -669,6 +678,9 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.Directory.EqualVT(that.Directory) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -990,6 +1002,12 @@ func (m *AssignedTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Address != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Address))
+		i--
+		dAtA[i] = 0x2d
+	}
 	if len(m.SpecHash) > 0 {
 		i -= len(m.SpecHash)
 		copy(dAtA[i:], m.SpecHash)
@@ -1191,6 +1209,16 @@ func (m *WorkerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Directory != nil {
+		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.Agent != nil {
 		size, err := m.Agent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1350,6 +1378,16 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Directory != nil {
+		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if len(m.StartedTaskIds) > 0 {
 		var pksize2 int
@@ -1927,6 +1965,9 @@ func (m *AssignedTask) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Address != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2025,6 +2066,10 @@ func (m *WorkerRequest) SizeVT() (n int) {
 		l = m.Agent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Directory != nil {
+		l = m.Directory.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2099,6 +2144,10 @@ func (m *WorkerResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Directory != nil {
+		l = m.Directory.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2565,6 +2614,16 @@ func (m *AssignedTask) UnmarshalVT(dAtA []byte) error {
 				m.SpecHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Address = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3234,6 +3293,42 @@ func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Directory == nil {
+				m.Directory = &DirectoryRequest{}
+			}
+			if err := m.Directory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3756,6 +3851,42 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartedTaskIds", wireType)
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Directory == nil {
+				m.Directory = &DirectoryUpdate{}
+			}
+			if err := m.Directory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

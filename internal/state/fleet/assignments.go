@@ -96,6 +96,7 @@ func (e *assignmentEncoder) encode(w *worker) []byte {
 		if !t.isStopping() {
 			entry := &e.entries[len(tasks)]
 			entry.Id, entry.Service, entry.Slot, entry.SpecHash = t.id, t.template.serviceName, t.getPublicSlot(), t.template.hash[:]
+			entry.Address = t.address
 			tasks = append(tasks, entry)
 		}
 	}
@@ -104,12 +105,12 @@ func (e *assignmentEncoder) encode(w *worker) []byte {
 	return e.encoded
 }
 
-// AssignmentsRoot returns the root hash of the assignments tree, joined with the tree of removed workers if there is any.
+// AssignmentsRoot returns the root hash of the assignments tree, joined with the removed workers and the directory if there are any.
 func (f *Fleet) AssignmentsRoot() certificate.Hash {
-	if f.removals.tree == nil {
-		return f.assignments.getHash()
+	if side := f.getSideHash(); !side.IsZero() {
+		return certificate.HashNode(f.assignments.getHash(), side)
 	}
-	return certificate.HashNode(f.assignments.getHash(), f.removals.tree.hash)
+	return f.assignments.getHash()
 }
 
 // proveLeaf returns the path from the leaf at index to n, a subtree of height, with capacity for one more sibling.
@@ -133,8 +134,8 @@ func (f *Fleet) GetAssignment(index uint32) (assignment *api.Assignment, encoded
 		return nil, nil, nil
 	}
 	path = f.assignments.proveLeaf(workerIndexBits, index)
-	if f.removals.tree != nil {
-		path.Siblings = append(path.Siblings, f.removals.tree.hash[:]...)
+	if side := f.getSideHash(); !side.IsZero() {
+		extendPath(path, 0, side)
 	}
 	encoder := new(assignmentEncoder)
 	return &encoder.assignment, encoder.encode(w), path

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/directory"
 	"github.com/quorate/quorate/internal/state/fleet/bitmap"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
@@ -41,6 +42,7 @@ type Fleet struct {
 	workers               table.Array[worker]
 	recovery              recovery
 	removals              removals
+	subnetOffset          uint32
 
 	// Derived from services.
 	servicesByName  table.Map[string, uint32]
@@ -63,6 +65,9 @@ type Fleet struct {
 	evictionQueue     table.Map[uint64, uint32]
 	loads             table.Array[loadChunk]
 	assignments       *merkleNode
+
+	// directory is derived from services, tasks and workers.
+	directory *directory.Node
 
 	totals totals
 	// satisfiable includes every wait group whose task would fit on some worker if that were empty, and contended
@@ -210,6 +215,7 @@ func (f *Fleet) sealBlock(hasher io.Writer) {
 	for _, index := range f.block.dirtyServices {
 		f.sealService(f.editService(index))
 	}
+	f.directory.Seal(f.block.height)
 	f.flushWrites(hasher)
 	finishTree()
 }

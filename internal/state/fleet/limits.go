@@ -36,6 +36,12 @@ const (
 	maxStoppedTasks = 32
 	// maxResizes is the number of unfinished scale commands that a service tells apart.
 	maxResizes = 256
+	// maxServiceNames bounds the networks, aliases and ingress ports of a service together.
+	maxServiceNames = 256
+	// maxIngressPorts keeps the ingress ports with their endpoints below api.MaxMessageBytes.
+	maxIngressPorts = 2048
+	// routesPerLeaf is the number of worker indexes that share a leaf of the directory.
+	routesPerLeaf = 32
 
 	maxPageItems = 5000
 	maxPageBytes = 4 << 20

@@ -11,6 +11,7 @@ func (f *Fleet) makeFleetRecord() *api.FleetRecord {
 		QueueSequence: f.queueSequence, EvictionCredit: f.evictionCredit, BusyBlocks: f.level1BusyBlocks,
 		BusyUntilClockMs: f.busyUntilClockMs, RemovedServiceVersion: f.removedServiceVersion, RemovalCount: f.removals.count,
 		RecoveryStartClockMs: f.recovery.startClockMs, RecoveryEndClockMs: f.recovery.endClockMs, RecoveryGraceMs: f.recovery.graceMs,
+		SubnetOffset: f.subnetOffset,
 	}
 }
 
@@ -18,7 +19,7 @@ func (f *Fleet) loadFleetRecord(record *api.FleetRecord) {
 	f.timeMs, f.clockMs, f.evictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
 	f.taskSequence, f.serviceSequence, f.queueSequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
 	f.level1BusyBlocks, f.busyUntilClockMs, f.removedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
-	f.removals.count = record.GetRemovalCount()
+	f.removals.count, f.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
 	f.recovery = recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
 
@@ -26,7 +27,7 @@ func makeWorkerRecord(w *worker) *api.WorkerRecord {
 	return &api.WorkerRecord{
 		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted, DrainCause: w.drainCause,
 		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled, EvictionClockMs: w.evictionClockMs,
-		LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent,
+		LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent, AddressCursor: w.addressCursor,
 	}
 }
 
@@ -42,7 +43,7 @@ func fillTaskRecord(record *api.TaskRecord, t *task) {
 	*record = api.TaskRecord{
 		Id: t.id, ServiceId: t.template.serviceID, SpecHash: t.template.hash[:], Slot: t.slot, Revision: t.revision,
 		Rollout: t.rollout, Started: t.started, Healthy: t.healthy, Lost: t.lost, RemovedAtChangeCounter: t.removedAt,
-		UpdatedAtMs: t.updatedAtMs, RunningClockMs: t.runningClockMs, Cause: t.cause,
+		UpdatedAtMs: t.updatedAtMs, RunningClockMs: t.runningClockMs, Cause: t.cause, Address: t.address,
 	}
 }
 
@@ -51,7 +52,7 @@ func parseTaskRecord(record *api.TaskRecord) *task {
 	return &task{
 		id: record.GetId(), slot: record.GetSlot(), revision: record.GetRevision(), rollout: record.GetRollout(),
 		started: record.GetStarted(), healthy: record.GetHealthy(), lost: record.GetLost(), removedAt: record.GetRemovedAtChangeCounter(),
-		updatedAtMs: record.GetUpdatedAtMs(), runningClockMs: record.GetRunningClockMs(), cause: record.GetCause(),
+		updatedAtMs: record.GetUpdatedAtMs(), runningClockMs: record.GetRunningClockMs(), cause: record.GetCause(), address: record.GetAddress(),
 	}
 }
 

@@ -70,8 +70,10 @@ func (f *Fleet) GetFinalAssignment(key certificate.PublicKey) (encoded []byte, p
 		return nil, nil
 	}
 	path = f.removals.tree.proveLeaf(removalIndexBits, index)
-	sibling := f.assignments.getHash()
-	path.Index, path.Siblings = path.Index|1<<removalIndexBits, append(path.Siblings, sibling[:]...)
+	if f.directory != nil {
+		extendPath(path, 0, f.hashDirectoryLeaf())
+	}
+	extendPath(path, 1, f.assignments.getHash())
 	return encodeFinalAssignment(key), path
 }
 

@@ -25,12 +25,13 @@ func (f *Fleet) RollbackService(commandID certificate.Hash, operation *api.Rollb
 		return 0, err
 	}
 	next := target.GetSpec().CloneVT()
-	if err := cmp.Or(f.selectRuntime(s, next), resolveSecrets(next, secrets), f.checkSpecQuota(s, next)); err != nil {
+	if err := cmp.Or(f.selectRuntime(s, next), resolveSecrets(next, secrets), f.checkSpecQuota(s, next), f.checkNames(s, next)); err != nil {
 		return 0, err
 	}
 	s = f.editService(s.getIndex())
 	f.rollBack(s, next, f.acceptCommand(commandID))
 	f.bumpVersion(s)
+	f.publishService(s)
 	return s.version, nil
 }
 

@@ -56,7 +56,8 @@ type service struct {
 	failedCount uint32
 	tasks       taskTally
 	// counted is the service's part of Fleet.totals.
-	counted serviceTally
+	counted     serviceTally
+	publication publication
 
 	dirty, foreground bool
 	owner             uint64
@@ -166,6 +167,8 @@ func (f *Fleet) sealService(s *service) {
 	}
 	f.totals.services.replace(s.counted, tally)
 	s.counted, s.dirty, s.foreground = tally, false, false
+	f.publishService(s)
+	s.publication.endpoints.Seal(f.block.height)
 	if deleted {
 		f.setTimer(s, 0)
 		f.indexName(s, false)

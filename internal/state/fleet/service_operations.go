@@ -40,13 +40,15 @@ func (f *Fleet) DeployService(commandID certificate.Hash, operation *api.DeployS
 	}
 	next.Replicas = nil
 	if err := cmp.Or(checkWriteMode(operation, existing), f.selectRuntime(existing, next), resolveSecrets(next, secrets),
-		f.checkReplicaQuota(next.GetName(), existing, replicas), f.checkSpecQuota(existing, next)); err != nil {
+		f.checkReplicaQuota(next.GetName(), existing, replicas), f.checkSpecQuota(existing, next), f.checkNames(existing, next)); err != nil {
 		return 0, err
 	}
 
 	cause := f.acceptCommand(commandID)
 	if existing == nil {
-		return f.createService(next, replicas, cause).version, nil
+		created := f.createService(next, replicas, cause)
+		f.publishService(created)
+		return created.version, nil
 	}
 	s := f.editService(existing.getIndex())
 	previousReplicas, beginsUpdate := s.replicas, replacesTasks(s.config.spec, next) && !f.isLevel1()
@@ -60,6 +62,8 @@ func (f *Fleet) DeployService(commandID certificate.Hash, operation *api.DeployS
 		f.bumpVersion(s)
 	}
 	f.scheduleService(s, cause)
+	// A later deploy in this block must see the ingress ports.
+	f.publishService(s)
 	return s.version, nil
 }
 

@@ -151,7 +151,7 @@ func (l *snapshotLoader) readWorker() error {
 		return fmt.Errorf("worker index %d is repeated or not below %d", record.GetIndex(), MaxWorkers)
 	}
 	w := l.insertWorker(record.GetIndex(), parseWorkerRecord(&record))
-	w.changeCounter = record.GetChangeCounter()
+	w.changeCounter, w.addressCursor = record.GetChangeCounter(), record.GetAddressCursor()
 
 	var taskRecord api.TaskRecord
 	for range l.reader.Records() {

@@ -20,7 +20,9 @@ type task struct {
 	runningClockMs int64
 	slot           uint32
 	// rollout is the number of the rollout that started the task, or 0.
-	rollout          uint32
+	rollout uint32
+	// address is that of api.AssignedTask.
+	address          uint32
 	started, healthy bool
 	// lost is set while the task's worker is down, from the review that follows each change. A stopping task is also
 	// lost while its worker lacks a lease, without which it stops nothing.
@@ -105,6 +107,7 @@ func (f *Fleet) writeTask(previous, next *task) {
 	if next == nil || after.assigned < before.assigned {
 		f.markFreed(w)
 	}
+	s.updateEndpoint(subject.id, next)
 	f.logTask(subject.id, next)
 }
 
@@ -122,6 +125,7 @@ func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint
 	t := &task{
 		id: f.taskSequence<<workerIndexBits | uint64(workerIndex), template: r.template, cause: next.cause,
 		revision: r.revision, updatedAtMs: f.timeMs, slot: number, rollout: next.rollout,
+		address: f.allocateAddress(workerIndex, r.template.spec),
 	}
 	f.writeTask(nil, t)
 	f.recordChange(t, true, t.cause)

@@ -22,6 +22,8 @@ type worker struct {
 	changeCounter uint64
 	// tasks is sorted by ID, and includes stopping tasks.
 	tasks []*task
+	// addressCursor is covered by the state hash through the address of the task that advanced it.
+	addressCursor uint32
 
 	// Derived.
 	terms          []spec.Term
@@ -110,6 +112,7 @@ func (f *Fleet) insertWorker(index uint32, status workerStatus) *worker {
 
 // setWorkerStatus writes the status of a worker and updates the indexes. The zero status deletes the worker.
 func (f *Fleet) setWorkerStatus(w *worker, next workerStatus) {
+	previousSpec := w.spec
 	if next.spec != w.spec {
 		f.indexWorkerSpec(w, false)
 		w.spec, w.terms = next.spec, spec.ListWorkerTerms(next.spec)
@@ -129,6 +132,7 @@ func (f *Fleet) setWorkerStatus(w *worker, next workerStatus) {
 	if next.spec == nil {
 		f.workers.Set(w.index, nil)
 	}
+	f.publishRoute(w, previousSpec)
 	f.logWorker(w)
 }
 

@@ -1,0 +1,102 @@
+// Package directory is the authenticated map of the names, endpoints and routes of service networks.
+//
+// The state machine maintains it, and its hash is a leaf under the assignments root of every checkpoint. It is a trie
+// whose leaves hold further tries:
+//
+//	level 0: scope     level 1: name          level 2: service         level 3: endpoint
+//	a network          a lowercase DNS name   the service's ID         the task's ID -> api.DirectoryEndpoint
+//	IngressScope       PORT/PROTOCOL          the same                 the same
+//	RoutesScope        a range of worker indexes -> api.DirectoryRoutes
+//
+// All names of a service share one trie of endpoints. trie.go is the data structure, and proof.go transfers a Selection
+// to a worker, with evidence that nothing was added, changed or omitted.
+package directory
+
+import (
+	"cmp"
+	"encoding/binary"
+	"strconv"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// The scopes that every container worker reads. Neither is a valid name of a network.
+const (
+	IngressScope = "/ingress"
+	RoutesScope  = "/routes"
+)
+
+const (
+	scopeLevel = iota
+	nameLevel
+	serviceLevel
+	endpointLevel
+)
+
+// Addresses come from 240.0.0.0/4, which Linux routes and which neither the Internet nor private networks use.
+const (
+	// TaskRange is the first address of the workers' subnets, and TaskRangeBits the length of their common prefix.
+	TaskRange, TaskRangeBits = 240 << 24, 6
+	// ServiceRange and ServiceRangeBits are the same for the virtual addresses of services.
+	ServiceRange, ServiceRangeBits = 244 << 24, 8
+	// SubnetBits is the prefix length of a worker's subnet, and SubnetSize its number of addresses.
+	SubnetBits = 22
+	SubnetSize = 1 << (32 - SubnetBits)
+	// KeyPrefixLength is the length of api.DirectoryRoute.KeyPrefix.
+	KeyPrefixLength = 12
+)
+
+// Selection is a part of the directory: one name of a scope or, if Name is empty, all of them.
+type Selection struct{ Scope, Name string }
+
+// IsNetwork reports whether the scope is a network.
+func (s Selection) IsNetwork() bool { return s.Scope != IngressScope && s.Scope != RoutesScope }
+
+// FindContent returns the trie of the selected names or, for one name, of its services. It is nil if there is none.
+func (s Selection) FindContent(root *Node) *Node {
+	names := root.FindNested(s.Scope)
+	if s.Name == "" {
+		return names
+	}
+	return names.FindNested(s.Name)
+}
+
+// IsTooLarge reports whether content is a network whose names must be selected one by one.
+func (s Selection) IsTooLarge(content *Node) bool {
+	return s.Name == "" && s.IsNetwork() && content.Len() > MaxSelectedNames
+}
+
+// ComputeDigest returns a value that changes when a worker needs a new copy of content.
+func (s Selection) ComputeDigest(content *Node) []byte {
+	if s.IsTooLarge(content) {
+		return []byte{1}
+	}
+	hash := content.GetHash()
+	return hash[:digestLength]
+}
+
+// EncodeID returns the key of a service or a task.
+func EncodeID(id uint64) string { return string(binary.AppendUvarint(nil, id)) }
+
+// DecodeID reverses EncodeID.
+func DecodeID(key string) uint64 {
+	id, _ := binary.Uvarint([]byte(key))
+	return id
+}
+
+// GetServiceAddress returns the virtual address of a service. The low bits of the IDs of existing services differ.
+func GetServiceAddress(serviceID uint64) uint32 {
+	return ServiceRange | uint32(serviceID%(1<<(32-ServiceRangeBits)))
+}
+
+// FormatIngressName returns the name of port in IngressScope.
+func FormatIngressName(port *api.Port) string {
+	return strconv.FormatUint(uint64(port.GetIngress()), 10) + "/" + cmp.Or(port.GetProtocol(), "tcp")
+}
+
+// EncodeRootLeaf returns the leaf under the assignments root for a directory with hash. No protobuf message starts with
+// a zero byte, so the leaf cannot pass for an assignment, nor the reverse.
+func EncodeRootLeaf(hash certificate.Hash) []byte {
+	return append([]byte("\x00quorate/directory/v1\x00"), hash[:]...)
+}

@@ -1,0 +1,17 @@
+package directory
+
+// Provers and verifiers must agree on the first two limits, so a change of either needs a new proof format.
+const (
+	// MaxSelectedNames is the number of names up to which a worker receives a whole network.
+	MaxSelectedNames = 256
+	// MaxSelectedEndpoints is the largest number of endpoints of one service that a worker receives.
+	MaxSelectedEndpoints = 64
+	// MaxQueries is the largest number of queries in an api.DirectoryRequest.
+	MaxQueries = 4096
+
+	digestLength = 16
+	// maxProofDepth is the depth of four tries in which every bit of a path has a node.
+	maxProofDepth = 4 * (pathBits + 1)
+	// maxProofNodes bounds the memory of a proof that is being verified, at about 100 MB.
+	maxProofNodes = 1 << 19
+)

@@ -1,0 +1,205 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+
+	"github.com/quorate/quorate/certificate"
+)
+
+// A proof is the directory in preorder. A subtree outside the selection is replaced by its hash, and one that the
+// verifier has by a reference. The verifier derives which subtrees are outside from the hashed headers, so a prover has no
+// way to omit one that is inside.
+
+var (
+	// ErrUnknownReference means that a proof refers to a node that the verifier lacks. An honest prover causes it when an old
+	// node enters the selection. A proof without a base height resolves it.
+	ErrUnknownReference = errors.New("the directory proof refers to an unknown node")
+	errMalformedProof   = errors.New("the directory proof is malformed")
+	errRootMismatch     = errors.New("the directory proof does not lead to the certified root")
+)
+
+// reference is a prefix of a node's hash. The verifier hashes the node that it finds, so a collision only fails the proof.
+type reference [8]byte
+
+// Query is a Selection as one worker sees it.
+type Query struct {
+	Selection
+	// WorkerKey chooses the subset of a service with more than MaxSelectedEndpoints.
+	WorkerKey certificate.PublicKey
+}
+
+// walker holds the rules of a query that the prover and the verifier share.
+type walker struct {
+	Query
+	// keys and paths hold the one selected key of each of the first levels.
+	keys  []string
+	paths [serviceLevel]path
+}
+
+func (q Query) newWalker() walker {
+	w := walker{Query: q, keys: []string{q.Scope, q.Name}}
+	if q.Name == "" {
+		w.keys = w.keys[:nameLevel]
+	}
+	for level, key := range w.keys {
+		w.paths[level] = computePath(key)
+	}
+	return w
+}
+
+func (w *walker) selectsChild(branch *Node, level int, side uint8) bool {
+	switch {
+	case level < len(w.keys):
+		return side == w.paths[level].getSide(branch.bit)
+	case level == nameLevel:
+		return !w.IsTooLarge(branch)
+	case level == endpointLevel && branch.leafCount > MaxSelectedEndpoints:
+		return side == (*path)(w.WorkerKey[:]).getSide(branch.bit)
+	}
+	return true
+}
+
+func (w *walker) selectsNested(leaf *Node, level int) bool {
+	return level >= len(w.keys) || leaf.Key == w.keys[level]
+}
+
+// Prove returns the proof of q in root, which is a sealed directory or a result of Verify for q. If baseHeight is not 0, the
+// proof refers to the nodes that have not changed since then.
+func (q Query) Prove(root *Node, baseHeight uint64) []byte {
+	p := prover{walker: q.newWalker(), baseHeight: baseHeight, proof: make([]byte, 0, 1024), sentEndpoints: map[*Node]bool{}}
+	p.appendNode(root, scopeLevel, true)
+	return p.proof
+}
+
+type prover struct {
+	walker
+	baseHeight    uint64
+	proof         []byte
+	sentEndpoints map[*Node]bool
+}
+
+func (p *prover) appendNode(n *Node, level int, isSelected bool) {
+	switch {
+	case !isSelected:
+		p.proof = n.appendHash(p.proof)
+	case n == nil:
+		p.proof = append(p.proof, byte(kindEmpty))
+	case level >= len(p.keys) && p.baseHeight != 0 && n.height <= p.baseHeight, level == endpointLevel && p.sentEndpoints[n]:
+		p.proof = append(append(p.proof, byte(kindReference)), n.hash[:len(reference{})]...)
+	case n.kind == kindLeaf:
+		p.proof = n.appendHeader(p.proof)
+		p.appendNode(n.Nested, level+1, p.selectsNested(n, level))
+		if level == serviceLevel {
+			p.sentEndpoints[n.Nested] = true
+		}
+	default:
+		p.proof = n.appendHeader(p.proof)
+		for side, child := range n.children {
+			p.appendNode(child, level, p.selectsChild(n, level, uint8(side)))
+		}
+	}
+}
+
+// Verify returns the directory with rootHash, pruned to q. base is an earlier result for q, or nil.
+func (q Query) Verify(rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
+	v := verifier{walker: q.newWalker(), remaining: proof, knownNodes: map[reference]*Node{}}
+	v.indexNodes(q.FindContent(base))
+	root := v.readNode(scopeLevel, 0, true)
+	switch {
+	case v.err != nil:
+		return nil, v.err
+	case len(v.remaining) > 0:
+		return nil, errMalformedProof
+	case root.GetHash() != rootHash:
+		return nil, errRootMismatch
+	}
+	return root, nil
+}
+
+type verifier struct {
+	walker
+	remaining []byte
+	// knownNodes holds only nodes below the selected keys, each with all of its selected descendants.
+	knownNodes map[reference]*Node
+	nodeCount  int
+	err        error
+}
+
+func (v *verifier) indexNodes(n *Node) {
+	if n != nil && n.kind != kindPruned && v.knownNodes[reference(n.hash[:])] == nil {
+		v.knownNodes[reference(n.hash[:])] = n
+		for _, child := range [...]*Node{n.children[0], n.children[1], n.Nested} {
+			v.indexNodes(child)
+		}
+	}
+}
+
+func (v *verifier) require(condition bool, err error) bool {
+	if !condition {
+		v.err = cmp.Or(v.err, err)
+	}
+	return v.err == nil
+}
+
+// readBytes returns nil after an error.
+func (v *verifier) readBytes(length uint64) (data []byte) {
+	if v.require(length <= uint64(len(v.remaining)), errMalformedProof) {
+		data, v.remaining = v.remaining[:length], v.remaining[length:]
+	}
+	return data
+}
+
+func (v *verifier) readInto(target []byte) { copy(target, v.readBytes(uint64(len(target)))) }
+
+func (v *verifier) readByte() byte {
+	var value [1]byte
+	v.readInto(value[:])
+	return value[0]
+}
+
+func (v *verifier) readUvarint() uint64 {
+	value, length := binary.Uvarint(v.remaining)
+	if v.require(length > 0, errMalformedProof) {
+		v.remaining = v.remaining[length:]
+	}
+	return value
+}
+
+func (v *verifier) readNode(level, depth int, isSelected bool) *Node {
+	if v.nodeCount++; !v.require(depth <= maxProofDepth && v.nodeCount <= maxProofNodes, errMalformedProof) {
+		return nil
+	}
+	if !isSelected {
+		pruned := &Node{kind: kindPruned, isSealed: true}
+		v.readInto(pruned.hash[:])
+		return pruned
+	}
+	var n *Node
+	switch kind := nodeKind(v.readByte()); kind {
+	case kindReference:
+		var key reference
+		v.readInto(key[:])
+		v.require(v.knownNodes[key] != nil, ErrUnknownReference)
+		return v.knownNodes[key]
+	case kindLeaf:
+		n = &Node{kind: kind, leafCount: 1, Key: string(v.readBytes(v.readUvarint())), Value: bytes.Clone(v.readBytes(v.readUvarint()))}
+		n.Nested = v.readNode(level+1, depth+1, v.selectsNested(n, level))
+	case kindBranch:
+		n = &Node{kind: kind, bit: v.readByte(), leafCount: uint32(v.readUvarint())}
+		if v.require(n.bit < pathBits, errMalformedProof) {
+			for side := range n.children {
+				n.children[side] = v.readNode(level, depth+1, v.selectsChild(n, level, uint8(side)))
+			}
+		}
+	default:
+		v.require(kind == kindEmpty, errMalformedProof)
+		return nil
+	}
+	if n.Seal(0); level >= len(v.keys) {
+		v.knownNodes[reference(n.hash[:])] = n
+	}
+	return n
+}
