@@ -840,9 +840,10 @@ func (x *SnapshotManifest) GetChunkDigests() []byte {
 
 // SnapshotOffer vouches for a snapshot.
 type SnapshotOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Manifest      *SnapshotManifest      `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	Proof         *CheckpointProof       `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Manifest *SnapshotManifest      `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// Absent if it would be too long.
+	Proof         *CheckpointProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,7 +1388,8 @@ func (x *SigningHistory) GetLastEndingVoteHeight() uint64 {
 	return 0
 }
 
-// SigningRecord is written and synced before the signatures in it are sent.
+// SigningRecord is written and synced before the signatures in it are sent. Only the log of format version 1 uses
+// format_version, sequence, rejoin_epoch, cluster_id and base_height.
 type SigningRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`

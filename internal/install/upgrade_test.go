@@ -1,6 +1,7 @@
 package install
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -91,4 +92,28 @@ func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	}
 	c.runProgram(c.newBinary, restore...)
 	requireServices(t, c.dialCluster(filepath.Join(c.directory, "restored", bootstrap.AdminConfigFile)), namesInBackup)
+}
+
+func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
+	t.Parallel()
+	c, name := startPreviousRelease(t), managerNames[0]
+	c.upgradeProcess(name, syscall.SIGKILL)
+	c.waitUntilAllVote()
+	c.deployProbe(c.oldBinary)
+	c.stopProcess(name, syscall.SIGKILL)
+	arguments := append([]string{"manager"}, listDirectoryFlags(name)...)
+	for _, expected := range []string{"unknown kind", "high-water mark has format version 2"} {
+		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+			t.Fatalf("the previous release ended with %v, expected %q: %s", err, expected, output)
+		}
+		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data", "replica")))
+	}
+	for _, file := range []string{"mark", "journal.0", "journal.1"} {
+		require.NoError(t, os.Remove(filepath.Join(c.directory, name, "keys", file)))
+	}
+	// These commits pass the views that the manager may have skipped early.
+	c.deployProbe(c.oldBinary)
+	c.deployProbe(c.oldBinary)
+	c.startProcess(name, c.oldBinary, arguments...)
+	c.waitUntilAllVote()
 }

@@ -72,8 +72,11 @@ func retireMark(fs vfs.FS, keyDirectory string) error {
 	return errors.Join(file.Store([]byte{retiredMarkVersion}), file.Close())
 }
 
-// version1Content holds the signing records of a log, from the newest summary on.
-type version1Content struct{ records []*api.SigningRecord }
+// version1Content holds the signing records of a log, from the newest summary on, and its last certificate.
+type version1Content struct {
+	records []*api.SigningRecord
+	commit  *api.CommitCertificate
+}
 
 func (c *version1Content) readSigningRecord(clusterID certificate.Hash, record *api.SigningRecord) error {
 	switch {
@@ -99,6 +102,10 @@ func (j *signingJournal) adoptVersion1(content *logContent, mark highWaterMark) 
 	}
 	last := records[len(records)-1]
 	j.rejoinEpoch = last.RejoinEpoch
+	// The records omit the votes of committed views, so the journal must keep the manager out of those views.
+	if checkpoint, err := certificate.DecodeCheckpoint(content.version1.commit.GetCheckpoint()); err == nil && checkpoint.Epoch == last.History.GetEpoch() {
+		last.Commit = content.version1.commit
+	}
 	j.restoredRecords = slices.DeleteFunc(records, func(record *api.SigningRecord) bool { return record.History == nil })
 	for _, logged := range slices.SortedFunc(maps.Values(content.uncommitted), func(first, second loggedBlock) int {
 		return first.location.position.Compare(second.location.position)

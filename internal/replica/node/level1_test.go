@@ -76,6 +76,19 @@ func TestMigrationKeepsAVoteAcrossPowerLossAtEveryWrite(t *testing.T) {
 	expectOnlyVote(t, wiped, vote)
 }
 
+func TestManagerThatLosesItsDataAfterTheMigrationWaitsForItsLastCommit(t *testing.T) {
+	manager, fs := newTestManager(), newTestDisk(t)
+	manager.writeVersion1Files(t, fs, "voted", 2)
+	_, checkpoint := manager.signFirstBlock("voted")
+	commit := &api.CommitRecord{Certificate: manager.certify(checkpoint), BlockHashes: [][]byte{checkpoint.BlockHash[:]}}
+	writeLog(t, fs, append(splitRecords(readLogRecords(t, fs)), api.Encode(&api.LogRecord{Version1Commit: commit}))...)
+	require.NoError(t, manager.openNode(fs))
+	require.NoError(t, errors.Join(manager.Close(), fs.RemoveAll(dataDirectoryPath), manager.openNode(fs)))
+	if manager.passStartupCheck(); manager.getCommittedHeight() != 1 && manager.getPhase() == PhaseVoting {
+		t.Error("the manager votes below the last commit of its old log")
+	}
+}
+
 func TestMigrationOfAStaleOrLostLogLeadsToARejoin(t *testing.T) {
 	for _, isLost := range []bool{false, true} {
 		manager, fs := newTestManager(), newTestDisk(t)

@@ -80,6 +80,7 @@ func (n *Node) readRecord(content *logContent, position storage.Position, encode
 		}
 		return err
 	case record.Commit != nil:
+		content.version1.commit = record.Commit.Certificate
 		return n.readCommit(content, position, record.Commit)
 	case record.Evidence != nil:
 		n.addEvidence(record.Evidence)
