@@ -61,7 +61,10 @@ The checker was wrong three times. It blamed the fleet for stopping a predecesso
 Its workers reported a start before the exit that the start waits for. And it counted a pending replica against the budget because that
 had an unready predecessor. After the fixes, 100,000 histories of 150 random blocks and a final update pass, in about two minutes on 7 cores.
 
-The comparison of builds found one more: converting a parallelism of "all", 2^32-1, to `int` changed the decisions of a 32-bit build.
+Long runs of the older property tests found two more. A batch that was still open took the last ready task after a scale-down had kept its
+canary. And pending replicas were not woken when a lost task changed the revision that they would get.
+
+The comparison of builds found another: converting a parallelism of "all", 2^32-1, to `int` changed the decisions of a 32-bit build.
 
 ## Cost
 

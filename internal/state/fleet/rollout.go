@@ -124,9 +124,10 @@ func (f *Fleet) revisitSlot(s *service, number uint32, cause *api.Cause) {
 	f.enqueueService(s)
 }
 
-// wakeRollout queues a service in which the readiness of a slot has changed, if its rollout may be waiting for that.
+// wakeRollout queues a service in which the readiness of a slot has changed, if its rollout may be waiting for that, or
+// the revision of its pending replicas may depend on it.
 func (f *Fleet) wakeRollout(s *service) {
-	if s.rollout.isActive() && s.rollout.batchRemaining > 0 {
+	if s.rollout.isPaused() && s.blocked || s.rollout.isActive() && s.rollout.batchRemaining > 0 {
 		f.enqueueService(s)
 	}
 }

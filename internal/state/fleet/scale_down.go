@@ -7,6 +7,8 @@ func (f *Fleet) removeExcessSlots(s *service) {
 	for s.slots.Len() > int(s.replicas) && f.hasBudget() {
 		number, canary := f.findUnavailableSlot(s)
 		if canary != nil && number == 0 && s.slots.Len() == int(s.replicas)+1 {
+			// The batch must not take ready slots in place of the unready ones that were removed.
+			s.rollout.batchRemaining = 0
 			s.deferResizes()
 			return
 		}
