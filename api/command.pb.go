@@ -2360,7 +2360,9 @@ type TaskFact struct {
 	// Not 0 for every failure, a failed start and a failed health check included.
 	ExitCode int32 `protobuf:"varint,5,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// The cause of the exit, at most 256 bytes.
-	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	// A held task is ready to start. From feature level 2.
+	Prepared      bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2435,6 +2437,13 @@ func (x *TaskFact) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *TaskFact) GetPrepared() bool {
+	if x != nil {
+		return x.Prepared
+	}
+	return false
 }
 
 // Gossip is what managers send to each other outside consensus.
@@ -2673,14 +2682,15 @@ const file_command_proto_rawDesc = "" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x122\n" +
 	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01B\n" +
 	"\n" +
-	"\b_runtime\"\xa6\x01\n" +
+	"\b_runtime\"\xc2\x01\n" +
 	"\bTaskFact\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x18\n" +
 	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12\x16\n" +
 	"\x06exited\x18\x04 \x01(\bR\x06exited\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"\xc1\x01\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
+	"\bprepared\x18\a \x01(\bR\bprepared\"\xc1\x01\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +

@@ -959,6 +959,7 @@ func (m *TaskFact) CloneVT() *TaskFact {
 	r.Exited = m.Exited
 	r.ExitCode = m.ExitCode
 	r.Message = m.Message
+	r.Prepared = m.Prepared
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2528,6 +2529,9 @@ func (this *TaskFact) EqualVT(that *TaskFact) bool {
 		return false
 	}
 	if this.Message != that.Message {
+		return false
+	}
+	if this.Prepared != that.Prepared {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4760,6 +4764,16 @@ func (m *TaskFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Prepared {
+		i--
+		if m.Prepared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
 		copy(dAtA[i:], m.Message)
@@ -5831,6 +5845,9 @@ func (m *TaskFact) SizeVT() (n int) {
 	l = len(m.Message)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Prepared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11001,6 +11018,26 @@ func (m *TaskFact) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Message = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prepared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Prepared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -407,6 +407,7 @@ type TaskRecord struct {
 	Cause                  *Cause `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`
 	// AssignedTask.address.
 	Address       uint32 `protobuf:"fixed32,30,opt,name=address,proto3" json:"address,omitempty"`
+	Held          bool   `protobuf:"varint,15,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +545,13 @@ func (x *TaskRecord) GetAddress() uint32 {
 		return x.Address
 	}
 	return 0
+}
+
+func (x *TaskRecord) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
@@ -1360,7 +1368,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xee\x03\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x82\x04\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1379,7 +1387,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12(\n" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
 	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
-	"\aaddress\x18\x1e \x01(\aR\aaddress\"\xdd\x02\n" +
+	"\aaddress\x18\x1e \x01(\aR\aaddress\x12\x12\n" +
+	"\x04held\x18\x0f \x01(\bR\x04held\"\xdd\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +

@@ -121,6 +121,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.RunningClockMs = m.RunningClockMs
 	r.Cause = m.Cause.CloneVT()
 	r.Address = m.Address
+	r.Held = m.Held
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -534,6 +535,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 		return false
 	}
 	if !this.Cause.EqualVT(that.Cause) {
+		return false
+	}
+	if this.Held != that.Held {
 		return false
 	}
 	if this.Address != that.Address {
@@ -1272,6 +1276,16 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Cause != nil {
 		size, err := m.Cause.MarshalToSizedBufferVT(dAtA[:i])
@@ -2269,6 +2283,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Cause != nil {
 		l = m.Cause.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Held {
+		n += 2
 	}
 	if m.Address != 0 {
 		n += 6
@@ -3722,6 +3739,26 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)

@@ -103,7 +103,9 @@ type AssignedTask struct {
 	// certificate.HashTaskSpec of the encoded TaskSpec.
 	SpecHash []byte `protobuf:"bytes,4,opt,name=spec_hash,json=specHash,proto3" json:"spec_hash,omitempty"`
 	// The IPv4 address of a container that is not on the host's network, or 0 if the worker's subnet is full.
-	Address       uint32 `protobuf:"fixed32,5,opt,name=address,proto3" json:"address,omitempty"`
+	Address uint32 `protobuf:"fixed32,5,opt,name=address,proto3" json:"address,omitempty"`
+	// The worker prepares the task, reports that, and does not start it yet. Only a container is held.
+	Held          bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *AssignedTask) GetAddress() uint32 {
 		return x.Address
 	}
 	return 0
+}
+
+func (x *AssignedTask) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // Order is an assignment with its proof.
@@ -1148,13 +1157,14 @@ const file_worker_proto_rawDesc = "" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12.\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x18.quorate.v1.AssignedTaskR\x05tasks\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\bR\aremoved\"\x83\x01\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\"\x97\x01\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tspec_hash\x18\x04 \x01(\fR\bspecHash\x12\x18\n" +
-	"\aaddress\x18\x05 \x01(\aR\aaddress\"\xab\x01\n" +
+	"\aaddress\x18\x05 \x01(\aR\aaddress\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\"\xab\x01\n" +
 	"\x05Order\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\fR\n" +

@@ -59,6 +59,7 @@ func (m *AssignedTask) CloneVT() *AssignedTask {
 	r.Service = m.Service
 	r.Slot = m.Slot
 	r.Address = m.Address
+	r.Held = m.Held
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -458,6 +459,9 @@ func (this *AssignedTask) EqualVT(that *AssignedTask) bool {
 		return false
 	}
 	if this.Address != that.Address {
+		return false
+	}
+	if this.Held != that.Held {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1001,6 +1005,16 @@ func (m *AssignedTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Held {
+		i--
+		if m.Held {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Address != 0 {
 		i -= 4
@@ -1968,6 +1982,9 @@ func (m *AssignedTask) SizeVT() (n int) {
 	if m.Address != 0 {
 		n += 5
 	}
+	if m.Held {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2624,6 +2641,26 @@ func (m *AssignedTask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Held = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,18 +17,19 @@ const (
 
 // claim is one manager's unconfirmed knowledge about a task. The zero value is no claim.
 type claim struct {
-	started, healthy, exited bool
-	exitCode                 int32
-	message                  string
+	prepared, started, healthy, exited bool
+	exitCode                           int32
+	message                            string
 }
 
 // taskClaims is indexed by manager.
 type taskClaims [certificate.ManagerCount]claim
 
 // addFact returns c extended by fact. Flags stay set and the first outcome stands, so a manager can make the state
-// rewrite a task's claims at most three times.
+// rewrite a task's claims at most four times.
 func (c claim) addFact(fact *api.TaskFact) claim {
 	c.started, c.healthy = c.started || fact.GetStarted(), c.healthy || fact.GetHealthy()
+	c.prepared = c.prepared || fact.GetPrepared()
 	if fact.GetExited() && !c.exited {
 		c.exited, c.exitCode, c.message = true, fact.ExitCode, truncateText(fact.Message, api.MaxFactMessageBytes)
 	}
@@ -38,6 +39,7 @@ func (c claim) addFact(fact *api.TaskFact) claim {
 // omitConfirmed returns c without what the state already knows.
 func (c claim) omitConfirmed(progress fleet.TaskProgress) claim {
 	c.started, c.healthy = c.started && !progress.Started, c.healthy && !progress.Healthy
+	c.prepared = c.prepared && progress.Held
 	return c
 }
 
@@ -60,9 +62,10 @@ func (w *witnessStore) setClaims(taskID uint64, claims taskClaims) {
 	stored := &api.TaskClaims{Facts: make([]*api.TaskFact, len(claims))}
 	for index, claim := range claims {
 		stored.Facts[index] = noClaim
-		if claim.started || claim.healthy || claim.exited {
+		if claim.prepared || claim.started || claim.healthy || claim.exited {
 			stored.Facts[index] = &api.TaskFact{
-				Started: claim.started, Healthy: claim.healthy, Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message,
+				Prepared: claim.prepared, Started: claim.started, Healthy: claim.healthy,
+				Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message,
 			}
 		}
 	}
@@ -140,8 +143,11 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 		s.witnesses.claims.Delete(taskID)
 		return
 	}
-	var startedCount, healthyCount int
+	var preparedCount, startedCount, healthyCount int
 	for _, claim := range claims {
+		if claim.prepared {
+			preparedCount++
+		}
 		if claim.started {
 			startedCount++
 		}
@@ -150,12 +156,13 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 		}
 	}
 	confirmed := progress
+	confirmed.Held = progress.Held && preparedCount < certificate.Witnesses
 	confirmed.Started = progress.Started || startedCount >= certificate.Witnesses
 	confirmed.Healthy = progress.Healthy || healthyCount >= certificate.Witnesses
 	exit := confirmExit(&claims, progress.Stopping)
 	if confirmed != progress || exit.exited {
 		s.fleet.ApplyFact(&api.TaskFact{
-			TaskId: taskID, Started: confirmed.Started, Healthy: confirmed.Healthy,
+			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
 			Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
 		})
 	}

@@ -125,3 +125,17 @@ func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
 	standIn.GetDeployService().Spec.Task.Runtime = api.Runtime_RUNTIME_STAND_IN.Enum()
 	c.expectResult("root", codeInvalid, "stand-ins cannot replace", standIn)
 }
+
+func TestOneManagerCannotEndAHold(t *testing.T) {
+	c, update := newCluster(t), buildContainerDeploy("web", 1, nil)
+	c.applyOperations(buildAddContainerWorker("w0"), buildContainerDeploy("web", 1, nil))
+	c.settleTasks()
+	update.GetDeployService().Spec.Task.Image = strings.Replace(pinnedImage, "web", "next", 1)
+	c.applyOperations(update)
+	prepared := &api.Report{Facts: []*api.TaskFact{{TaskId: c.listTaskIDs(0)[1], Prepared: true}}}
+	for signer, expectedCount := range []int{2, 1} {
+		c.executeReports(prepared, signer)
+		expectEqual(t, "assigned tasks", len(c.listTaskIDs(0)), expectedCount)
+		expectEqual(t, "whether the fact is needed again", c.state.NeedsFact(signer, 0, prepared.Facts[0]), false)
+	}
+}

@@ -33,9 +33,13 @@ func (a *Agent) startAssignedTasks(assignment *api.Assignment, occupiedSlots map
 	usedFetches := map[*secretFetch]bool{}
 	for _, assigned := range assignment.Tasks {
 		known, isAuthorized := a.tasks[assigned.Id], true
-		if known == nil {
+		switch {
+		case known == nil:
 			isAuthorized = a.admitTask(assignment, getIdentity(assigned), occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
-		} else if known.phase == phasePrepared && !occupiedSlots[known.getSlot()] && !known.isOmitted {
+		case known.phase != phasePrepared || known.isOmitted:
+		case assigned.Held:
+			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
+		case !occupiedSlots[known.getSlot()]:
 			isAuthorized = a.startTask(assignment, known)
 		}
 		if !isAuthorized {

@@ -77,7 +77,7 @@ func createFact(status driver.Status) *api.TaskFact {
 		message = strings.ToValidUTF8(message[:api.MaxFactMessageBytes], "")
 	}
 	return &api.TaskFact{
-		TaskId: status.TaskID, Started: status.Started, Healthy: status.Healthy, Exited: status.Exited,
+		TaskId: status.TaskID, Prepared: status.Prepared, Started: status.Started, Healthy: status.Healthy, Exited: status.Exited,
 		ExitCode: status.ExitCode, Message: message,
 	}
 }
@@ -109,7 +109,7 @@ func (a *Agent) getCompleteStatus() *api.WorkerStatus {
 	status := a.status.createStatus(nil)
 	status.Complete = true
 	for _, known := range a.tasks {
-		if known.Status.Started || known.Status.Exited {
+		if known.Status.Prepared || known.Status.Started || known.Status.Exited {
 			status.Facts = append(status.Facts, createFact(known.Status))
 		}
 	}

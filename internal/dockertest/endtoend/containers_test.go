@@ -1,12 +1,14 @@
 package endtoend
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -115,4 +117,33 @@ func TestKilledAgentAdoptsItsContainersAndCannotAbandonThem(t *testing.T) {
 	if remaining := f.listContainerIDs(); len(remaining) > 0 {
 		t.Errorf("%.12s run after the service's removal", remaining)
 	}
+}
+
+func TestUpdatePullsBeforeItStopsTheOldContainer(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "first")
+	f.expectSuccess("service create --name web --update-monitor 1s --publish published=8081,target=80,mode=host REGISTRY/web:1", "")
+	containers := f.listContainerIDs()
+	f.expectFailure("service update --no-resolve-image --image REGISTRY/web:missing web", `manifest unknown`)
+	f.expectSuccess("service ls", ` 1/1 `)
+	f.expectContainers(containers)
+
+	digest := f.pushImage("web:2", "second")
+	var isPulling atomic.Bool
+	blockedPull, releasePull := context.WithCancel(t.Context())
+	defer releasePull()
+	f.registry.BeforeRequest.Store(new(func(request *http.Request) {
+		if strings.Contains(request.URL.Path, digest) {
+			isPulling.Store(true)
+			<-blockedPull.Done()
+		}
+	}))
+	f.expectSuccess("service update --detach --image REGISTRY/web@"+digest+" web", "")
+	f.waitUntil("the pull", isPulling.Load)
+	if endpoints := require.Value(f.Client.ListEndpoints(t.Context(), "web")); len(endpoints) != 1 {
+		t.Errorf("the endpoints during the pull are %v, expected the old container", endpoints)
+	}
+	f.expectContainers(containers)
+	releasePull()
+	f.waitForOutput("service logs --raw web", `second`)
 }

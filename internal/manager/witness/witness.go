@@ -122,8 +122,10 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *api.WorkerStat
 	observed.changeCounter = status.ChangeCounter
 	for _, fact := range status.Facts {
 		// The copy drops unknown fields, through which a worker could inflate the report.
+		// Prepared counts only on its own, so that it enters no report at feature level 1, where no task is held.
 		observed.addFact(&api.TaskFact{
-			TaskId: fact.TaskId, Started: fact.Started, Healthy: fact.Healthy,
+			Prepared: fact.Prepared && !fact.Started && !fact.Healthy && !fact.Exited,
+			TaskId:   fact.TaskId, Started: fact.Started, Healthy: fact.Healthy,
 			Exited: fact.Exited, ExitCode: fact.ExitCode, Message: fact.Message,
 		})
 		if fact.Started && !fact.Exited {

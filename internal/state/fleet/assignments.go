@@ -97,6 +97,7 @@ func (e *assignmentEncoder) encode(w *worker) []byte {
 			entry := &e.entries[len(tasks)]
 			entry.Id, entry.Service, entry.Slot, entry.SpecHash = t.id, t.template.serviceName, t.getPublicSlot(), t.template.hash[:]
 			entry.Address = t.address
+			entry.Held = t.held
 			tasks = append(tasks, entry)
 		}
 	}

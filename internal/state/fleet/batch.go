@@ -52,7 +52,7 @@ func (f *Fleet) fillBatches(s *service) {
 			}
 			r.batchRemaining, r.progressClockMs, r.monitorsFirstBatch = spec.GetBatchSize(s.getRolloutPolicy()), f.clockMs, false
 		}
-		if f.stopsReadyTask(s, s.getSlot(number)) && !f.canStopReadyTask(s) {
+		if f.stopsReadyTask(s, s.getSlot(number)) && !f.canStopReadyTask(s, 0) {
 			r.cause = deferCause(r.cause)
 			return
 		}
@@ -126,10 +126,10 @@ func (f *Fleet) stopsReadyTask(s *service, sl *slot) bool {
 
 // canStopReadyTask reports whether fewer replicas are unready than the parallelism allows, whatever made them so.
 // Replicas that will not run do not count: finished ones, and those outside the batch that fit on no worker. Nor do
-// the failures that the policy has tolerated.
-func (f *Fleet) canStopReadyTask(s *service) bool {
+// the failures that the policy has tolerated, or excusedCount further slots.
+func (f *Fleet) canStopReadyTask(s *service, excusedCount int) bool {
 	r, missing := &s.rollout, int(s.getMissingCount())
-	limit := int(min(spec.GetBatchSize(s.getRolloutPolicy()), MaxTotalReplicas) + r.failures)
+	limit := int(min(spec.GetBatchSize(s.getRolloutPolicy()), MaxTotalReplicas)+r.failures) + excusedCount
 	unready := s.unreadySlots.Len() + missing - int(s.phaseCounts[phaseFinished])
 	if unready >= limit && missing > 0 && f.findWorker(s, s.getNewSlotRevision(), 0) == nil {
 		unready -= missing
@@ -141,7 +141,7 @@ func (f *Fleet) canStopReadyTask(s *service) bool {
 // isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
 func (f *Fleet) isOutdated(s *service, id uint64) bool {
 	w, limit := f.workers.Get(getWorkerIndex(id)), s.config.spec.GetPlacement().GetMaxReplicasPerWorker()
-	return f.findTask(id).template.hash != s.config.template.hash || !s.config.placement.Admits(w.terms) ||
+	return !f.findTask(id).template.runsLike(s.config.template) || !s.config.placement.Admits(w.terms) ||
 		limit != 0 && w.countAssignedTasks(s.id) > limit
 }
 
@@ -216,6 +216,10 @@ func (f *Fleet) addToBatch(s *service, number uint32, outdated bool) {
 	case f.canReinstate(&next) && !f.isOutdated(s, next.predecessorID):
 		f.writeSlot(s, number, f.reinstate(&next))
 		return
+	case next.phase == phaseVacant && f.pullsBeforeStop(s, next.predecessorID):
+		if !f.holdBesidePredecessor(s, number, &next) {
+			f.writeSlot(s, number, &next)
+		}
 	case f.canReinstate(&next) && !s.getRolloutPolicy().GetStartFirst() && !f.isLevel1():
 		// The predecessor is left from a start-first update or a move. It is replaced like any other task.
 		f.writeSlot(s, number, f.reinstate(&next))
@@ -268,6 +272,9 @@ func (f *Fleet) retireTask(s *service, current slot) slot {
 		return *current.vacate(cause)
 	}
 	if s.getRolloutPolicy().GetStartFirst() && f.findTask(current.taskID).isReady() || f.isLevel1() && f.IsWorkerDown(getWorkerIndex(current.taskID)) {
+		return *current.demote(cause)
+	}
+	if f.pullsBeforeStop(s, current.taskID) {
 		return *current.demote(cause)
 	}
 	f.stopTask(current.taskID, cause)

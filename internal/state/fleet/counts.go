@@ -88,11 +88,11 @@ func (s *service) getPendingCount() uint32 {
 func (s *service) getCompletedCount() uint32 { return s.phaseCounts[phaseFinished] - s.failedCount }
 
 // getUpdatedCount returns the number of running tasks that have the current task spec.
-func (s *service) getUpdatedCount() uint32 {
-	if position := s.findTemplateUse(s.config.template); position >= 0 {
-		return uint32(s.uses[position].running)
+func (s *service) getUpdatedCount() (count uint32) {
+	for _, use := range s.uses {
+		count += uint32(use.running * countIf(use.template.runsLike(s.config.template)))
 	}
-	return 0
+	return count
 }
 
 // getStoppingCount leaves out the tasks on down workers, whose exit nothing can confirm.

@@ -104,9 +104,12 @@ func (f *Fleet) explainSlot(s *service, number uint32) string {
 
 func (f *Fleet) explainUnreadyTask(t *task) string {
 	state := "has not started"
-	if t.isReady() {
+	switch {
+	case t.isReady():
 		state = "is unreachable"
-	} else if t.started {
+	case t.held:
+		state = "has not pulled its image"
+	case t.started:
 		state = "has not passed its health check"
 	}
 	return fmt.Sprintf("task %d on worker %s %s", t.id, f.workers.Get(getWorkerIndex(t.id)).spec.GetName(), state)

@@ -19,6 +19,10 @@ func (f *Fleet) ApplyFact(fact *api.TaskFact) {
 		f.forgetTask(t.id)
 	case fact.GetExited():
 		f.applyExit(t, fact)
+	case t.held:
+		if fact.GetPrepared() {
+			f.block.preparedTasks = append(f.block.preparedTasks, t.id)
+		}
 	case fact.GetStarted() && !t.started || fact.GetHealthy() && !t.healthy:
 		next := *t
 		next.started, next.healthy, next.updatedAtMs = true, t.healthy || fact.GetHealthy(), f.timeMs
@@ -123,7 +127,7 @@ func (f *Fleet) recordExit(s *service, t *task, fact *api.TaskFact) string {
 	}
 	if info.GetExitCode() != 0 {
 		info.State = api.TaskState_TASK_STATE_FAILED
-		if t.template.hash == s.config.template.hash {
+		if t.template.runsLike(s.config.template) {
 			s.lastFailure = description
 		}
 	}

@@ -33,6 +33,10 @@ func (f *Fleet) fillSlotsOfRevision(s *service, r *parsedRevision) (blocked bool
 		if isMissing && vacant != nil && !isDirect(vacant.cause) && isDirect(s.resizes[0].cause) {
 			vacant = nil
 		}
+		if vacant != nil && f.holdBesidePredecessor(s, number, vacant) {
+			targets = nil
+			continue
+		}
 		if vacant != nil && vacant.restart != nil && len(vacant.restart.failedWorkers) > 0 {
 			// The block has one selector, which this search resets.
 			targets = nil

@@ -77,7 +77,8 @@ func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) sh
 		return t.isStopping() && t.slot == slotNumber && t.template.serviceID == requested.serviceID
 	}
 	isReplica := func(t *task) bool {
-		return t.template.serviceID == requested.serviceID && (!t.isStopping() || !isReplaced(t) && !f.isLevel1() && !w.hasWaitingSuccessor(t))
+		return t.template.serviceID == requested.serviceID && !w.isHeldBesidePredecessor(t) &&
+			(!t.isStopping() || !isReplaced(t) && !f.isLevel1() && !w.hasWaitingSuccessor(t))
 	}
 	switch {
 	case w.free.cpuMillis < requested.demand.cpuMillis:
@@ -121,5 +122,5 @@ func (w *worker) countTasks(selects func(*task) bool) (count uint32) {
 }
 
 func (w *worker) countAssignedTasks(serviceID uint64) uint32 {
-	return w.countTasks(func(t *task) bool { return t.template.serviceID == serviceID && !t.isStopping() })
+	return w.countTasks(func(t *task) bool { return t.template.serviceID == serviceID && !t.isStopping() && !t.held })
 }

@@ -104,6 +104,7 @@ type block struct {
 	foregroundServices []foregroundService
 	foregroundWorkers  []uint32
 	freedWorkers       []uint32
+	preparedTasks      []uint64
 	effects            Effects
 	// writes is the input of the state hash.
 	writes  []byte
@@ -194,6 +195,7 @@ func (f *Fleet) endBlock(hasher io.Writer, available *budget) Effects {
 	f.block.budget = available
 	f.reviewChangedWorkers()
 	f.evictWorkers()
+	f.endHolds()
 	f.fireTimers()
 	f.reconcileServices()
 	f.sealBlock(hasher)

@@ -92,6 +92,9 @@ func (s *service) getGlobalSlotRevision(sl *slot, w *worker) *parsedRevision {
 }
 
 func (f *Fleet) placeGlobalSlot(s *service, number uint32, next slot) {
+	if f.holdBesidePredecessor(s, number, &next) {
+		return
+	}
 	w := f.workers.Get(number - 1)
 	switch r := s.getGlobalSlotRevision(&next, w); {
 	case f.acceptsInSlot(w, r, number):

@@ -201,7 +201,7 @@ func (s *simulation) applyFacts(facts ...*api.TaskFact) Effects {
 }
 
 // listFacts returns what the workers that are up have to report. A task of image "crash" exits at once, and one of
-// image "hang" starts but never passes its health check.
+// image "hang" starts but never passes its health check. The image "missing" cannot be pulled.
 func (s *simulation) listFacts() (facts []*api.TaskFact) {
 	for _, w := range s.fleet.workers.Ascend(0) {
 		for _, t := range w.tasks {
@@ -211,6 +211,10 @@ func (s *simulation) listFacts() (facts []*api.TaskFact) {
 				facts = append(facts, &api.TaskFact{TaskId: t.id, Exited: true})
 			case image == "crash":
 				facts = append(facts, &api.TaskFact{TaskId: t.id, Exited: true, ExitCode: 1, Message: "no such file"})
+			case image == "missing":
+				facts = append(facts, &api.TaskFact{TaskId: t.id, Exited: true, ExitCode: -1, Message: "manifest unknown"})
+			case t.held:
+				facts = append(facts, &api.TaskFact{TaskId: t.id, Prepared: true})
 			case !t.started || !t.healthy && image != "hang":
 				facts = append(facts, &api.TaskFact{TaskId: t.id, Started: true, Healthy: image != "hang"})
 			}

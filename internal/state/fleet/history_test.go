@@ -46,6 +46,9 @@ func (h *history) logf(format string, arguments ...any) {
 	}
 }
 
+// containerReporter makes the tasks of a history containers, whose stop-first updates hold tasks.
+type containerReporter struct{ reporter }
+
 func newHistory(t reporter, seed uint64) *history {
 	h := &history{simulation: newSimulation(t), random: rand.New(rand.NewPCG(seed, 0)), pausedUntilMs: map[string]int64{}}
 	h.checked, h.secretVersions["key"] = false, 1
@@ -65,7 +68,12 @@ func newHistory(t reporter, seed uint64) *history {
 	h.web.Placement = &api.Placement{MaxReplicasPerWorker: pickOne[uint32](h.random, 0, 0, 0, 1, 2)}
 	h.web.Restart = &api.RestartPolicy{DelayMs: new(pickOne[uint32](h.random, 0, 1500)), MaxAttempts: pickOne[uint32](h.random, 0, 0, 2)}
 	h.checker = newInvariantChecker(h.simulation, h.web)
-	h.addWorkers(0, 3+h.random.IntN(5), nil)
+	_, h.web.Task.UnresolvedImage = t.(containerReporter)
+	h.addWorkers(0, 3+h.random.IntN(5), func(_ int, worker *api.WorkerSpec) {
+		if h.web.Task.UnresolvedImage {
+			worker.Runtime = api.Runtime_RUNTIME_CONTAINER
+		}
+	})
 	return h
 }
 
@@ -74,8 +82,9 @@ func (h *history) run() {
 		job := makeServiceSpec("job", "job", 2)
 		job.Task.Secrets = []*api.SecretReference{{Name: "key"}}
 		job.Restart = &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}
+		job.Task.UnresolvedImage = h.web.Task.UnresolvedImage
 		h.submitDeploy(f, job)
-		h.submitDeploy(f, &api.ServiceSpec{Name: "agent", Global: true, Task: &api.TaskSpec{Image: "good"}})
+		h.submitDeploy(f, &api.ServiceSpec{Name: "agent", Global: true, Task: &api.TaskSpec{Image: "good", UnresolvedImage: job.Task.UnresolvedImage}})
 		h.deployWeb(f, "good", new(2+h.random.Uint32N(6)))
 	})
 	for range blocksPerHistory {
@@ -142,7 +151,9 @@ func (h *history) reportFact(f *Fleet, process *process, fact *api.TaskFact) {
 		h.logf("%v exited: %t", process, fact.GetExited())
 	}
 	f.ApplyFact(fact)
-	h.checker.recordFact(process, fact)
+	if !fact.GetPrepared() {
+		h.checker.recordFact(process, fact)
+	}
 }
 
 func (h *history) getDueFact(p *process) *api.TaskFact {
@@ -151,6 +162,8 @@ func (h *history) getDueFact(p *process) *api.TaskFact {
 	case h.checker.down[p.worker] || h.timeMs < h.pausedUntilMs[p.worker] || behavior == "slow" && ageMs < 2500:
 	case !p.assigned || behavior == "job" && p.ready && ageMs >= 5000:
 		return &api.TaskFact{TaskId: p.id, Exited: true}
+	case h.fleet.findTask(p.id).held:
+		return &api.TaskFact{TaskId: p.id, Prepared: true}
 	case !p.ready && slices.ContainsFunc(h.checker.processes, func(other *process) bool {
 		return other.precedes(p) && other.worker == p.worker && !other.assigned
 	}):
@@ -245,17 +258,25 @@ func (h *history) submitCommand(f *Fleet) {
 }
 
 func TestRandomHistoriesKeepTheOperatorInvariants(t *testing.T) {
+	checkRandomHistories(t, func(t *testing.T) reporter { return t })
+}
+
+func TestRandomHistoriesOfContainersKeepTheOperatorInvariants(t *testing.T) {
+	checkRandomHistories(t, func(t *testing.T) reporter { return containerReporter{t} })
+}
+
+func checkRandomHistories(t *testing.T, newReporter func(*testing.T) reporter) {
 	shardCount := uint64(runtime.GOMAXPROCS(0))
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed + shard; seed < *firstSeed+*historyCount; seed += shardCount {
-				h := newHistory(t, seed)
+				h := newHistory(newReporter(t), seed)
 				if h.run(); len(h.checker.violations) > 0 {
-					recorded, trace := newHistory(t, seed), new(strings.Builder)
+					recorded, trace := newHistory(newReporter(t), seed), new(strings.Builder)
 					recorded.trace = trace
 					recorded.run()
-					t.Fatalf("%s\nspec: %v\nseed %d violates %v", trace, newHistory(t, seed).web, seed, h.checker.violations)
+					t.Fatalf("%s\nspec: %v\nseed %d violates %v", trace, newHistory(newReporter(t), seed).web, seed, h.checker.violations)
 				}
 			}
 		})

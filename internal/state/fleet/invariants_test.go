@@ -159,7 +159,7 @@ func (s *simulation) checkStart(id uint64) {
 	limit := owner.config.spec.GetPlacement().GetMaxReplicasPerWorker()
 	// A later task of the block may have an earlier revision, with another limit.
 	count := w.countTasks(func(other *task) bool {
-		return other.template.serviceID == owner.id && !other.isStopping() && other.id <= id
+		return other.template.serviceID == owner.id && !other.isStopping() && !other.held && other.id <= id
 	})
 	s.require(limit == 0 || count <= limit, "task %d exceeds %d replicas on %s", id, limit, w.spec.GetName())
 }
@@ -179,6 +179,10 @@ func (s *simulation) checkWorker(parent *Fleet, w *worker, changed bool) {
 		stored := s.fleet.GetTaskSpec(assigned.GetSpecHash())
 		s.requireNoError(taskSpec.UnmarshalVT(stored))
 		s.require(certificate.HashTaskSpec(stored) == certificate.Hash(assigned.GetSpecHash()), "task %d has no spec", assigned.GetId())
+		if assigned.GetHeld() {
+			// It never runs beside its predecessor. These checks apply to it from its release.
+			taskSpec.CpuMillis, taskSpec.MemoryMib, taskSpec.Ports = 0, 0, nil
+		}
 		cpu, memory = cpu+taskSpec.GetCpuMillis(), memory+taskSpec.GetMemoryMib()
 		for _, port := range spec.ListPortTerms(&taskSpec) {
 			s.require(!slices.Contains(ports, port), "port %s is assigned twice on %s", port, name)

@@ -56,7 +56,7 @@ func (f *Fleet) rebalanceSlot(s *service, number uint32, current *slot) {
 	f.block.spent += slotWriteCost
 	// The replacement of a task that cannot become ready would hold the disruption budget for good.
 	r, t := s.getSlotRevision(current), f.findTask(current.taskID)
-	if current.phase != phaseSteady || t.template.hash != r.template.hash || !t.isReady() && !f.isLevel1() {
+	if current.phase != phaseSteady || !t.template.runsLike(r.template) || !t.isReady() && !f.isLevel1() {
 		return
 	}
 	source := f.workers.Get(getWorkerIndex(current.taskID))

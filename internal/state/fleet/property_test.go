@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -22,8 +23,17 @@ func drawOne[T any](t *rapid.T, label string, values ...T) T {
 	return rapid.SampledFrom(values).Draw(t, label)
 }
 
+// getRuntime returns the runtime of all workers and services of a test.
+func getRuntime(t *rapid.T) api.Runtime {
+	if strings.HasSuffix(t.Name(), "WithContainers") {
+		return api.Runtime_RUNTIME_CONTAINER
+	}
+	return api.Runtime_RUNTIME_STAND_IN
+}
+
 func drawWorkerSpec(t *rapid.T, number int) *api.WorkerSpec {
 	worker := makeWorkerSpec(number)
+	worker.Runtime = getRuntime(t)
 	worker.Region = drawOne(t, "region", "north", "east", "south", "")
 	worker.CpuMillis, worker.MemoryMib = drawOne[uint32](t, "cpu", 4000, 1000, 300), drawOne[uint32](t, "memory", 4096, 512)
 	for _, key := range []string{"disk", "rack"} {
@@ -48,6 +58,7 @@ func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
 		Name: name, Global: name == "global", MaxDisruptions: drawOne[uint32](t, "disruptions", 0, 1),
 		Task: &api.TaskSpec{
 			Image: drawOne(t, "image", "v1", "v2"), CpuMillis: drawOne[uint32](t, "cpu", 100, 100, 0, 700), MemoryMib: drawOne[uint32](t, "memory", 64, 64, 400),
+			Runtime: getRuntime(t).Enum(), UnresolvedImage: true,
 			HealthCheck: drawOne(t, "health check", nil, &api.HealthCheck{TcpPort: 80}),
 			Ports:       drawOne(t, "ports", nil, nil, nil, []*api.Port{{Target: 80, Published: 80}}),
 			Secrets:     drawOne(t, "secrets", nil, nil, []*api.SecretReference{{Name: "key"}}),
@@ -157,6 +168,10 @@ func applyOperations(s *simulation, operations []func(*Fleet)) {
 			operation(f)
 		}
 	})
+}
+
+func TestRandomHistoriesKeepInvariantsAndConvergeWithContainers(t *testing.T) {
+	TestRandomHistoriesKeepInvariantsAndConverge(t)
 }
 
 func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {

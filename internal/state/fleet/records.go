@@ -43,7 +43,7 @@ func fillTaskRecord(record *api.TaskRecord, t *task) {
 	*record = api.TaskRecord{
 		Id: t.id, ServiceId: t.template.serviceID, SpecHash: t.template.hash[:], Slot: t.slot, Revision: t.revision,
 		Rollout: t.rollout, Started: t.started, Healthy: t.healthy, Lost: t.lost, RemovedAtChangeCounter: t.removedAt,
-		UpdatedAtMs: t.updatedAtMs, RunningClockMs: t.runningClockMs, Cause: t.cause, Address: t.address,
+		UpdatedAtMs: t.updatedAtMs, RunningClockMs: t.runningClockMs, Cause: t.cause, Address: t.address, Held: t.held,
 	}
 }
 
@@ -53,6 +53,7 @@ func parseTaskRecord(record *api.TaskRecord) *task {
 		id: record.GetId(), slot: record.GetSlot(), revision: record.GetRevision(), rollout: record.GetRollout(),
 		started: record.GetStarted(), healthy: record.GetHealthy(), lost: record.GetLost(), removedAt: record.GetRemovedAtChangeCounter(),
 		updatedAtMs: record.GetUpdatedAtMs(), runningClockMs: record.GetRunningClockMs(), cause: record.GetCause(), address: record.GetAddress(),
+		held: record.GetHeld(),
 	}
 }
 

@@ -26,7 +26,7 @@ type restartState struct {
 // planRestart applies the restart policy to the exit of t, and returns the slot's next restart state and phase.
 func (f *Fleet) planRestart(s *service, t *task, previous *restartState, exitCode int32) (*restartState, phase) {
 	policy, next := s.config.spec.GetRestart(), restartState{windowClockMs: f.clockMs}
-	isCurrent := t.template.hash == s.config.template.hash
+	isCurrent := t.template.runsLike(s.config.template)
 	if previous != nil && (isCurrent || !f.isLevel1()) {
 		next = *previous
 	}

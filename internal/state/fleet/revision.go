@@ -135,7 +135,7 @@ func (s *service) listRetainedRevisions() []*parsedRevision {
 
 // replacesTasks reports whether a change from one spec to another needs a rollout.
 func replacesTasks(previous, next *api.ServiceSpec) bool {
-	return !next.GetTask().EqualVT(previous.GetTask()) || !restrictsEqually(next, previous)
+	return !spec.ClearCredentialsVersion(next.GetTask()).EqualVT(spec.ClearCredentialsVersion(previous.GetTask())) || !restrictsEqually(next, previous)
 }
 
 // restrictsEqually reports whether two specs have the same rules on where a task may run.
@@ -204,7 +204,7 @@ func (f *Fleet) hasWorkingTask(s *service) bool {
 		// After a rollout in which most tasks failed, being ready is not enough.
 		isSuspect := s.config.fallback != nil || sl.restart != nil && sl.restart.consecutiveExits > 1
 		for _, t := range [...]*task{f.findTask(sl.taskID), f.findTask(sl.predecessorID)} {
-			if t != nil && t.isReady() && t.template.hash == s.config.template.hash && (!isSuspect || f.provesRevision(s, t)) {
+			if t != nil && t.isReady() && t.template.runsLike(s.config.template) && (!isSuspect || f.provesRevision(s, t)) {
 				return true
 			}
 		}
@@ -217,7 +217,7 @@ func (f *Fleet) hasWorkingTask(s *service) bool {
 
 // provesRevision reports whether t has the current task spec, and has been ready for longer than in a crash loop.
 func (f *Fleet) provesRevision(s *service, t *task) bool {
-	return t.template.hash == s.config.template.hash && t.isReady() &&
+	return t.template.runsLike(s.config.template) && t.isReady() &&
 		f.clockMs-t.runningClockMs >= max(backoffResetMs, spec.GetMonitorMs(s.config.spec.GetUpdate()))
 }
 

@@ -198,7 +198,7 @@ func (f *Fleet) isMonitored(s *service, t *task, sl *slot) bool {
 	case f.isLevel1():
 		return t.rollout == r.number && f.clockMs-t.runningClockMs <= getLevel1MonitorMs(s.getRolloutPolicy())
 	default:
-		return s.config.isCurrent(sl.revision) && t.template.hash == s.config.template.hash &&
+		return s.config.isCurrent(sl.revision) && t.template.runsLike(s.config.template) &&
 			(sl.restart == nil || sl.restart.exitRollout != r.number)
 	}
 }

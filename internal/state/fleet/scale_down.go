@@ -79,7 +79,7 @@ func (f *Fleet) selectSlotOnWorker(s *service, w *worker, excluded *slot) uint32
 	var best uint64
 	for _, t := range w.tasks {
 		if t.template.serviceID == s.id && !t.isStopping() && (excluded == nil || s.getSlot(t.slot) != excluded) {
-			preference := 2*countIf(!t.isReady()) + countIf(t.template.hash != s.config.template.hash)
+			preference := 2*countIf(!t.isReady()) + countIf(!t.template.runsLike(s.config.template))
 			best = max(best, uint64(preference)<<slotNumberBits|uint64(t.slot))
 		}
 	}

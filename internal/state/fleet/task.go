@@ -27,6 +27,8 @@ type task struct {
 	// lost is set while the task's worker is down, from the review that follows each change. A stopping task is also
 	// lost while its worker lacks a lease, without which it stops nothing.
 	lost bool
+	// held is set while the worker may only prepare the task.
+	held bool
 }
 
 func getWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
@@ -72,7 +74,7 @@ func (f *Fleet) writeTask(previous, next *task) {
 	if holder != nil && holder.taskID != subject.id && holder.predecessorID != subject.id {
 		holder = nil
 	}
-	unreadyKey := f.getUnreadyKey(subject.slot, holder)
+	unreadyKey, sharedDemand := f.getUnreadyKey(subject.slot, holder), w.getSharedDemand(subject)
 	switch {
 	case previous == nil:
 		w.tasks = append(w.tasks, next)
@@ -94,6 +96,8 @@ func (f *Fleet) writeTask(previous, next *task) {
 	indexKey(&s.stoppingTasks, subject.id, int(after.stopping-before.stopping))
 	if added := int(after.assigned - before.assigned); added != 0 {
 		w.assignedCount += uint32(added)
+		w.reserved.subtract(sharedDemand, -1)
+		w.reserved.subtract(w.getSharedDemand(subject), 1)
 		w.reserveResources(subject.template.demand, added)
 		f.publishLoad(w)
 		f.markAssignmentChanged(w)
@@ -126,6 +130,7 @@ func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint
 		id: f.taskSequence<<workerIndexBits | uint64(workerIndex), template: r.template, cause: next.cause,
 		revision: r.revision, updatedAtMs: f.timeMs, slot: number, rollout: next.rollout,
 		address: f.allocateAddress(workerIndex, r.template.spec),
+		held:    f.holdsSuccessor(s, next.predecessorID, r),
 	}
 	f.writeTask(nil, t)
 	f.recordChange(t, true, t.cause)
@@ -168,8 +173,8 @@ func (f *Fleet) recordChange(t *task, start bool, cause *api.Cause) {
 
 // TaskProgress is what the state has confirmed about a task.
 type TaskProgress struct {
-	WorkerIndex                uint32
-	Started, Healthy, Stopping bool
+	WorkerIndex                      uint32
+	Held, Started, Healthy, Stopping bool
 }
 
 // GetTaskProgress finds a task. found is false once its exit is confirmed or its worker is removed.
@@ -178,5 +183,5 @@ func (f *Fleet) GetTaskProgress(taskID uint64) (progress TaskProgress, found boo
 	if t == nil {
 		return TaskProgress{}, false
 	}
-	return TaskProgress{WorkerIndex: getWorkerIndex(taskID), Started: t.started, Healthy: t.healthy, Stopping: t.isStopping()}, true
+	return TaskProgress{WorkerIndex: getWorkerIndex(taskID), Held: t.held && !t.isStopping(), Started: t.started, Healthy: t.healthy, Stopping: t.isStopping()}, true
 }

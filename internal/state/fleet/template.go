@@ -15,11 +15,13 @@ type template struct {
 	serviceID   uint64
 	serviceName string
 	hash        certificate.Hash
-	global      bool
-	demand      resources
-	ports       []spec.Term
-	spec        *api.TaskSpec
-	encoded     []byte
+	// runHash is hash without the version of the registry credentials, which only a pull uses.
+	runHash certificate.Hash
+	global  bool
+	demand  resources
+	ports   []spec.Term
+	spec    *api.TaskSpec
+	encoded []byte
 }
 
 // resources is what a task reserves on a worker.
@@ -38,12 +40,20 @@ func (r *resources) subtract(demand resources, count int) {
 
 func newTemplate(serviceID uint64, serviceName string, global bool, taskSpec *api.TaskSpec) *template {
 	encoded := api.Encode(taskSpec)
-	return &template{
+	t := &template{
 		serviceID: serviceID, serviceName: serviceName, hash: certificate.HashTaskSpec(encoded), global: global,
 		demand: resources{taskSpec.GetCpuMillis(), taskSpec.GetMemoryMib(), uint32(len(encoded)/1024 + 1)},
 		ports:  spec.ListPortTerms(taskSpec), spec: taskSpec, encoded: encoded,
 	}
+	t.runHash = t.hash
+	if comparedSpec := spec.ClearCredentialsVersion(taskSpec); comparedSpec != taskSpec {
+		t.runHash = certificate.HashTaskSpec(api.Encode(comparedSpec))
+	}
+	return t
 }
+
+// runsLike reports whether a running task of t needs no replacement to be one of other.
+func (t *template) runsLike(other *template) bool { return t.runHash == other.runHash }
 
 // templateUse counts a service's assigned tasks of one template.
 type templateUse struct {

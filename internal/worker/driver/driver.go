@@ -72,8 +72,10 @@ const ExitCodeUnknown = -1
 
 // Status is everything that has happened to a task. Each flag, once set, stays set.
 type Status struct {
-	TaskID  uint64
-	Started bool
+	TaskID uint64
+	// Prepared is set by the agent, and only for a task that its assignment holds.
+	Prepared bool
+	Started  bool
 	// Healthy is set together with Started for a task that has no health check.
 	Healthy bool
 	Exited  bool
@@ -90,6 +92,7 @@ func NewFailedStatus(taskID uint64, cause error) Status {
 
 // Merge returns the union of s and other, so that the order in which they were observed does not matter.
 func (s Status) Merge(other Status) Status {
+	s.Prepared = s.Prepared || other.Prepared
 	s.Started = s.Started || other.Started
 	s.Healthy = s.Healthy || other.Healthy
 	if other.Exited && !s.Exited {

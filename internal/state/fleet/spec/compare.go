@@ -1,6 +1,10 @@
 package spec
 
-import "github.com/quorate/quorate/api"
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
 
 // EqualsExceptSecretVersions reports whether two task specs differ at most in the versions of their secrets.
 func EqualsExceptSecretVersions(a, b *api.TaskSpec) bool {
@@ -15,6 +19,15 @@ func clearSecretVersions(task *api.TaskSpec) *api.TaskSpec {
 	task = task.CloneVT()
 	for _, reference := range task.GetSecrets() {
 		reference.Version, reference.Digest = 0, nil
+	}
+	return task
+}
+
+// ClearCredentialsVersion returns task if it has no registry credentials, and otherwise a copy without their version.
+func ClearCredentialsVersion(task *api.TaskSpec) *api.TaskSpec {
+	if index := slices.IndexFunc(task.GetSecrets(), (*api.SecretReference).GetRegistryCredentials); index >= 0 {
+		task = task.CloneVT()
+		task.Secrets[index].Version, task.Secrets[index].Digest = 0, nil
 	}
 	return task
 }
