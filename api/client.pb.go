@@ -36,8 +36,10 @@ type ClientRequest struct {
 	// Bit i is set if the client has no stream to manager i. The receiver forwards the commands to those managers,
 	// which would otherwise lead a view without them and look like censors.
 	UnreachedManagers uint32 `protobuf:"varint,8,opt,name=unreached_managers,json=unreachedManagers,proto3" json:"unreached_managers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Asks for ClientResponse.read_height.
+	ReadHeight    bool `protobuf:"varint,9,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientRequest) Reset() {
@@ -126,6 +128,13 @@ func (x *ClientRequest) GetUnreachedManagers() uint32 {
 	return 0
 }
 
+func (x *ClientRequest) GetReadHeight() bool {
+	if x != nil {
+		return x.ReadHeight
+	}
+	return false
+}
+
 // ClientResponse is a message to a client.
 type ClientResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -142,8 +151,10 @@ type ClientResponse struct {
 	// IDs of resent commands that were executed and whose receipts this manager no longer holds.
 	// A QUERY_KIND_COMMAND read returns their results.
 	ExecutedCommands [][]byte `protobuf:"bytes,10,rep,name=executed_commands,json=executedCommands,proto3" json:"executed_commands,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No block that the manager has helped to commit is higher. The highest of three such heights is therefore fresh.
+	ReadHeight    uint64 `protobuf:"varint,11,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientResponse) Reset() {
@@ -246,6 +257,13 @@ func (x *ClientResponse) GetExecutedCommands() [][]byte {
 	return nil
 }
 
+func (x *ClientResponse) GetReadHeight() uint64 {
+	if x != nil {
+		return x.ReadHeight
+	}
+	return 0
+}
+
 // Readiness is sent when a stream opens, every 250 ms, and when ready changes.
 type Readiness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -254,7 +272,9 @@ type Readiness struct {
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	ClockMs int64  `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// How many commands without a result the stream may have.
-	Credits       uint32 `protobuf:"varint,4,opt,name=credits,proto3" json:"credits,omitempty"`
+	Credits uint32 `protobuf:"varint,4,opt,name=credits,proto3" json:"credits,omitempty"`
+	// As ClientResponse.read_height, or 0 if the manager cannot tell.
+	ReadHeight    uint64 `protobuf:"varint,5,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +333,13 @@ func (x *Readiness) GetClockMs() int64 {
 func (x *Readiness) GetCredits() uint32 {
 	if x != nil {
 		return x.Credits
+	}
+	return 0
+}
+
+func (x *Readiness) GetReadHeight() uint64 {
+	if x != nil {
+		return x.ReadHeight
 	}
 	return 0
 }
@@ -378,8 +405,11 @@ type ReadRequest struct {
 	Query []byte `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	// If not 0, the manager answers from the state at this height, waiting for it if necessary.
 	// Otherwise it answers from its committed state after the read wait.
-	PinnedHeight  uint64 `protobuf:"varint,2,opt,name=pinned_height,json=pinnedHeight,proto3" json:"pinned_height,omitempty"`
-	DigestOnly    bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	PinnedHeight uint64 `protobuf:"varint,2,opt,name=pinned_height,json=pinnedHeight,proto3" json:"pinned_height,omitempty"`
+	DigestOnly   bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	// The manager answers from its first state after pinned_height with another result. After ChangeWaitTimeout, it
+	// answers with an empty reply.
+	WaitForChange bool `protobuf:"varint,4,opt,name=wait_for_change,json=waitForChange,proto3" json:"wait_for_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,10 +465,62 @@ func (x *ReadRequest) GetDigestOnly() bool {
 	return false
 }
 
+func (x *ReadRequest) GetWaitForChange() bool {
+	if x != nil {
+		return x.WaitForChange
+	}
+	return false
+}
+
+// ReadOptions are the options of a read through the HTTP gateway.
+type ReadOptions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangedSince  uint64                 `protobuf:"varint,1,opt,name=changed_since,json=changedSince,proto3" json:"changed_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadOptions) Reset() {
+	*x = ReadOptions{}
+	mi := &file_client_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadOptions) ProtoMessage() {}
+
+func (x *ReadOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_client_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadOptions.ProtoReflect.Descriptor instead.
+func (*ReadOptions) Descriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadOptions) GetChangedSince() uint64 {
+	if x != nil {
+		return x.ChangedSince
+	}
+	return 0
+}
+
 // ReadReply answers ReadRequest.
 type ReadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The certificate of the state that was read. Absent for a pinned read.
+	// The certificate of the state that was read. Absent for a pinned read that waits for no change.
 	Certificate *CommitCertificate `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// SHA-256 of result.
 	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -450,7 +532,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +544,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[5]
+	mi := &file_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +557,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{5}
+	return file_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadReply) GetCertificate() *CommitCertificate {
@@ -522,7 +604,7 @@ type ManagerStatus struct {
 
 func (x *ManagerStatus) Reset() {
 	*x = ManagerStatus{}
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +616,7 @@ func (x *ManagerStatus) String() string {
 func (*ManagerStatus) ProtoMessage() {}
 
 func (x *ManagerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[6]
+	mi := &file_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +629,7 @@ func (x *ManagerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerStatus.ProtoReflect.Descriptor instead.
 func (*ManagerStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{6}
+	return file_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ManagerStatus) GetPhase() string {
@@ -652,7 +734,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +746,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[7]
+	mi := &file_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +759,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{7}
+	return file_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerStatus) GetIndex() uint32 {
@@ -735,7 +817,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +829,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[8]
+	mi := &file_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +842,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{8}
+	return file_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupRequest) GetHeight() uint64 {
@@ -799,7 +881,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +893,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_client_proto_msgTypes[9]
+	mi := &file_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +906,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_client_proto_rawDescGZIP(), []int{9}
+	return file_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupReply) GetDigest() []byte {
@@ -860,7 +942,7 @@ var File_client_proto protoreflect.FileDescriptor
 const file_client_proto_rawDesc = "" +
 	"\n" +
 	"\fclient.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\fworker.proto\"\xca\x02\n" +
+	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\fworker.proto\"\xeb\x02\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -869,7 +951,9 @@ const file_client_proto_rawDesc = "" +
 	"\tkey_offer\x18\x05 \x01(\bR\bkeyOffer\x12.\n" +
 	"\x05relay\x18\x06 \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x121\n" +
 	"\x06backup\x18\a \x01(\v2\x19.quorate.v1.BackupRequestR\x06backup\x12-\n" +
-	"\x12unreached_managers\x18\b \x01(\rR\x11unreachedManagers\"\xc0\x03\n" +
+	"\x12unreached_managers\x18\b \x01(\rR\x11unreachedManagers\x12\x1f\n" +
+	"\vread_height\x18\t \x01(\bR\n" +
+	"readHeight\"\xe1\x03\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -881,22 +965,29 @@ const file_client_proto_rawDesc = "" +
 	"\x05relay\x18\b \x01(\v2\x18.quorate.v1.RelayMessageR\x05relay\x12/\n" +
 	"\x06backup\x18\t \x01(\v2\x17.quorate.v1.BackupReplyR\x06backup\x12+\n" +
 	"\x11executed_commands\x18\n" +
-	" \x03(\fR\x10executedCommands\"n\n" +
+	" \x03(\fR\x10executedCommands\x12\x1f\n" +
+	"\vread_height\x18\v \x01(\x04R\n" +
+	"readHeight\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
 	"\bclock_ms\x18\x03 \x01(\x03R\aclockMs\x12\x18\n" +
-	"\acredits\x18\x04 \x01(\rR\acredits\"|\n" +
+	"\acredits\x18\x04 \x01(\rR\acredits\x12\x1f\n" +
+	"\vread_height\x18\x05 \x01(\x04R\n" +
+	"readHeight\"|\n" +
 	"\fReceiptBatch\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.quorate.v1.CheckpointProofR\n" +
 	"checkpoint\x12/\n" +
-	"\breceipts\x18\x02 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"i\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"\x91\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12#\n" +
 	"\rpinned_height\x18\x02 \x01(\x04R\fpinnedHeight\x12\x1f\n" +
 	"\vdigest_only\x18\x03 \x01(\bR\n" +
-	"digestOnly\"|\n" +
+	"digestOnly\x12&\n" +
+	"\x0fwait_for_change\x18\x04 \x01(\bR\rwaitForChange\"2\n" +
+	"\vReadOptions\x12#\n" +
+	"\rchanged_since\x18\x01 \x01(\x04R\fchangedSince\"|\n" +
 	"\tReadReply\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
@@ -947,42 +1038,43 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
-var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_client_proto_goTypes = []any{
 	(*ClientRequest)(nil),     // 0: quorate.v1.ClientRequest
 	(*ClientResponse)(nil),    // 1: quorate.v1.ClientResponse
 	(*Readiness)(nil),         // 2: quorate.v1.Readiness
 	(*ReceiptBatch)(nil),      // 3: quorate.v1.ReceiptBatch
 	(*ReadRequest)(nil),       // 4: quorate.v1.ReadRequest
-	(*ReadReply)(nil),         // 5: quorate.v1.ReadReply
-	(*ManagerStatus)(nil),     // 6: quorate.v1.ManagerStatus
-	(*PeerStatus)(nil),        // 7: quorate.v1.PeerStatus
-	(*BackupRequest)(nil),     // 8: quorate.v1.BackupRequest
-	(*BackupReply)(nil),       // 9: quorate.v1.BackupReply
-	(*SignedCommand)(nil),     // 10: quorate.v1.SignedCommand
-	(*RelayMessage)(nil),      // 11: quorate.v1.RelayMessage
-	(*KeyOffer)(nil),          // 12: quorate.v1.KeyOffer
-	(*CheckpointProof)(nil),   // 13: quorate.v1.CheckpointProof
-	(*Receipt)(nil),           // 14: quorate.v1.Receipt
-	(*CommitCertificate)(nil), // 15: quorate.v1.CommitCertificate
+	(*ReadOptions)(nil),       // 5: quorate.v1.ReadOptions
+	(*ReadReply)(nil),         // 6: quorate.v1.ReadReply
+	(*ManagerStatus)(nil),     // 7: quorate.v1.ManagerStatus
+	(*PeerStatus)(nil),        // 8: quorate.v1.PeerStatus
+	(*BackupRequest)(nil),     // 9: quorate.v1.BackupRequest
+	(*BackupReply)(nil),       // 10: quorate.v1.BackupReply
+	(*SignedCommand)(nil),     // 11: quorate.v1.SignedCommand
+	(*RelayMessage)(nil),      // 12: quorate.v1.RelayMessage
+	(*KeyOffer)(nil),          // 13: quorate.v1.KeyOffer
+	(*CheckpointProof)(nil),   // 14: quorate.v1.CheckpointProof
+	(*Receipt)(nil),           // 15: quorate.v1.Receipt
+	(*CommitCertificate)(nil), // 16: quorate.v1.CommitCertificate
 }
 var file_client_proto_depIdxs = []int32{
-	10, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
+	11, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
 	4,  // 1: quorate.v1.ClientRequest.read:type_name -> quorate.v1.ReadRequest
-	11, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
-	8,  // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
+	12, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
+	9,  // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
 	2,  // 4: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
 	3,  // 5: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
-	5,  // 6: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
-	6,  // 7: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
-	12, // 8: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
-	11, // 9: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
-	9,  // 10: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
-	13, // 11: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
-	14, // 12: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
-	15, // 13: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
-	7,  // 14: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	15, // 15: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	6,  // 6: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
+	7,  // 7: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
+	13, // 8: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
+	12, // 9: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
+	10, // 10: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
+	14, // 11: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
+	15, // 12: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
+	16, // 13: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
+	8,  // 14: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
+	16, // 15: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1004,7 +1096,7 @@ func file_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

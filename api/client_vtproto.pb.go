@@ -31,6 +31,7 @@ func (m *ClientRequest) CloneVT() *ClientRequest {
 	r.Relay = m.Relay.CloneVT()
 	r.Backup = m.Backup.CloneVT()
 	r.UnreachedManagers = m.UnreachedManagers
+	r.ReadHeight = m.ReadHeight
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*SignedCommand, len(rhs))
 		for k, v := range rhs {
@@ -63,6 +64,7 @@ func (m *ClientResponse) CloneVT() *ClientResponse {
 	r.KeyOffer = m.KeyOffer.CloneVT()
 	r.Relay = m.Relay.CloneVT()
 	r.Backup = m.Backup.CloneVT()
+	r.ReadHeight = m.ReadHeight
 	if rhs := m.ExecutedCommands; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -92,6 +94,7 @@ func (m *Readiness) CloneVT() *Readiness {
 	r.Reason = m.Reason
 	r.ClockMs = m.ClockMs
 	r.Credits = m.Credits
+	r.ReadHeight = m.ReadHeight
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -134,6 +137,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r := new(ReadRequest)
 	r.PinnedHeight = m.PinnedHeight
 	r.DigestOnly = m.DigestOnly
+	r.WaitForChange = m.WaitForChange
 	if rhs := m.Query; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -147,6 +151,23 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 }
 
 func (m *ReadRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReadOptions) CloneVT() *ReadOptions {
+	if m == nil {
+		return (*ReadOptions)(nil)
+	}
+	r := new(ReadOptions)
+	r.ChangedSince = m.ChangedSince
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReadOptions) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -332,6 +353,9 @@ func (this *ClientRequest) EqualVT(that *ClientRequest) bool {
 	if this.UnreachedManagers != that.UnreachedManagers {
 		return false
 	}
+	if this.ReadHeight != that.ReadHeight {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -384,6 +408,9 @@ func (this *ClientResponse) EqualVT(that *ClientResponse) bool {
 			return false
 		}
 	}
+	if this.ReadHeight != that.ReadHeight {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -410,6 +437,9 @@ func (this *Readiness) EqualVT(that *Readiness) bool {
 		return false
 	}
 	if this.Credits != that.Credits {
+		return false
+	}
+	if this.ReadHeight != that.ReadHeight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -473,11 +503,33 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 	if this.DigestOnly != that.DigestOnly {
 		return false
 	}
+	if this.WaitForChange != that.WaitForChange {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ReadRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ReadRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ReadOptions) EqualVT(that *ReadOptions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ChangedSince != that.ChangedSince {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ReadOptions) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReadOptions)
 	if !ok {
 		return false
 	}
@@ -697,6 +749,16 @@ func (m *ClientRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadHeight {
+		i--
+		if m.ReadHeight {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.UnreachedManagers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachedManagers))
 		i--
@@ -801,6 +863,11 @@ func (m *ClientResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadHeight))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.ExecutedCommands) > 0 {
 		for iNdEx := len(m.ExecutedCommands) - 1; iNdEx >= 0; iNdEx-- {
@@ -926,6 +993,11 @@ func (m *Readiness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadHeight))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Credits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credits))
 		i--
@@ -1041,6 +1113,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitForChange {
+		i--
+		if m.WaitForChange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DigestOnly {
 		i--
 		if m.DigestOnly {
@@ -1062,6 +1144,44 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Query)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ReadOptions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ReadOptions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReadOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedSince))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1456,6 +1576,9 @@ func (m *ClientRequest) SizeVT() (n int) {
 	if m.UnreachedManagers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachedManagers))
 	}
+	if m.ReadHeight {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1507,6 +1630,9 @@ func (m *ClientResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReadHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadHeight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1529,6 +1655,9 @@ func (m *Readiness) SizeVT() (n int) {
 	}
 	if m.Credits != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credits))
+	}
+	if m.ReadHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1569,6 +1698,22 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.DigestOnly {
 		n += 2
+	}
+	if m.WaitForChange {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ReadOptions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ChangedSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1974,6 +2119,26 @@ func (m *ClientRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHeight", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadHeight = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2360,6 +2525,25 @@ func (m *ClientResponse) UnmarshalVT(dAtA []byte) error {
 			m.ExecutedCommands = append(m.ExecutedCommands, make([]byte, postIndex-iNdEx))
 			copy(m.ExecutedCommands[len(m.ExecutedCommands)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHeight", wireType)
+			}
+			m.ReadHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2497,6 +2681,25 @@ func (m *Readiness) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Credits |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHeight", wireType)
+			}
+			m.ReadHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2746,6 +2949,96 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DigestOnly = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitForChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitForChange = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ReadOptions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ReadOptions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ReadOptions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedSince", wireType)
+			}
+			m.ChangedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

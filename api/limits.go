@@ -37,6 +37,8 @@ const (
 	LeaseDuration = 6 * time.Second
 	// SilenceTimeout is the time without a heartbeat after which a manager reports a worker as silent.
 	SilenceTimeout = 10 * time.Second
+	// ChangeWaitTimeout is how long a manager holds a read that waits for a change.
+	ChangeWaitTimeout = 5 * time.Second
 	// ReadinessInterval is the time between Readiness messages.
 	ReadinessInterval = 250 * time.Millisecond
 )

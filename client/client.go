@@ -71,7 +71,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	c.goroutines.Go(c.runLookups)
 	c.goroutines.Go(func() {
 		link.Maintain(c.ctx, link.Config{
-			Network:   c.network,
+			Network:   handshakeRecorder{c.network, c},
 			Channel:   transport.ChannelClient,
 			GetKey:    func() *certificate.PrivateKey { return c.key },
 			Trust:     config.Trust,

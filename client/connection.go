@@ -24,6 +24,8 @@ type connection struct {
 	readiness     *api.Readiness
 	readinessAt   time.Time
 	notReadyError error
+	// firstReadHeight is from the first readiness, which the manager has sent after the TLS handshake.
+	firstReadHeight uint64
 	// resentAt is when the manager's return to readiness last caused a resend.
 	resentAt time.Time
 	// failure is the first reason to end the stream.
@@ -39,10 +41,30 @@ func (c *connection) fail(reason error) {
 	c.stream.Close()
 }
 
+// handshakeRecorder is the client's network. It notes when each manager has proved its key, before the greeting is sent.
+type handshakeRecorder struct {
+	transport.Network
+	client *Client
+}
+
+func (r handshakeRecorder) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
+	stream, err := r.Network.Dial(ctx, address, channel, key)
+	if err != nil {
+		return nil, err
+	}
+	r.client.mutex.Lock()
+	defer r.client.mutex.Unlock()
+	if index, found := r.client.epoch.trust.Current().FindIndex(stream.PeerKey()); found && r.client.epoch.trust.Current().Set().Managers[index].Address == address {
+		r.client.epoch.authenticatedAt[index] = time.Now()
+		r.client.notifyChanged()
+	}
+	return stream, nil
+}
+
 func (c *Client) recordDialError(index int, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.epoch.dialErrors[index] = err
+	c.epoch.dialErrors[index], c.epoch.authenticatedAt[index] = err, time.Time{}
 	c.notifyChanged()
 }
 
@@ -50,6 +72,10 @@ func (c *Client) serveStream(ctx context.Context, managers *certificate.Managers
 	opened := &connection{stream: stream, calls: map[uint64]chan *api.ClientResponse{}}
 	c.mutex.Lock()
 	current := c.epoch
+	if current.connections == [certificate.ManagerCount]*connection{} {
+		// The first manager to connect is probably the nearest.
+		c.preferredManager.Store(int32(index))
+	}
 	current.connections[index] = opened
 	c.sendCommands(stream, c.outbox.listUnresolved())
 	c.notifyChanged()
@@ -59,7 +85,7 @@ func (c *Client) serveStream(ctx context.Context, managers *certificate.Managers
 
 	c.mutex.Lock()
 	opened.fail(err)
-	current.connections[index], current.dialErrors[index] = nil, opened.failure
+	current.connections[index], current.dialErrors[index], current.authenticatedAt[index] = nil, opened.failure, time.Time{}
 	for _, call := range opened.calls {
 		close(call)
 	}
@@ -100,6 +126,9 @@ func (c *Client) handleResponse(index int, source *connection, response *api.Cli
 	}
 	if readiness := response.Readiness; readiness != nil {
 		now := time.Now()
+		if source.readiness == nil {
+			source.firstReadHeight = readiness.ReadHeight
+		}
 		// A manager may have dropped the commands that it received while it was not ready.
 		if readiness.Ready && source.readiness != nil && !source.readiness.Ready && now.Sub(source.resentAt) >= minResendDelay {
 			source.resentAt = now

@@ -24,8 +24,10 @@ const (
 // fakeCluster is four scripted managers that share one ledger. Its state is the list of applied scale operations,
 // which queries return as services. Managers are honest unless a test gives them a filter.
 type fakeCluster struct {
-	t       testing.TB
-	network *linktest.Network
+	// tellsReadHeights is false for managers that answer reads only with certificates.
+	tellsReadHeights bool
+	t                testing.TB
+	network          *linktest.Network
 
 	mutex sync.Mutex
 	epoch *linktest.Epoch
@@ -156,7 +158,7 @@ func (f *fakeCluster) serveStream(index int, stream transport.Stream) {
 		for {
 			f.update(func() {
 				f.streams[index] = stream
-				notify(&api.ClientResponse{Readiness: &api.Readiness{Ready: true, ClockMs: time.Now().UnixMilli(), Credits: fakeCredits}})
+				notify(&api.ClientResponse{Readiness: &api.Readiness{Ready: true, ClockMs: time.Now().UnixMilli(), Credits: fakeCredits, ReadHeight: f.getReadHeight(index)}})
 			})
 			select {
 			case <-time.After(api.ReadinessInterval):
@@ -235,6 +237,8 @@ func newReceiptBatch(epoch *linktest.Epoch, result *api.Result, signers ...int) 
 func (f *fakeCluster) answerRequest(index int, request *api.ClientRequest) *api.ClientResponse {
 	response := &api.ClientResponse{Id: request.Id}
 	switch {
+	case request.Read.GetPinnedHeight() >= uint64(len(f.states)):
+		response.Error = "the height has not committed"
 	case request.Read != nil:
 		response.Read = &api.ReadReply{}
 		height := request.Read.PinnedHeight
@@ -250,10 +254,19 @@ func (f *fakeCluster) answerRequest(index int, request *api.ClientRequest) *api.
 		if rest := snapshot[request.Backup.Offset:]; !request.Backup.DigestOnly {
 			response.Backup.Chunk = rest[:min(len(rest), fakeChunkSize)]
 		}
+	case request.ReadHeight:
+		response.ReadHeight = f.getReadHeight(index)
 	case request.Status:
 		response.Status = &api.ManagerStatus{Phase: "voting"}
 	}
 	return response
+}
+
+func (f *fakeCluster) getReadHeight(index int) uint64 {
+	if !f.tellsReadHeights {
+		return 0
+	}
+	return uint64(len(f.states) - 1 - f.lag[index])
 }
 
 func (f *fakeCluster) getSnapshot(height uint64) []byte {

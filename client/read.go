@@ -12,18 +12,24 @@ import (
 // Read returns the result of query. It reflects every command that was acknowledged before the call.
 //
 // Read merges pages, which are all of one state, until the end or until it has query.Limit items.
-// The height is that of the newest certificate that the read saw. The result is that of a state no newer, and no older
-// than any acknowledged command. A query that the cluster rejects gives a *RejectedError, and one without a verified
-// answer an error that matches ErrRefused.
+// The result is that of a state no newer than height, and no older than any acknowledged command. A query that the
+// cluster rejects gives a *RejectedError with its height, and one without a verified answer an error that matches
+// ErrRefused.
 func (c *Client) Read(ctx context.Context, query *api.Query) (result *api.QueryResult, height uint64, err error) {
+	return c.readFrom(ctx, query, c.readFreshPage)
+}
+
+// firstPageReader reads the first page of query, and so chooses the state of a read.
+type firstPageReader func(ctx context.Context, current *epoch, query *api.Query) (page, error)
+
+// readFrom returns the result that starts with readFirstPage, or a fresh one if that state is no longer served.
+func (c *Client) readFrom(ctx context.Context, query *api.Query, readFirstPage firstPageReader) (result *api.QueryResult, height uint64, err error) {
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) (err error) {
-		result, height, err = c.readPages(ctx, current, query)
+		result, height, err = c.readPages(ctx, current, query, readFirstPage)
+		readFirstPage = c.readFreshPage
 		return err
 	})
-	if err != nil {
-		return nil, 0, err
-	}
-	return result, height, nil
+	return result, height, err
 }
 
 // retryInEpoch calls attempt with a context that ends with the epoch. It calls it again after a handover, so that no
@@ -44,16 +50,14 @@ func (c *Client) retryInEpoch(ctx context.Context, attempt func(context.Context,
 	}
 }
 
-func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query) (*api.QueryResult, uint64, error) {
+func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query, readFirstPage firstPageReader) (*api.QueryResult, uint64, error) {
 	query = query.CloneVT()
 	if query == nil {
 		return nil, 0, errors.New("the query is nil")
 	}
 	result := &api.QueryResult{}
-	var height uint64
 	limit := int(query.Limit)
-	for {
-		page, err := c.readPage(ctx, current, query, height)
+	for page, err := readFirstPage(ctx, current, query); ; page, err = c.readPage(ctx, current, query, page.height) {
 		if err != nil {
 			return nil, 0, err
 		}
@@ -63,12 +67,11 @@ func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query
 			return nil, 0, fmt.Errorf("decode the query result: %w", err)
 		}
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
-			return nil, 0, &RejectedError{Code: result.Code, Message: result.Message}
+			return nil, page.height, &RejectedError{Code: result.Code, Message: result.Message}
 		}
-		height = page.height
 		itemCount := countItems(query.Kind, result)
 		if len(result.NextPageToken) == 0 || limit > 0 && itemCount >= limit {
-			return result, height, nil
+			return result, page.height, nil
 		}
 		query.PageToken = result.NextPageToken
 		// The limit of an event query selects the range that all its pages share.

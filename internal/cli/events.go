@@ -33,16 +33,17 @@ func (a *app) newEventsCommand() *cobra.Command {
 		if query.Limit == 0 {
 			query.Limit = math.MaxUint32
 		}
-		err := s.printEvents(ctx, query)
+		height, err := s.printEvents(ctx, query, 0)
 		if err == nil && query.AfterEvent == 0 && query.Service+query.Worker != "" {
 			printLine(a.stderr, "Warning: no retained event concerns %s", strings.TrimSpace(query.Service+" "+query.Worker))
 		}
-		for query.Limit = math.MaxUint32; err == nil && *follow && wait.Sleep(ctx, maxPollInterval) == nil; {
-			if err = s.printEvents(ctx, query); ctx.Err() != nil {
+		for query.Limit = math.MaxUint32; err == nil && *follow; {
+			if height, err = s.printEvents(ctx, query, height); ctx.Err() != nil {
 				return nil
 			} else if errors.Is(err, client.ErrRefused) {
 				printLine(a.stderr, "Warning: retrying: %v", err)
-				err = nil
+				height, err = 0, nil
+				_ = wait.Sleep(ctx, eventRetryDelay) // The next read checks ctx.
 			}
 		}
 		return err
@@ -50,12 +51,13 @@ func (a *app) newEventsCommand() *cobra.Command {
 	return command
 }
 
-// printEvents prints the events that query selects, and advances query past them.
-func (s *session) printEvents(ctx context.Context, query *api.Query) error {
-	for {
-		result, err := s.read(ctx, query)
-		if err != nil {
-			return err
+// printEvents prints the events that query selects, and advances query past them. Unless height is 0, it first waits
+// for a change since then. It returns the height that it has read.
+func (s *session) printEvents(ctx context.Context, query *api.Query, height uint64) (_ uint64, err error) {
+	for ; ; height = 0 {
+		var result *api.QueryResult
+		if result, height, err = s.client.WaitForChange(ctx, query, height); err != nil {
+			return 0, err
 		}
 		for _, event := range result.Events {
 			if s.useJSON {
@@ -64,12 +66,12 @@ func (s *session) printEvents(ctx context.Context, query *api.Query) error {
 				_, err = fmt.Fprintln(s.stdout, sanitize(formatEvent(event)))
 			}
 			if err != nil {
-				return err
+				return 0, err
 			}
 			query.AfterEvent = event.Number
 		}
 		if len(result.NextPageToken) == 0 {
-			return nil
+			return height, nil
 		}
 	}
 }

@@ -18,9 +18,12 @@ const (
 	blockedTimeout = 5 * time.Second
 	// stabilityPeriod is how long tasks with a real command must stay up before a service counts as converged.
 	stabilityPeriod = time.Second
-	// The interval between progress reads grows by a quarter each time, from minPollInterval to maxPollInterval.
-	minPollInterval = 10 * time.Millisecond
-	maxPollInterval = 250 * time.Millisecond
+	// Progress is evaluated when it changes, but at most every minObservationInterval and at least every
+	// maxObservationInterval.
+	minObservationInterval = 5 * time.Millisecond
+	maxObservationInterval = 100 * time.Millisecond
+	// eventRetryDelay is the pause of `events --follow` after a refused read.
+	eventRetryDelay = 250 * time.Millisecond
 	// maxPolledGoals is the most services or workers whose progress is read at once.
 	maxPolledGoals = 128
 	// progressLineInterval is the least time between progress lines when standard error is not a terminal.

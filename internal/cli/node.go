@@ -129,17 +129,18 @@ func (a *app) newNodeUpdateCommand() *cobra.Command {
 
 func (s *session) observeDrain(name string) observer {
 	var initialCount uint32
+	readNext := s.watchQuery(newWorkerTasksQuery(name))
 	return func(ctx context.Context) (observation, error) {
+		result, err := readNext(ctx)
+		if err != nil {
+			return observation{}, err
+		}
 		node, err := s.getWorker(ctx, name)
 		if err != nil {
 			return observation{}, err
 		}
 		if node.Availability != api.Availability_AVAILABILITY_DRAIN {
 			return observation{}, errors.New("another command has ended the drain of " + name)
-		}
-		result, err := s.read(ctx, newWorkerTasksQuery(name))
-		if err != nil {
-			return observation{}, err
 		}
 		current := describeStoppingTasks(name, result.Tasks, &initialCount)
 		current.cause = node.Message

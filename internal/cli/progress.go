@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/wait"
 )
@@ -59,8 +61,30 @@ func (o observation) String() string {
 	return o.description + ": " + o.cause
 }
 
-// observer reads the progress of one goal. An error ends the wait.
+// observer returns the progress of one goal, after a short wait for a change. An error ends the wait.
 type observer func(ctx context.Context) (observation, error)
+
+// watchQuery returns a function that gives the results of query since the session's last command, one for each call.
+// It repeats the last one after maxObservationInterval. The watch lasts as long as the context of the first call.
+func (s *session) watchQuery(query *api.Query) func(context.Context) (*api.QueryResult, error) {
+	var updates <-chan client.Update
+	var latest client.Update
+	return func(ctx context.Context) (*api.QueryResult, error) {
+		var repeat <-chan time.Time
+		if updates != nil {
+			repeat = time.After(maxObservationInterval)
+		} else if s.applied != nil {
+			updates = s.client.Watch(ctx, query, s.applied.Result.Height)
+		} else {
+			updates = s.client.Watch(ctx, query, 0)
+		}
+		select {
+		case latest = <-updates:
+		case <-repeat:
+		}
+		return latest.Result, cmp.Or(latest.Err, ctx.Err())
+	}
+}
 
 // tracker decides from a goal's observations when the wait for it ends.
 type tracker struct {
@@ -114,17 +138,23 @@ func (s *session) waitForGoals(ctx context.Context, options *waitOptions, outcom
 // goal is an observer with the result of its newest poll.
 type goal struct {
 	observe observer
+	// ctx ends when the goal is reached, and with it the observer's watch.
+	ctx    context.Context
+	cancel context.CancelFunc
 	tracker
 	current   observation
 	isReached bool
 	err       error
 }
 
-func (g *goal) poll(ctx context.Context, progressTimeout time.Duration) {
+func (g *goal) poll(progressTimeout time.Duration) {
 	var current observation
-	if current, g.err = g.observe(ctx); g.err == nil {
+	if current, g.err = g.observe(g.ctx); g.err == nil {
 		g.current = current
 		g.isReached, g.err = g.update(time.Now(), current, progressTimeout)
+	}
+	if g.isReached {
+		g.cancel()
 	}
 }
 
@@ -132,8 +162,15 @@ func (g *goal) poll(ctx context.Context, progressTimeout time.Duration) {
 // so that their round trips and stability periods overlap.
 func followGoals(ctx context.Context, observers []observer, display *progressDisplay, progressTimeout time.Duration) error {
 	defer display.finish()
-	goals := mapItems(observers, func(observe observer) *goal { return &goal{observe: observe} })
-	for interval := minPollInterval; len(goals) > 0; {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	goals := mapItems(observers, func(observe observer) *goal {
+		added := &goal{observe: observe}
+		added.ctx, added.cancel = context.WithCancel(ctx)
+		return added
+	})
+	for len(goals) > 0 {
+		startedAt := time.Now()
 		window := goals[:min(len(goals), maxPolledGoals)]
 		var polls sync.WaitGroup
 		for index, polled := range window {
@@ -142,7 +179,7 @@ func followGoals(ctx context.Context, observers []observer, display *progressDis
 				polled.progressAt, polled.blockedAt = time.Now(), time.Now()
 			}
 			if !polled.isReached {
-				polls.Go(func() { polled.poll(ctx, progressTimeout) })
+				polls.Go(func() { polled.poll(progressTimeout) })
 			}
 		}
 		polls.Wait()
@@ -151,10 +188,9 @@ func followGoals(ctx context.Context, observers []observer, display *progressDis
 				return first.err
 			}
 			if !first.isReached {
-				if wait.Sleep(ctx, interval) != nil {
+				if wait.Sleep(ctx, minObservationInterval-time.Since(startedAt)) != nil {
 					return ctx.Err()
 				}
-				interval = min(interval+interval/4, maxPollInterval)
 				break
 			}
 			display.finish()

@@ -56,8 +56,13 @@ func (s *session) observeService(name string, goal serviceGoal) observer {
 	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
 	var earlierFailure string
 	var first *api.ServiceInfo
+	readNext := s.watchQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
 	return func(ctx context.Context) (observation, error) {
-		service, err := s.getService(ctx, name)
+		var service *api.ServiceInfo
+		result, err := readNext(ctx)
+		if err == nil {
+			service, err = getOnlyItem(result.Services, "service", name)
+		}
 		if err != nil {
 			return observation{}, fmt.Errorf("the progress of service %s cannot be read: %w", name, err)
 		}
@@ -150,8 +155,9 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 
 func (s *session) observeRemoval(name string) observer {
 	var initialCount uint32
+	readNext := s.watchQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: name})
 	return func(ctx context.Context) (observation, error) {
-		result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: name})
+		result, err := readNext(ctx)
 		if err != nil && client.GetResultCode(err) != api.ResultCode_RESULT_CODE_NOT_FOUND {
 			return observation{}, fmt.Errorf("the tasks of service %s cannot be read: %w", name, err)
 		}

@@ -33,8 +33,8 @@ type Config struct {
 
 type gateway struct {
 	Config
-	readSlots chan struct{}
-	unknown   unknownCommands
+	readSlots, watchSlots chan struct{}
+	unknown               unknownCommands
 }
 
 // route is one operation of the interface. The OpenAPI description is generated from the routes.
@@ -52,7 +52,7 @@ type route struct {
 // New returns the handler of all paths under /v1/.
 func New(config Config) http.Handler {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	g := &gateway{Config: config, readSlots: make(chan struct{}, maxConcurrentReads)}
+	g := &gateway{Config: config, readSlots: make(chan struct{}, maxConcurrentReads), watchSlots: make(chan struct{}, maxConcurrentWatches)}
 	routes := g.listReadRoutes()
 	if !config.ReadOnly {
 		routes = append(routes, g.listCommandRoutes()...)

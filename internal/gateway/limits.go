@@ -9,6 +9,8 @@ const (
 	maxBodyBytes = 1 << 20
 	// maxConcurrentReads bounds the memory of results. Further reads wait for a turn.
 	maxConcurrentReads = 32
+	// maxConcurrentWatches is the same for reads that wait for a change.
+	maxConcurrentWatches = 96
 	// maxUnknownCommands is how many commands that were answered as unknown are remembered.
 	maxUnknownCommands = 8192
 )

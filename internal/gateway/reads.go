@@ -15,6 +15,11 @@ import (
 	"github.com/quorate/quorate/internal/apijson"
 )
 
+var changedSince = parameter{
+	getField(&api.ReadOptions{}, "changed_since"),
+	"The height of an earlier response. Waits until the result differs from that one, or for about 5 s.",
+}
+
 func (g *gateway) listReadRoutes() []route {
 	query := &api.Query{}
 	service := parameter{getField(query, "service"), "Only the items of this service."}
@@ -32,6 +37,7 @@ func (g *gateway) listReadRoutes() []route {
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_ENDPOINTS, "endpoints", "listEndpoints", "The running, healthy tasks with their addresses", service, stack),
 		{
 			method: http.MethodGet, path: servicePath, operationID: "getService", summary: "One service, with its revisions",
+			parameters: []parameter{changedSince},
 			describeResponse: func(schemas apijson.Schemas) apijson.Object {
 				return describeReadResponse("service", schemas.DescribeMessage((&api.ServiceInfo{}).ProtoReflect().Descriptor()))
 			},
@@ -54,7 +60,8 @@ func (g *gateway) listReadRoutes() []route {
 func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, operationID, summary string, parameters ...parameter) route {
 	field := getField(&api.QueryResult{}, member)
 	return route{
-		method: http.MethodGet, path: "/v1/" + string(member), operationID: operationID, summary: summary, parameters: parameters,
+		method: http.MethodGet, path: "/v1/" + string(member), operationID: operationID, summary: summary,
+		parameters: append([]parameter{changedSince}, parameters...),
 		describeResponse: func(schemas apijson.Schemas) apijson.Object {
 			return describeReadResponse(string(member), schemas.DescribeField(field))
 		},
@@ -73,11 +80,21 @@ func (g *gateway) read(ctx context.Context, request *http.Request, parameters []
 	if err := applyParameters(request, parameters, query); err != nil {
 		return nil, 0, err
 	}
+	options, slots := &api.ReadOptions{}, g.readSlots
+	if err := applyParameters(request, []parameter{changedSince}, options); err != nil {
+		return nil, 0, err
+	}
+	if options.ChangedSince != 0 {
+		slots = g.watchSlots
+	}
 	select {
-	case g.readSlots <- struct{}{}:
-		defer func() { <-g.readSlots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
-		return nil, 0, fmt.Errorf("%w: %w: %d reads are running", client.ErrRefused, client.ErrOverloaded, maxConcurrentReads)
+		return nil, 0, fmt.Errorf("%w: %w: %d reads are running", client.ErrRefused, client.ErrOverloaded, cap(slots))
+	}
+	if options.ChangedSince != 0 {
+		return g.Client.WaitForChange(ctx, query, options.ChangedSince)
 	}
 	return g.Client.Read(ctx, query)
 }

@@ -81,9 +81,7 @@ func (r *clientRegistry) countStreams(key certificate.PublicKey) int {
 
 func (m *Manager) sendReadiness(clients ...*clientStream) {
 	status := m.replica.GetStatus()
-	response := &api.ClientResponse{Readiness: &api.Readiness{
-		Ready: status.Ready, Reason: status.Reason, ClockMs: m.config.Now().UnixMilli(), Credits: uint32(m.pool.GetCredits()),
-	}}
+	clockMs, credits := m.config.Now().UnixMilli(), uint32(m.pool.GetCredits())
 	committed := m.history.getLatest()
 	for _, client := range clients {
 		if status.Ready && committed != nil {
@@ -93,7 +91,9 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 				continue
 			}
 		}
-		client.stream.Send(response)
+		client.stream.Send(&api.ClientResponse{Readiness: &api.Readiness{
+			Ready: status.Ready, Reason: status.Reason, ClockMs: clockMs, Credits: credits, ReadHeight: m.replica.GetReadHeight(client.epoch),
+		}})
 	}
 }
 
@@ -144,6 +144,9 @@ func (m *Manager) serveClient(ctx context.Context, stream transport.Stream) erro
 			}
 		}
 		if !needsAnswer(request) {
+			if request.ReadHeight {
+				stream.Send(m.answerRequest(ctx, client, request))
+			}
 			continue
 		}
 		if err := m.startRequest(client, requests, request); err != nil {
@@ -161,7 +164,7 @@ func (m *Manager) startRequest(client *clientStream, requests requestGroup, requ
 	}
 	if !requests.tryStart(func(ctx context.Context) {
 		defer client.requestBytes.Release(size)
-		client.stream.Send(m.answerRequest(ctx, client.stream.PeerKey(), request))
+		client.stream.Send(m.answerRequest(ctx, client, request))
 	}) {
 		client.requestBytes.Release(size)
 		return fmt.Errorf("more than %d requests are in progress", maxClientRequests)

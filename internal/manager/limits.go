@@ -6,7 +6,7 @@ const (
 	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
 	clockReportInterval = 250 * time.Millisecond
 	// factReportInterval is the shortest time between two reports.
-	factReportInterval = 50 * time.Millisecond
+	factReportInterval = 15 * time.Millisecond
 	// A leader omits a peer's report that exceeds a small one by more than maxReportSizeRatio times the largest of the
 	// other managers. A manager whose facts no block has held for smallReportDelay signs small reports.
 	maxReportSizeRatio = 2
@@ -35,6 +35,11 @@ const (
 	maxPinnedStates = 64
 	// requestTimeout bounds the wait for a read barrier, a height or a relayed answer.
 	requestTimeout = 10 * time.Second
+
+	// A read that waits for a change pauses between evaluations for changeCheckFactor times what the last one took, and
+	// for minChangeCheckInterval times the number of such reads.
+	changeCheckFactor      = 20
+	minChangeCheckInterval = 500 * time.Microsecond
 
 	// freshnessInterval is the time between a manager's own read waits.
 	freshnessInterval = 250 * time.Millisecond

@@ -72,7 +72,9 @@ type Manager struct {
 	history *history
 	backup  backupFile
 	// querySlots is a semaphore of maxConcurrentQueries.
-	querySlots      chan struct{}
+	querySlots chan struct{}
+	// changeWaitCount is the number of reads that wait for a change.
+	changeWaitCount atomic.Int64
 	decodeSemaphore decodeSemaphore
 
 	clients *clientRegistry

@@ -2,13 +2,11 @@ package manager
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state"
 )
 
 func needsAnswer(request *api.ClientRequest) bool {
@@ -16,8 +14,11 @@ func needsAnswer(request *api.ClientRequest) bool {
 }
 
 // answerRequest serves everything in a client's request but its commands.
-func (m *Manager) answerRequest(ctx context.Context, key certificate.PublicKey, request *api.ClientRequest) *api.ClientResponse {
-	response := &api.ClientResponse{Id: request.Id}
+func (m *Manager) answerRequest(ctx context.Context, client *clientStream, request *api.ClientRequest) *api.ClientResponse {
+	key, response := client.stream.PeerKey(), &api.ClientResponse{Id: request.Id}
+	if request.ReadHeight {
+		response.ReadHeight = m.replica.GetReadHeight(client.epoch)
+	}
 	err := m.authorizeRequest(key, request)
 	if err == nil && request.Read != nil {
 		response.Read, err = m.answerRead(ctx, key, request.Read)
@@ -53,46 +54,6 @@ func (m *Manager) authorizeRequest(key certificate.PublicKey, request *api.Clien
 		return fmt.Errorf("operator %q is not an administrator of the whole cluster", operator.Name)
 	}
 	return nil
-}
-
-func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, request *api.ReadRequest) (*api.ReadReply, error) {
-	query := &api.Query{}
-	if err := query.UnmarshalVT(request.Query); err != nil {
-		return nil, fmt.Errorf("query: %w", err)
-	}
-	reply, height := &api.ReadReply{}, request.PinnedHeight
-	var source *state.State
-	if height == 0 {
-		committed, err := m.waitForRead(ctx)
-		if err != nil {
-			return nil, err
-		}
-		source, height, reply.Certificate = committed.state, committed.checkpoint.Height, committed.certificate
-	} else {
-		var err error
-		if source, err = m.history.waitForHeight(ctx, height); err != nil {
-			return nil, err
-		}
-	}
-
-	select {
-	case m.querySlots <- struct{}{}:
-		defer func() { <-m.querySlots }()
-	case <-ctx.Done():
-		return nil, fmt.Errorf("wait for a query slot: %w", ctx.Err())
-	}
-	m.metrics.reads.Inc()
-	result := source.Query(key, query)
-	if len(result.NextPageToken) > 0 {
-		m.history.pin(height, source)
-	}
-	encoded := api.Encode(result)
-	digest := sha256.Sum256(encoded)
-	reply.Digest = digest[:]
-	if !request.DigestOnly {
-		reply.Result = encoded
-	}
-	return reply, nil
 }
 
 // offerKeys signs this manager's keys for the next epoch with its current key.

@@ -166,6 +166,21 @@ func (r *Replica) WaitForReadBarrier(ctx context.Context) error {
 	}
 }
 
+// GetReadHeight returns a height that no block of epoch, or before it, that this manager has helped to commit exceeds.
+// It returns 0 if the manager cannot tell, or if the epoch may have ended.
+func (r *Replica) GetReadHeight(epoch uint64) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch status := &r.nodeStatus; {
+	case status.Phase != node.PhaseVoting || status.EpochEnding || status.Committed.Epoch != epoch:
+		return 0
+	case status.Committed.Reaches(status.ReadBarrier):
+		return status.Committed.Height
+	default:
+		return status.ReadBarrier.Height
+	}
+}
+
 // GetStatus returns the current status. It is cheap.
 func (r *Replica) GetStatus() Status { return *r.status.Load() }
 

@@ -1,6 +1,8 @@
 package liar
 
 import (
+	"cmp"
+	"math"
 	"sync"
 
 	"github.com/quorate/quorate/api"
@@ -9,7 +11,7 @@ import (
 
 // staleReader keeps the manager's first answer to each query, and from then on gives that answer at once, ahead of
 // the honest managers. It alternates between the old certificate, which is valid, and the newest one, which makes the
-// old result look current.
+// old result look current. Its read heights are ancient or unreachable.
 type staleReader struct {
 	obstructor
 
@@ -31,6 +33,11 @@ func newStaleReader(base obstructor) strategy {
 }
 
 func (r *staleReader) editClientRequest(s *stream, request *api.ClientRequest) bool {
+	if request.ReadHeight {
+		s.Stream.Send(&api.ClientResponse{Id: request.Id, ReadHeight: [...]uint64{1, math.MaxInt64, 1}[request.Id%3]})
+		request.ReadHeight = false
+		return true
+	}
 	read := request.Read
 	if read == nil {
 		return false
@@ -47,7 +54,7 @@ func (r *staleReader) editClientRequest(s *stream, request *api.ClientRequest) b
 	if !read.DigestOnly {
 		reply.Result = kept.Result
 	}
-	if read.PinnedHeight == 0 {
+	if read.PinnedHeight == 0 || read.WaitForChange {
 		r.replyCount++
 		if reply.Certificate = r.epoch.getCommit(); r.replyCount%2 == 0 || reply.Certificate == nil {
 			reply.Certificate = kept.Certificate
@@ -63,8 +70,8 @@ func (r *staleReader) sendClientResponse(s *stream, response *api.ClientResponse
 	r.mutex.Lock()
 	query, isPending := r.pending[requestKey{s, response.Id}]
 	delete(r.pending, requestKey{s, response.Id})
-	if isPending && response.Read.GetCertificate() != nil && r.replies[query] == nil && r.replyBytes < maxStaleReplyBytes {
-		r.replies[query] = response.Read
+	if isPending && response.Read.GetDigest() != nil && r.replies[query] == nil && r.replyBytes < maxStaleReplyBytes {
+		r.replies[query] = &api.ReadReply{Certificate: cmp.Or(response.Read.Certificate, r.epoch.getCommit()), Digest: response.Read.Digest, Result: response.Read.Result}
 		r.replyBytes += len(query) + response.Read.SizeVT()
 	}
 	r.mutex.Unlock()

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// readFreshPage returns the first page of query from a state that holds every acknowledged command.
+//
+// Each manager says at once how high it has voted. One of any three is an honest signer of every acknowledged command,
+// so the highest of three heights is fresh, and the nearest two managers then serve it. A faulty manager can name a
+// height that is far away, which the fourth reply replaces. If managers cannot tell their heights, or that takes too
+// long, the read waits for their certificates instead.
+func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Query) (page, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	defer cancel()
+	query = query.CloneVT()
+	startedAt, replies := time.Now(), make(chan uint64, certificate.ManagerCount)
+	for index := range certificate.ManagerCount {
+		go func() { replies <- c.requestReadHeight(ctx, current, index, startedAt) }()
+	}
+	pinnedPages, certifiedPage := make(chan page, certificate.ManagerCount), make(chan answer[page], 1)
+	certifiedRead := time.AfterFunc(min(certifiedReadDelay, c.readyTimeout/2), func() {
+		value, err := c.readPage(ctx, current, query, 0)
+		certifiedPage <- answer[page]{value: value, err: err}
+	})
+	defer certifiedRead.Stop()
+	startCertifiedRead := func() {
+		if certifiedRead.Stop() {
+			certifiedRead.Reset(0)
+		}
+	}
+	// That read also explains a failure.
+	defer context.AfterFunc(ctx, startCertifiedRead)()
+	var heights []uint64
+	for failureCount := 0; ; {
+		select {
+		case value := <-pinnedPages:
+			return value, nil
+		case received := <-certifiedPage:
+			return received.value, received.err
+		case height := <-replies:
+			if height == 0 {
+				if failureCount++; failureCount == certificate.Witnesses {
+					startCertifiedRead()
+				}
+				continue
+			}
+			isUseful := len(heights) < certificate.Quorum || height < slices.Max(heights)
+			if heights = append(heights, height); isUseful && len(heights) >= certificate.Quorum {
+				go func(target uint64) {
+					if value, err := c.readPage(ctx, current, query, target); err == nil {
+						pinnedPages <- value
+					}
+				}(slices.Sorted(slices.Values(heights))[certificate.Quorum-1])
+			}
+		}
+	}
+}
+
+// requestReadHeight returns a read height that manager index has stated after startedAt, or 0.
+func (c *Client) requestReadHeight(ctx context.Context, current *epoch, index int, startedAt time.Time) (height uint64) {
+	canTell := false
+	err := c.waitUntil(ctx, func() bool {
+		target := current.connections[index]
+		if target == nil {
+			return !errors.Is(current.dialErrors[index], errConnecting)
+		}
+		if canTell = target.readiness.GetReadHeight() != 0; current.authenticatedAt[index].After(startedAt) {
+			height = target.firstReadHeight
+		}
+		return target.readiness != nil
+	})
+	if err != nil || height != 0 || !canTell {
+		return height
+	}
+	// A failure counts like a manager that cannot tell.
+	response, _ := c.callManager(ctx, current, index, &api.ClientRequest{ReadHeight: true})
+	return response.GetReadHeight()
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wait"
+)
+
+// Update is one verified result of a watch.
+type Update struct {
+	// Result is nil if Err is set.
+	Result *api.QueryResult
+	Height uint64
+	// Err is what Read would have returned. The watch goes on after it.
+	Err error
+}
+
+// Watch sends the result of query, and then each different one, until ctx ends or the client is closed. It then closes
+// the channel. Results never go back in time, and a slow receiver skips some.
+//
+// The first result is that of a state at or after minHeight, such as the height of a command's result. If minHeight is
+// 0, it is that of Read.
+func (c *Client) Watch(ctx context.Context, query *api.Query, minHeight uint64) <-chan Update {
+	query = query.CloneVT()
+	updates := make(chan Update)
+	go func() {
+		defer close(updates)
+		var previous, next Update
+		next.Result, next.Height, next.Err = c.readAtOrAfter(ctx, query, minHeight)
+		for ctx.Err() == nil && c.ctx.Err() == nil {
+			if !next.Result.EqualVT(previous.Result) || fmt.Sprint(next.Err) != fmt.Sprint(previous.Err) {
+				previous = Update{Result: next.Result.CloneVT(), Err: next.Err}
+				select {
+				case updates <- next:
+				case <-ctx.Done():
+				case <-c.ctx.Done():
+				}
+			}
+			if next.Height == 0 && wait.Sleep(ctx, maxRetryDelay) != nil {
+				return
+			}
+			next.Result, next.Height, next.Err = c.WaitForChange(ctx, query, next.Height)
+		}
+	}()
+	return updates
+}
+
+func (c *Client) readAtOrAfter(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
+	if height == 0 {
+		return c.Read(ctx, query)
+	}
+	return c.readFrom(ctx, query, func(ctx context.Context, current *epoch, query *api.Query) (page, error) {
+		return c.readPage(ctx, current, query, height)
+	})
+}
+
+// WaitForChange is one step of Watch. It returns the result of query once that differs from the one at height, which
+// an earlier read has returned. It returns the result of Read, changed or not, if two managers report no change within
+// api.ChangeWaitTimeout, if they no longer hold height, or if height is 0. So no manager can hide a change for long.
+func (c *Client) WaitForChange(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
+	if height == 0 {
+		return c.Read(ctx, query)
+	}
+	return c.readFrom(ctx, query, func(ctx context.Context, current *epoch, query *api.Query) (page, error) {
+		first, second, isChanged := c.collectChanges(ctx, current, query, height)
+		changedHeight := max(first.height, second.height)
+		switch {
+		case !isChanged:
+			return c.readFreshPage(ctx, current, query)
+		case first.withBody && first.digest == second.digest && first.height == second.height && !hasNextPage(first.body):
+			// The next wait compares with the state at the returned height, so equal digests alone would not do.
+			return page{body: first.body, height: changedHeight}, nil
+		}
+		return c.readPage(ctx, current, query, changedHeight)
+	})
+}
+
+var errNoChange = errors.New("reports no change")
+
+// collectChanges returns the first two replies that show another result at a certified height above height.
+func (c *Client) collectChanges(ctx context.Context, current *epoch, query *api.Query, height uint64) (first, second pageReply, isChanged bool) {
+	ctx, cancel := context.WithTimeout(ctx, api.ChangeWaitTimeout+changeWaitMargin)
+	defer cancel()
+	verifier, answers := &pageRead{client: c, epoch: current}, make(chan answer[pageReply], certificate.ManagerCount)
+	request := &api.ReadRequest{Query: api.Encode(query), PinnedHeight: height, WaitForChange: true, DigestOnly: !isResultSmall(query)}
+	for index := range certificate.ManagerCount {
+		go func() {
+			reply := pageReply{withBody: !request.DigestOnly}
+			response, err := c.callManager(ctx, current, index, &api.ClientRequest{Read: request})
+			if err == nil && (verifier.verifyReply(&reply, response.Read) != nil || reply.height <= height) {
+				err = errNoChange
+			}
+			answers <- answer[pageReply]{index, reply, err}
+		}()
+	}
+	var changes []pageReply
+	for failureCount := 0; failureCount < certificate.Witnesses; {
+		if received := <-answers; received.err != nil {
+			failureCount++
+		} else if changes = append(changes, received.value); len(changes) == certificate.Witnesses {
+			return changes[0], changes[1], true
+		}
+	}
+	return pageReply{}, pageReply{}, false
+}
