@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
@@ -89,6 +91,29 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	s.tuning.SnapshotWeight = 1 << 30
 	s.startAll()
 	s.requireLiveness()
+}
+
+// A vouches for a snapshot that only Z still offers.
+func TestWithheldSnapshotDoesNotDelayAWipedManager(t *testing.T) {
+	s := startWithSnapshots(t)
+	var oldOffers *api.PeerMessage
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+		switch {
+		case message.SyncResponse == nil:
+			return message
+		case message.SyncResponse.SnapshotHeight != 0:
+			return nil
+		}
+		oldOffers = cmp.Or(oldOffers, message)
+		return oldOffers
+	})
+	s.deliverDirectly(s.machines[managerZ].running, &api.PeerMessage{SyncRequest: &api.SyncRequest{NeedsSnapshot: true}}, managerA)
+	s.commitCommands(15, 0, 1, 2, 3)
+	s.runFor(time.Second)
+	s.network.links[managerZ][managerA].latency = 0
+	s.wipeData(managerA)
+	s.startAll()
+	s.waitUntilApplied(500*time.Millisecond, managerA)
 }
 
 func TestClusterWithoutDataDoesNotStartASecondHistory(t *testing.T) {

@@ -19,6 +19,8 @@ type syncSource struct {
 	retryAt time.Time
 	offers  []*snapshotInfo
 	reader  batchReader
+	// download may be shared with other peers.
+	download *snapshotDownload
 }
 
 // catchUpState holds the verified blocks that wait for the core.
@@ -29,6 +31,8 @@ type syncSource struct {
 type catchUpState struct {
 	batches []*finalBatch
 	weight  int
+	// isExecuting is set once the core has the first batch.
+	isExecuting bool
 	// Only preferredPeer is asked until preferredUntil, which each of its full responses extends by preferredTimeout.
 	preferredPeer    int
 	preferredUntil   time.Time
@@ -66,7 +70,7 @@ func (n *Node) requestSync() {
 	if n.isRetired || n.failure != nil {
 		return
 	}
-	n.selectDownload()
+	n.discardObsoleteDownloads()
 	for peer := range certificate.ManagerCount {
 		source := &n.peers[peer].source
 		if !source.isConnected || !source.requestedAt.IsZero() && !n.isDue(source.requestedAt.Add(syncTimeout)) {
@@ -81,11 +85,11 @@ func (n *Node) requestSync() {
 
 func (n *Node) buildSyncRequest(peer int) *api.SyncRequest {
 	source := &n.peers[peer].source
-	if n.download != nil && n.download.isInstalling || !n.isDue(source.retryAt) {
+	if n.installingHeight != 0 || !n.isDue(source.retryAt) {
 		return nil
 	}
-	if n.download != nil && findOffer(source.offers, n.download.info) {
-		return n.download.requestChunk()
+	if n.selectDownload(source) {
+		return source.download.requestChunk()
 	}
 	height := n.getFetchedHeight()
 	// An observer gets no pings, so it polls.
@@ -120,7 +124,7 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *api.
 	source.requestedAt, source.claimedHeight = time.Time{}, response.Height
 	switch {
 	case response.SnapshotHeight != 0:
-		if isUseful = n.receiveChunk(response); !isUseful {
+		if isUseful = n.receiveChunk(source.download, response); !isUseful {
 			source.offers = nil
 		}
 	case len(response.Entries) == 0:
@@ -156,20 +160,20 @@ func (c *catchUpState) updatePreference(now time.Time, peer int, elapsed time.Du
 	}
 }
 
-// feedQueuedBatch gives the core the next batch, if it has committed the one before or isCoreIdle.
+// feedQueuedBatch gives the core the first batch. That leaves the queue when it has committed, or else when isCoreIdle.
 func (n *Node) feedQueuedBatch(isCoreIdle bool) {
-	queue := &n.catchUp
-	if len(queue.batches) == 0 || n.failure != nil {
-		return
-	}
-	batch := queue.batches[0]
-	isNext := batch.firstHeight <= n.getCommittedHeight()+1
-	if !isNext && !isCoreIdle {
-		return
-	}
-	queue.batches[0] = nil
-	queue.batches, queue.weight = queue.batches[1:], queue.weight-batch.weight
-	if n.scheduleWake(n.now); isNext && batch.checkpoint.Height > n.getCommittedHeight() {
-		n.feedBatch(batch)
+	for queue := &n.catchUp; len(queue.batches) > 0 && n.failure == nil; {
+		batch := queue.batches[0]
+		switch isMissing := batch.checkpoint.Height > n.getCommittedHeight(); {
+		case isMissing && queue.isExecuting && !isCoreIdle:
+			return
+		case isMissing && !queue.isExecuting && batch.firstHeight <= n.getCommittedHeight()+1:
+			queue.isExecuting = true
+			n.feedBatch(batch)
+			n.scheduleWake(n.now)
+			return
+		}
+		queue.batches[0] = nil
+		queue.batches, queue.weight, queue.isExecuting = queue.batches[1:], queue.weight-batch.weight, false
 	}
 }

@@ -18,8 +18,7 @@ type snapshotDownload struct {
 	chunks       [][]byte
 	missingCount int
 	// cursor cycles through the missing chunks, so that the last ones are requested from every source.
-	cursor       int
-	isInstalling bool
+	cursor int
 }
 
 func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
@@ -70,29 +69,35 @@ func (n *Node) isWorthDownloading(info *snapshotInfo) bool {
 			voucherCount++
 		}
 	}
-	return voucherCount >= certificate.Witnesses && info.checkpoint.Height > n.getCommittedHeight()
+	return voucherCount >= certificate.Witnesses && info.countChunks() > 0 && info.checkpoint.Height > n.getCommittedHeight()
 }
 
-// selectDownload starts on the newest snapshot that has two vouchers, unless the current one still has two.
-func (n *Node) selectDownload() {
-	if n.download != nil && (n.download.isInstalling || n.isWorthDownloading(n.download.info)) {
-		return
-	}
-	if n.download != nil && n.download.info.checkpoint.Height <= n.getCommittedHeight() {
-		n.download = nil
-	}
-	var newest *snapshotInfo
+// selectDownload gives source a download that it can serve, and reports whether there is one. It prefers one that has
+// begun. Each peer has its own, because the only peer that offers a snapshot may withhold it.
+func (n *Node) selectDownload(source *syncSource) bool {
 	for peer := range certificate.ManagerCount {
-		for _, info := range n.peers[peer].source.offers {
-			if (newest == nil || info.checkpoint.Height > newest.checkpoint.Height) && n.isWorthDownloading(info) {
-				newest = info
-			}
+		if begun := n.peers[peer].source.download; source.offersDownload(begun) && !source.offersDownload(source.download) {
+			source.download = begun
 		}
 	}
-	if newest != nil {
-		n.config.Logger.Info("downloading a snapshot", "height", newest.checkpoint.Height, "bytes", newest.offer.Manifest.Size)
-		n.download = &snapshotDownload{info: newest, chunks: make([][]byte, newest.countChunks()), missingCount: int(newest.countChunks())}
-		n.finishDownload()
+	for _, info := range slices.Backward(source.offers) {
+		if !source.offersDownload(source.download) && n.isWorthDownloading(info) {
+			n.config.Logger.Info("downloading a snapshot", "height", info.checkpoint.Height, "bytes", info.offer.Manifest.Size)
+			source.download = &snapshotDownload{info: info, chunks: make([][]byte, info.countChunks()), missingCount: int(info.countChunks())}
+		}
+	}
+	return source.offersDownload(source.download)
+}
+
+func (s *syncSource) offersDownload(download *snapshotDownload) bool {
+	return download != nil && findOffer(s.offers, download.info)
+}
+
+func (n *Node) discardObsoleteDownloads() {
+	for peer := range certificate.ManagerCount {
+		if source := &n.peers[peer].source; source.download != nil && source.download.info.checkpoint.Height <= n.getCommittedHeight() {
+			source.download = nil
+		}
 	}
 }
 
@@ -105,9 +110,9 @@ func (d *snapshotDownload) requestChunk() *api.SyncRequest {
 }
 
 // receiveChunk reports whether the sender still serves the snapshot.
-func (n *Node) receiveChunk(response *api.SyncResponse) bool {
-	download, index := n.download, response.ChunkIndex
-	if download == nil || download.isInstalling || download.info.checkpoint.Height != response.SnapshotHeight {
+func (n *Node) receiveChunk(download *snapshotDownload, response *api.SyncResponse) bool {
+	index := response.ChunkIndex
+	if download == nil || n.installingHeight != 0 || download.info.checkpoint.Height != response.SnapshotHeight {
 		return true
 	}
 	manifest := download.info.offer.Manifest
@@ -121,23 +126,25 @@ func (n *Node) receiveChunk(response *api.SyncResponse) bool {
 		download.chunks[index] = response.Chunk
 		download.missingCount--
 		n.forgetRefusals()
-		n.finishDownload()
+		n.finishDownload(download)
 	}
 	return true
 }
 
 // finishDownload decodes and stores a complete snapshot in the background, and then jumps to it.
-func (n *Node) finishDownload() {
-	download := n.download
-	if download.missingCount > 0 {
-		return
-	}
+func (n *Node) finishDownload(download *snapshotDownload) {
 	height := download.info.checkpoint.Height
-	if height <= n.getCommittedHeight() {
-		n.download = nil
+	if download.missingCount > 0 || height <= n.getCommittedHeight() {
 		return
 	}
-	download.isInstalling = true
+	n.installingHeight = height
+	for peer := range certificate.ManagerCount {
+		for _, info := range n.peers[peer].source.offers {
+			if download.info.offer.Proof == nil && info.offer.Manifest.EqualVT(download.info.offer.Manifest) {
+				download.info = info
+			}
+		}
+	}
 	isReplacing := n.isReplacingState()
 	openContent := func() io.Reader {
 		readers := make([]io.Reader, len(download.chunks))
@@ -160,7 +167,7 @@ func (n *Node) finishDownload() {
 			})
 		}
 		return func() {
-			if n.download = nil; !n.stopOnError(err) {
+			if n.installingHeight = 0; !n.stopOnError(err) {
 				n.stopOnError(n.jumpToSnapshot(download.info, state))
 			}
 		}

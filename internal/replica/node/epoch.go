@@ -41,7 +41,7 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 		}
 	}
 	for peer := range n.peers {
-		n.peers[peer] = peerState{client: n.peers[peer].client}
+		n.peers[peer] = peerState{client: n.peers[peer].client, source: syncSource{download: n.peers[peer].source.download}}
 	}
 	n.recovery.check = startupCheck{}
 	n.pingAt = time.Time{}

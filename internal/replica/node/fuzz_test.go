@@ -98,7 +98,7 @@ func FuzzSyncResponse(f *testing.F) {
 		manager := newRequestingManager(t)
 		manager.Receive(manager.now, 1, &api.PeerMessage{SyncResponse: response})
 		manager.runUntilIdle()
-		if require.NoError(t, manager.Err()); manager.download != nil || manager.getCommittedHeight() != 0 && manager.snapshots.tip.Checkpoint != checkpoint {
+		if require.NoError(t, manager.Err()); manager.selectDownload(&manager.peers[1].source) || manager.getCommittedHeight() != 0 && manager.snapshots.tip.Checkpoint != checkpoint {
 			t.Fatalf("the manager trusts the peer's snapshot, or has committed %+v", manager.snapshots.tip.Checkpoint)
 		}
 	})

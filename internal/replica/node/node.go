@@ -96,10 +96,11 @@ type Node struct {
 	catchUp   catchUpState
 	recovery  recoveryState
 	snapshots snapshotStore
-	download  *snapshotDownload
-	peers     [peerSlots]peerState
-	pingAt    time.Time
-	evidence  []*api.Evidence
+	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
+	installingHeight uint64
+	peers            [peerSlots]peerState
+	pingAt           time.Time
+	evidence         []*api.Evidence
 }
 
 type peerState struct {

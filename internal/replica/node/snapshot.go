@@ -61,7 +61,7 @@ func (n *Node) scheduleSnapshotForStalledPeer(client *syncClient) {
 // queueSnapshot queues a snapshot of the last committed block. The newest retainedCount are kept once it is written.
 func (n *Node) queueSnapshot(retainedCount int) {
 	store, committed := &n.snapshots, &n.snapshots.tip
-	if n.download != nil && n.download.isInstalling && n.download.info.checkpoint.Height == committed.Checkpoint.Height {
+	if n.installingHeight == committed.Checkpoint.Height {
 		// The download is being written to the same file.
 		return
 	}
