@@ -15,11 +15,11 @@ func isCertifiedRead(request *api.ClientRequest) bool {
 func TestFalseReadHeightNeitherStalesNorDelaysARead(t *testing.T) {
 	for _, falseHeight := range []uint64{0, 1, 1 << 60} {
 		runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
-			f.appendState("old")
+			f.update(func() { f.appendState("old") })
 			f.update(func() { f.tellsReadHeights = true })
 			c := f.dial()
 			expectServices(t, c, "old")
-			f.appendState("new")
+			f.update(func() { f.appendState("new") })
 			f.update(func() { f.lag[1] = 1 })
 			f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
 				if response.ReadHeight = falseHeight; response.Read != nil {
@@ -40,13 +40,13 @@ func TestFalseReadHeightNeitherStalesNorDelaysARead(t *testing.T) {
 
 func TestOneManagerCannotReportAChange(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
-		c, height := f.dial(), f.appendState("web")
+		height := f.appendState("web")
 		f.appendState("web")
 		f.setFilter(filterReads(func(request *api.ClientRequest, response *api.ClientResponse) {
 			response.Read.Certificate = f.epoch.Certify(certificate.Checkpoint{Height: height + 1}, 1, 2, 3)
 			setResult(request, response, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED, Cluster: &api.ClusterInfo{CommandCount: 7}})
 		}), 0)
-		result, _, err := c.WaitForChange(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}, height)
+		result, _, err := f.dial().WaitForChange(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}, height)
 		if err != nil || result.Cluster.CommandCount != 0 {
 			t.Fatalf("the wait gives %v with error %v, expected the true result", result, err)
 		}
