@@ -116,7 +116,7 @@ func (s *session) adaptSpec(
 	if len(written) == 0 {
 		return nil, err
 	}
-	write, err := s.client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, nil)
+	write, err := s.client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, compose.ListOwnerLabels(spec.Stack))
 	return []*api.Operation{write}, err
 }
 
@@ -191,7 +191,12 @@ func (s *session) updateService(ctx context.Context, name string, editor *specEd
 			return client.Outcome{}, err
 		}
 		deploy := newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version))
-		outcome, err := s.execute(ctx, append(secretWrites, deploy)...)
+		operations := append(slices.Clip(secretWrites), deploy)
+		// A write of a secret that the service already uses raises its version, so the compare-and-set must come first.
+		if slices.ContainsFunc(before.Spec.Task.GetSecrets(), func(used *api.SecretReference) bool { return used.Name == operations[0].GetPutSecret().GetName() }) {
+			slices.Reverse(operations)
+		}
+		outcome, err := s.execute(ctx, operations...)
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
 			return outcome, err
 		}

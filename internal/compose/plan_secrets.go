@@ -52,6 +52,14 @@ func getLabel(labels []*api.Label, key string) string {
 // GetOwningStack returns the stack whose deploy wrote the secret, or "".
 func GetOwningStack(info *api.SecretInfo) string { return getLabel(info.GetLabels(), stackLabel) }
 
+// ListOwnerLabels returns the labels with which a secret belongs to a stack. There are none for the name "".
+func ListOwnerLabels(stackName string) []*api.Label {
+	if stackName == "" {
+		return nil
+	}
+	return []*api.Label{{Key: stackLabel, Value: stackName}}
+}
+
 // buildLabels returns the labels of a version of declared that has payloadDigest.
 func (s Sealer) buildLabels(stackName string, declared Secret, payloadDigest []byte) ([]*api.Label, error) {
 	return spec.NormalizeLabels(append(slices.Clip(declared.Labels),

@@ -91,9 +91,11 @@ volumes: {data: {}}
 
 	containers := f.listContainerIDs()
 	f.expectSuccess(deploy, `unchanged +service shop_web`)
+	f.expectSuccess("service update --with-registry-auth shop_web", "")
 	f.pushImage("private:1", "moved")
 	f.expectSuccess("stack deploy -c stack.yml --resolve-image changed shop", `unchanged +service shop_web`)
 	f.expectSuccess("stack deploy -c stack.yml --dry-run shop", `task.image: `)
+	f.expectSuccess("stack deploy -c stack.yml --resolve-image changed --with-registry-auth shop", "")
 	f.expectContainers(containers)
 
 	f.expectFailure("grant rm shop_web capability:NET_ADMIN", `still uses`)

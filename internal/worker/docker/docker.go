@@ -165,6 +165,10 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 
 // Close releases the directory. The containers keep running, and the next Open adopts them.
 func (d *Driver) Close() error {
+	ctx, cancel := context.WithTimeout(d.ctx, closeTimeout)
+	defer cancel()
+	// The next Open finishes a removal that takes longer, but a worker that has left its cluster has no next Open.
+	_ = d.waitForRemovals(ctx)
 	d.mutex.Lock()
 	d.cancel()
 	d.mutex.Unlock()
@@ -236,6 +240,10 @@ func (d *Driver) RemoveAll(ctx context.Context) error {
 		d.removeTask(t)
 	}
 	d.mutex.Unlock()
+	return d.waitForRemovals(ctx)
+}
+
+func (d *Driver) waitForRemovals(ctx context.Context) error {
 	return d.waitForEach(ctx, d.removedTasks, func(t *task) <-chan struct{} { return t.removed })
 }
 

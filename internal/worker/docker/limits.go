@@ -9,6 +9,8 @@ const (
 	retryInterval = 250 * time.Millisecond
 	// engineRestartTimeout is how long a new task waits for an unavailable engine before it fails.
 	engineRestartTimeout = 30 * time.Second
+	// closeTimeout is how long Close waits for the removals in progress.
+	closeTimeout = 5 * time.Second
 	// pullProgressTimeout is how long a pull may report no progress.
 	pullProgressTimeout = 5 * time.Minute
 	// maxConcurrentRequests bounds the containers that are being created, and likewise those being removed.
