@@ -12,8 +12,10 @@ const (
 	// The view and the index share 64 bits. A verifier that knows only views therefore sees a view of its own for each
 	// block, and cannot mistake two votes of an honest manager for evidence.
 	viewBits = 40
-	// MaxView and MaxIndex are the largest values of Checkpoint.View and Checkpoint.Index.
-	MaxView, MaxIndex = 1<<viewBits - 1, 1<<(64-viewBits) - 1
+	// MaxView is the largest Checkpoint.View.
+	MaxView = 1<<viewBits - 1
+	// MaxIndex is the largest Checkpoint.Index.
+	MaxIndex = 1<<(64-viewBits) - 1
 )
 
 // Checkpoint is what a block vote signs: a block and the outcome of executing it.

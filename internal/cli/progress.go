@@ -73,10 +73,8 @@ func (s *session) watchQuery(query *api.Query) func(context.Context) (*api.Query
 		var repeat <-chan time.Time
 		if updates != nil {
 			repeat = time.After(maxObservationInterval)
-		} else if s.applied != nil {
-			updates = s.client.Watch(ctx, query, s.applied.Result.Height)
 		} else {
-			updates = s.client.Watch(ctx, query, 0)
+			updates = s.client.Watch(ctx, query, cmp.Or(s.applied, &client.Outcome{}).Result.GetHeight())
 		}
 		select {
 		case latest = <-updates:

@@ -64,14 +64,15 @@ func (c *cluster) signClosingVote(signer int, description string) *api.Vote {
 	return vote
 }
 
-func (c *cluster) deliverBlocks(to int, paths ...string) {
+// deliverBlocks and listVotedHeights concern manager 0.
+func (c *cluster) deliverBlocks(paths ...string) {
 	for _, path := range paths {
-		c.deliverNow(faulty, to, &api.PeerMessage{Block: c.buildBlock(path).Block})
+		c.deliverNow(faulty, 0, &api.PeerMessage{Block: c.buildBlock(path).Block})
 	}
 }
 
-func (c *cluster) listVotedHeights(index int) (heights []uint64) {
-	for _, sent := range c.members[index].sent {
+func (c *cluster) listVotedHeights() (heights []uint64) {
+	for _, sent := range c.members[0].sent {
 		if checkpoint, err := certificate.DecodeCheckpoint(sent.Vote.GetCheckpoint()); err == nil {
 			heights = append(heights, checkpoint.Height)
 		}
@@ -185,7 +186,7 @@ func TestEndOfAnEpochHasNoChildInItsView(t *testing.T) {
 func TestOpenHeaderEndsNoView(t *testing.T) {
 	c := newCluster(t)
 	open := c.buildBlock("a")
-	c.deliverBlocks(0, "a")
+	c.deliverBlocks("a")
 	for _, justification := range []*api.Justification{
 		{View: 2, Lock: &api.Lock{Header: open.Header, Votes: []*api.Vote{c.signVote(2, open), c.signVote(3, open)}}},
 		{View: 2, Commit: c.buildCommit("a"), CommitHeader: open.Header},
@@ -199,8 +200,8 @@ func TestOpenHeaderEndsNoView(t *testing.T) {
 
 func TestVotesOfOneViewFormOneChain(t *testing.T) {
 	c := newCluster(t)
-	c.deliverBlocks(0, "abc", "ab", "a", "x", "axyz", "axy", "ax")
-	if heights := c.listVotedHeights(0); !slices.Equal(heights, []uint64{1, 2, 3}) {
+	c.deliverBlocks("abc", "ab", "a", "x", "axyz", "axy", "ax")
+	if heights := c.listVotedHeights(); !slices.Equal(heights, []uint64{1, 2, 3}) {
 		t.Fatalf("the manager voted at heights %v, expected 1 to 3", heights)
 	}
 }
@@ -208,31 +209,31 @@ func TestVotesOfOneViewFormOneChain(t *testing.T) {
 func TestVotesStopAtTheWindow(t *testing.T) {
 	c := newCluster(t)
 	for length := range consensus.WindowBlocks + 2 {
-		c.deliverBlocks(0, strings.Repeat("a", length+1))
+		c.deliverBlocks(strings.Repeat("a", length+1))
 	}
-	countBefore := len(c.listVotedHeights(0))
+	countBefore := len(c.listVotedHeights())
 	c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit("a")})
-	if countAfter := len(c.listVotedHeights(0)); countBefore != consensus.WindowBlocks || countAfter != countBefore+1 {
+	if countAfter := len(c.listVotedHeights()); countBefore != consensus.WindowBlocks || countAfter != countBefore+1 {
 		t.Fatalf("%d votes before the first commit and %d after, with a window of %d", countBefore, countAfter, consensus.WindowBlocks)
 	}
 }
 
 func TestOneComplaintBindsNobodyAndTwoCloseTheView(t *testing.T) {
 	c := newCluster(t)
-	c.deliverBlocks(0, "a")
+	c.deliverBlocks("a")
 	c.now = c.now.Add(10 * time.Second)
 	c.stepMember(0)
 	c.now = c.now.Add(10 * time.Second)
 	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[0].signer.SignComplaint(1)}})
-	c.deliverBlocks(0, "ab")
+	c.deliverBlocks("ab")
 	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[2].signer.SignComplaint(1)}})
 	closing := c.members[0].sent[len(c.members[0].sent)-1]
 	if !closing.Vote.GetHeader().EqualVT(c.buildBlock("ab").Header) || len(closing.Vote.Checkpoint) != 0 || len(closing.Complaints) != 2 {
 		t.Fatalf("the last message is %v, expected a view-change vote for the second block with both complaints", closing)
 	}
 	c.restartMember(0)
-	c.deliverBlocks(0, "abc")
-	if heights := c.listVotedHeights(0); slices.Max(heights) != 2 {
+	c.deliverBlocks("abc")
+	if heights := c.listVotedHeights(); slices.Max(heights) != 2 {
 		t.Fatalf("the manager voted at heights %v, expected none after its closing vote", heights)
 	}
 }
@@ -240,11 +241,11 @@ func TestOneComplaintBindsNobodyAndTwoCloseTheView(t *testing.T) {
 func TestNoSignatureLeavesBeforeItsSync(t *testing.T) {
 	c := newCluster(t)
 	c.members[0].isDiskStalled = true
-	c.deliverBlocks(0, "a")
+	c.deliverBlocks("a")
 	c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
 	c.members[0].ResendState(2)
 	c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, c.buildBlock("a"))})
-	if heights := c.listVotedHeights(0); len(heights) != 0 || len(c.members[0].commits) != 0 {
+	if heights := c.listVotedHeights(); len(heights) != 0 || len(c.members[0].commits) != 0 {
 		t.Fatalf("before the sync, votes for heights %v were sent and %d blocks committed", heights, len(c.members[0].commits))
 	}
 	c.members[0].isDiskStalled = false
@@ -255,7 +256,7 @@ func TestNoSignatureLeavesBeforeItsSync(t *testing.T) {
 
 func TestReadBarrierIsTheHighestVote(t *testing.T) {
 	c := newCluster(t)
-	c.deliverBlocks(0, "a", "ab")
+	c.deliverBlocks("a", "ab")
 	for _, committed := range []string{"a", "ab"} {
 		c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit(committed)})
 		if isReleased := c.members[0].GetCommitted().Reaches(c.members[0].GetReadBarrier()); isReleased != (committed == "ab") {
@@ -288,13 +289,13 @@ func TestRestartedLeaderResignsWithoutARejoin(t *testing.T) {
 
 func TestManagerWithLostDataSignsNothingBelowItsJournal(t *testing.T) {
 	c := newCluster(t)
-	c.deliverBlocks(0, "a", "ab")
+	c.deliverBlocks("a", "ab")
 	c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit("ab")})
 	target := c.members[0]
 	blocks, summary := target.Summarize()
 	target.journal, target.syncedCount, target.commits, target.sent = []consensus.Output{{Blocks: blocks, Signed: summary}}, 1, nil, nil
 	c.restartMember(0)
-	c.deliverBlocks(0, "x")
+	c.deliverBlocks("x")
 	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[faulty].signer.SignComplaint(1)}})
 	if !target.IsRecovering() || len(target.journal) != 1 {
 		t.Fatalf("the manager signed %v before it had caught up", target.journal[1:])
@@ -325,7 +326,7 @@ func TestVoteWithAFalseOutcomeCountsForNothingAndIsAccused(t *testing.T) {
 		c := newCluster(t)
 		falsified := c.buildBlock("a")
 		falsified.checkpoint.StateHash[0]++
-		c.deliverBlocks(0, "a")
+		c.deliverBlocks("a")
 		c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
 		votes := []*api.Vote{c.signVote(faulty, falsified), c.signVote(3, c.buildBlock("a"))}
 		if isLate {
@@ -355,7 +356,7 @@ func TestAttachedLocksAreBounded(t *testing.T) {
 
 func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
 	c := newCluster(t)
-	c.deliverBlocks(0, "a", "ab")
+	c.deliverBlocks("a", "ab")
 	hash, servedCount := c.buildBlock("ab").checkpoint.BlockHash, 0
 	for range 10_000 {
 		c.now = c.now.Add(tick)

@@ -27,13 +27,14 @@ func (c *Core) findVoteCandidate(current *round) *slot {
 		return nil
 	}
 	var parent reference
-	if last := current.own.getLastVote(); last != nil && !c.root.Reaches(last.header.Position) {
+	switch last := current.own.getLastVote(); {
+	case last != nil && !c.root.Reaches(last.header.Position):
 		parent = last.header.reference
-	} else if current.view == c.root.View && c.highestCommit.Reaches(c.root.Position) {
+	case current.view == c.root.View && c.highestCommit.Reaches(c.root.Position):
 		parent = c.root.reference
-	} else if last == nil && len(current.slots) > 0 && current.slots[0].header.IsFirst() {
+	case last == nil && len(current.slots) > 0 && current.slots[0].header.IsFirst():
 		return current.slots[0]
-	} else {
+	default:
 		return nil
 	}
 	if next := current.findSlot(parent.Height + 1); next != nil && next.getParent() == parent {
