@@ -15,6 +15,8 @@ type milliseconds = adversary.Milliseconds
 type niche struct {
 	// region has its commands delayed. starvedPeer gets no blocks, unless it is the faulty manager itself.
 	region, starvedPeer int
+	// isSustained marks the descendants of the first part of the screening.
+	isSustained bool
 }
 
 // candidate is a strategy, with the values from which alignDelays derives its delays.
@@ -78,37 +80,45 @@ func (m mutator) alignDelays(c *candidate) {
 	}
 }
 
-func (m mutator) drawCandidate() candidate {
-	c := candidate{Finding{Faulty: m.faulty, Strategy: adversary.NewWithholdingStrategy()}, niche{m.drawIndex(), m.drawIndex()}, m.drawValue(1, 60) - 3}
+// drawCandidate draws aligned delays and, unless isSustained, up to four other features.
+func (m mutator) drawCandidate(isSustained bool) candidate {
+	c := candidate{Finding{Faulty: m.faulty, Strategy: adversary.NewWithholdingStrategy()}, niche{m.drawIndex(), m.drawIndex(), isSustained}, 0}
 	c.Strategy.HonestFor, c.Strategy.Leader.Overstays, c.Strategy.Peers[m.faulty] = minHonestMs, true, adversary.Peer{}
+	if m.IntN(3) == 0 {
+		c.margin = m.drawValue(1, 60)
+	}
+	// A ranking has its edges where a claimed round trip equals a true one of other managers.
+	claimed := m.getRoundTrip(m.drawPeer(), m.drawPeer()) - 2
 	for index := range c.Strategy.Peers {
-		peer := &c.Strategy.Peers[index]
+		trueRoundTrip := m.getRoundTrip(m.faulty, index)
+		choices := []milliseconds{claimed, claimed, trueRoundTrip, m.drawValue(1, 3) * max(trueRoundTrip, 10)}
 		if index == c.starvedPeer {
-			peer.RoundTripError = -m.getRoundTrip(m.faulty, index)
-		} else if index != m.faulty && m.IntN(4) > 0 {
-			longest := max(m.getRoundTrip(m.drawIndex(), m.drawIndex()), m.getRoundTrip(m.faulty, index), 20)
-			peer.RoundTripError = roundValue(m.Float64()*1.6*float64(longest)) - m.getRoundTrip(m.faulty, index)
+			choices = []milliseconds{0, claimed}
+		}
+		if index != m.faulty {
+			c.Strategy.Peers[index].RoundTripError = max(0, choices[m.IntN(len(choices))]) - trueRoundTrip
 		}
 	}
 	m.alignDelays(&c)
-	for range m.IntN(4) {
+	for count := 1 + m.IntN(4); count > 0 && !isSustained; count-- {
 		m.mutateFeature(&c.Strategy)
 	}
 	return c
 }
 
-func (m mutator) mutateCandidate(c candidate) candidate {
+func (m mutator) mutateCandidate(c candidate, isSustained bool) candidate {
 	for isFirst := true; isFirst || m.IntN(3) == 0; isFirst = false {
-		switch peer := &c.Strategy.Peers[m.drawPeer()]; m.IntN(12) {
-		case 0, 1:
-			c.margin += m.drawStep()
-		case 2, 3, 4:
-			peer.RoundTripError += m.drawStep()
-		case 5:
-			*[]*int{&c.region, &c.starvedPeer}[m.IntN(2)] = m.drawIndex()
-		default:
+		if !isSustained && m.IntN(4) > 0 {
 			m.mutateFeature(&c.Strategy)
 			continue
+		}
+		switch m.IntN(7) {
+		case 0, 1:
+			c.margin += m.drawStep() / 2
+		case 2:
+			*[]*int{&c.region, &c.starvedPeer}[m.IntN(2)] = m.drawIndex()
+		default:
+			c.Strategy.Peers[m.drawPeer()].RoundTripError += m.drawStep()
 		}
 		m.alignDelays(&c)
 	}
@@ -148,7 +158,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 	case 7:
 		s.RoundTripPeriod = drawOptionalValue(500, 20_000) * milliseconds(m.IntN(2))
 	case 8:
-		s.HonestFor = drawOptionalValue(minHonestMs, 50_000)
+		s.HonestFor = drawOptionalValue(minHonestMs, 80_000)
 	case 9, 10:
 		if leader.BurstPeriod, leader.BurstLength = drawOptionalValue(100, 9000), 0; leader.BurstPeriod != 0 {
 			leader.BurstLength = m.drawValue(4, 150)

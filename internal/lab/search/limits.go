@@ -10,13 +10,16 @@ const (
 	screeningsPerEvaluation = 20
 	// generationSize strategies for each position are evaluated in parallel.
 	generationSize = 8
-	// randomPercent of the screening draws new strategies, before the worst ones are mutated.
+	// randomPercent of each part of the screening draws new strategies, before the worst ones are mutated.
 	randomPercent = 25
+	// sustainedPercent of the screening looks for delays that a leader can keep up, by a percentile that no single stall
+	// reaches. The rest also looks for stalls.
+	sustainedPercent = 50
 	// complexityCostPerByte, of a strategy's JSON, removes the parts that have no effect.
 	complexityCostPerByte = time.Microsecond
 
 	// maxClientBytesPerSecond bounds the colluding client. More is a flood by an operator, which no leader policy can stop.
 	maxClientBytesPerSecond = 1 << 20
-	// minHonestMs keeps the start of an attack out of the setup phase of a real run.
-	minHonestMs = 12_000
+	// minHonestMs starts an attack together with the measured commands.
+	minHonestMs = 29_000
 )

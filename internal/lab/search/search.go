@@ -65,9 +65,19 @@ type positionSearch struct {
 	Options
 	mutator
 	processors chan struct{}
+	phase      phase
 	// archive holds the worst candidate of each niche, the worst first.
 	archive []scoredCandidate
 }
+
+// phase selects the load and the objective.
+type phase int
+
+const (
+	phaseSustained phase = iota
+	phaseStalls
+	phaseFullLoad
+)
 
 type scoredCandidate struct {
 	candidate
@@ -76,24 +86,28 @@ type scoredCandidate struct {
 
 func (s *positionSearch) findWorstStrategy(ctx context.Context) (Finding, error) {
 	screeningCount := s.EvaluationCount * screeningsPerEvaluation
-	for count := 0; count < screeningCount; count += generationSize {
-		if err := s.evaluateGeneration(ctx, s.drawGeneration(count*100 < screeningCount*randomPercent), true); err != nil {
-			return Finding{}, err
+	finalists := []candidate{{Finding: Finding{Faulty: s.faulty, Strategy: adversary.NewWithholdingStrategy()}, niche: niche{starvedPeer: s.faulty}}}
+	for index, percent := range []int{sustainedPercent, 100 - sustainedPercent} {
+		s.phase = phase(index)
+		for count, limit := 0, screeningCount*percent/100; count < limit; count += generationSize {
+			if err := s.evaluateGeneration(ctx, s.drawGeneration(count*100 < limit*randomPercent)); err != nil {
+				return Finding{}, err
+			}
 		}
-	}
-	finalists := []candidate{{Finding: Finding{Faulty: s.faulty, Strategy: adversary.NewWithholdingStrategy()}, niche: niche{0, s.faulty}}}
-	for _, screened := range s.archive[:min(len(s.archive), generationSize/2)] {
-		finalists = append(finalists, screened.candidate)
+		for _, screened := range s.archive[:min(len(s.archive), generationSize/2-1)] {
+			finalists = append(finalists, screened.candidate)
+		}
+		s.archive = nil
 	}
 	for _, known := range s.Known {
 		if known.Faulty == s.faulty {
-			finalists = append(finalists, candidate{Finding: known, niche: niche{1, s.faulty}})
+			finalists = append(finalists, candidate{Finding: known, niche: niche{region: 1, starvedPeer: s.faulty}})
 		}
 	}
-	s.archive = nil
-	err := s.evaluateGeneration(ctx, finalists, false)
-	for count := generationSize / 2; count < s.EvaluationCount && err == nil; count += generationSize {
-		err = s.evaluateGeneration(ctx, s.drawGeneration(false), false)
+	s.phase = phaseFullLoad
+	err := s.evaluateGeneration(ctx, finalists)
+	for count := generationSize; count < s.EvaluationCount && err == nil; count += generationSize {
+		err = s.evaluateGeneration(ctx, s.drawGeneration(false))
 	}
 	if err != nil {
 		return Finding{}, err
@@ -105,15 +119,15 @@ func (s *positionSearch) drawGeneration(isRandom bool) []candidate {
 	generation := make([]candidate, generationSize)
 	for index := range generation {
 		if isRandom {
-			generation[index] = s.drawCandidate()
+			generation[index] = s.drawCandidate(s.phase == phaseSustained)
 		} else {
-			generation[index] = s.mutateCandidate(s.archive[s.IntN(1+s.IntN(1+s.IntN(len(s.archive))))].candidate)
+			generation[index] = s.mutateCandidate(s.archive[s.IntN(1+s.IntN(1+s.IntN(len(s.archive))))].candidate, s.phase == phaseSustained)
 		}
 	}
 	return generation
 }
 
-func (s *positionSearch) evaluateGeneration(ctx context.Context, generation []candidate, isScreening bool) error {
+func (s *positionSearch) evaluateGeneration(ctx context.Context, generation []candidate) error {
 	var group errgroup.Group
 	scored := make([]scoredCandidate, len(generation))
 	for index := range generation {
@@ -121,7 +135,7 @@ func (s *positionSearch) evaluateGeneration(ctx context.Context, generation []ca
 			s.processors <- struct{}{}
 			defer func() { <-s.processors }()
 			if err = ctx.Err(); err == nil {
-				scored[index], err = s.evaluateCandidate(generation[index], isScreening)
+				scored[index], err = s.evaluateCandidate(generation[index])
 			}
 			return err
 		})
@@ -139,9 +153,9 @@ func (s *positionSearch) evaluateGeneration(ctx context.Context, generation []ca
 	return nil
 }
 
-func (s *positionSearch) evaluateCandidate(c candidate, isScreening bool) (_ scoredCandidate, err error) {
+func (s *positionSearch) evaluateCandidate(c candidate) (_ scoredCandidate, err error) {
 	scenario := s.Scenario
-	if scenario.Faulty, scenario.Strategy = s.faulty, &c.Strategy; isScreening {
+	if scenario.Faulty, scenario.Strategy = s.faulty, &c.Strategy; s.phase != phaseFullLoad {
 		scenario.Rate, scenario.Duration = min(scenario.Rate, screeningRate), min(scenario.Duration, screeningDuration)
 	}
 	if c.Result, err = virtual.Run(scenario); err != nil {
@@ -150,10 +164,8 @@ func (s *positionSearch) evaluateCandidate(c candidate, isScreening bool) (_ sco
 	if s.ReportEvaluation != nil {
 		s.ReportEvaluation(c.Finding)
 	}
-	latency := c.GetLatency()
-	if isScreening {
-		latency = c.Result.P99 // No operator has enough commands for a percentile.
-	}
+	// In the screening, no operator has enough commands for a percentile.
+	latency := [...]time.Duration{phaseSustained: c.Result.P95, phaseStalls: c.Result.P99, phaseFullLoad: c.GetLatency()}[s.phase]
 	encoded, err := json.Marshal(c.Strategy)
 	return scoredCandidate{c, latency - time.Duration(len(encoded))*complexityCostPerByte}, err
 }

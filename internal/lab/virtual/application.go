@@ -81,7 +81,10 @@ func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _
 		if operator >= len(executed) || int(executed[operator]) == len(a.sessions[operator]) {
 			return consensus.Execution{}, errInvalidPayload
 		}
-		payload = payload[1+a.sessions[operator][executed[operator]].size:]
+		included := a.sessions[operator][executed[operator]]
+		if payload = payload[1+included.size:]; !included.holders.Contains(a.index) {
+			a.addCommand(operator, included)
+		}
 		executed[operator]++
 		a.executionTime += a.Noise.CommandCost
 	}

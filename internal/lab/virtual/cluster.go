@@ -77,9 +77,9 @@ func Run(scenario Scenario) (*Result, error) {
 	for index := range c.managers {
 		c.managers[index] = newManager(c, &consensus.Signer{Scheme: checksumScheme{}, Managers: managers, Index: index})
 	}
-	c.scheduleEvent(time.Second, c.sendOperatorCommand)
+	c.scheduleEvent(faultStart, c.sendOperatorCommand)
 	if c.Strategy != nil && c.Strategy.Client.CommandsPerSecond > 0 {
-		c.scheduleEvent(max(time.Second, c.Strategy.HonestFor.Duration()), c.sendColludingCommand)
+		c.scheduleEvent(faultStart+c.Strategy.HonestFor.Duration(), c.sendColludingCommand)
 	}
 	if c.LeaderStopsAt != 0 {
 		c.scheduleEvent(WarmUp+c.LeaderStopsAt, func() { c.managers[certificate.GetLeader(c.managers[0].core.View())].isStopped = true })

@@ -15,10 +15,12 @@ const (
 )
 
 const (
-	// WarmUp is the time before the measured commands, in which the faulty manager is already active.
-	WarmUp = 8 * time.Second
+	// WarmUp is the time before the measured commands, in which the faulty manager is already active. It outlasts
+	// the true round trips that the managers measure before faultStart.
+	WarmUp = 30 * time.Second
 	// warmUpRate is the number of commands per second during WarmUp.
-	warmUpRate = 20
+	warmUpRate = 8
+	faultStart = time.Second
 	// drainTimeout is the time after the last command in which all must commit.
 	drainTimeout = 2 * time.Second
 	pingInterval = 100 * time.Millisecond

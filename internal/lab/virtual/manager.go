@@ -39,7 +39,7 @@ func newManager(c *cluster, signer *consensus.Signer) *manager {
 		Signer: *signer, Application: &m.application, Policy: m.policy, Statistics: &consensus.Statistics{}, Root: consensus.Root{State: &commandCounts{}},
 	})
 	if c.Strategy != nil && c.Faulty == m.index {
-		m.filter = adversary.NewFilter(*c.Strategy, signer, c.getTime())
+		c.scheduleEvent(faultStart, func() { m.filter = adversary.NewFilter(*c.Strategy, signer, c.getTime()) })
 	}
 	for peer := range m.links {
 		m.policy.SetConnected(peer, true)
@@ -63,8 +63,7 @@ func (m *manager) schedulePause() {
 	})
 }
 
-// getPingClock starts high, like the clock of a manager that has run for a while.
-func (m *manager) getPingClock() int64 { return (time.Hour + m.now).Microseconds() }
+func (m *manager) getPingClock() int64 { return m.now.Microseconds() + 1 }
 
 func (m *manager) sendPings() {
 	if m.now < m.pausedUntil {

@@ -15,7 +15,7 @@ import (
 // Result is the outcome of a Scenario. A command that never takes effect counts until the end of the run.
 type Result struct {
 	// These are effect latencies. WorstOperatorP99 covers the operators that send a twelfth of the commands or more.
-	P50, P99, Max, WorstOperatorP99 time.Duration
+	P50, P95, P99, Max, WorstOperatorP99 time.Duration
 	// LongestCommitGap is the longest time after WarmUp in which no honest manager reached a new height.
 	LongestCommitGap time.Duration
 	// Terms holds the views with a commit, those of WarmUp included.
@@ -120,6 +120,7 @@ func (c *cluster) summarizeLatencies() {
 	}
 	all := slices.Concat(latencies[:]...)
 	c.result.P50, c.result.P99, c.result.Max = getPercentile(all, 50), getPercentile(all, 99), getPercentile(all, 100)
+	c.result.P95 = getPercentile(all, 95)
 	for _, own := range latencies {
 		if len(own)*busyOperatorDivisor >= len(all) {
 			c.result.WorstOperatorP99 = max(c.result.WorstOperatorP99, getPercentile(own, 99))
