@@ -42,8 +42,8 @@ type block struct {
 	uncommittedBytes int
 
 	// workSentAt is when the leader was sent the oldest work that the parent lacked.
-	workSentAt time.Time
-	served     [certificate.ManagerCount]serveRecord
+	workSentAt, arrivedAt time.Time
+	served                [certificate.ManagerCount]serveRecord
 }
 
 func (b *block) isValid() bool { return b != nil && b.status == blockValid }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 )
 
 // Complaints bind nobody, so nothing in this file or in timers.go affects safety.
@@ -33,31 +34,29 @@ func (c *Core) complainEarly() {
 			c.skipEarly(view)
 		}
 	}
-	if c.root.View != c.view {
-		return
+	if c.root.View == c.view {
+		c.selectSuccessor()
 	}
-	// A leader chooses its successor by complaining about the views between, and the others second that.
-	for view := c.view + 1; view < lastSkippable; view++ {
-		later := c.findRound(view)
-		switch {
-		case later != nil && later.complaints[c.self] != nil:
-		case leader == c.self && c.policy.IsPassedOver(c.now, certificate.GetLeader(view)),
-			leader != c.self && later != nil && later.complaints[leader] != nil && !c.leavesNoSuccessor(view):
-			c.skipEarly(view)
-		default:
-			return
-		}
+	// A leader that has had a term does not succeed itself, whichever views it has got skipped.
+	isRepeated := c.view == c.root.View+certificate.ManagerCount && c.root.View > 0 && !c.isSequential(c.root)
+	if isRepeated && !c.policy.IsExcluded(c.now, certificate.GetLeader(c.view+1)) {
+		c.skipEarly(c.view)
 	}
 }
 
-// leavesNoSuccessor reports whether skipping view would make the current leader the next one too.
-func (c *Core) leavesNoSuccessor(view uint64) bool {
-	for later := view + 1; later <= c.view+MaxEarlySkips; later++ {
-		if other := c.findRound(later); other == nil || !other.isSkippedEarly {
-			return false
-		}
+// selectSuccessor lets the leader choose its successor by complaining about the views between. The others always second
+// that: with a lone honest complaint, the faulty manager could end such a view at a time of its choice.
+func (c *Core) selectSuccessor() {
+	leader, successor := c.getLeader(), leadership.NoPeer
+	if leader == c.self {
+		successor = c.policy.GetOwnSuccessor(c.now)
 	}
-	return true
+	for view := c.view + 1; view < c.view+MaxEarlySkips && certificate.GetLeader(view) != successor; view++ {
+		if later := c.findRound(view); successor == leadership.NoPeer && (later == nil || later.complaints[leader] == nil) {
+			return
+		}
+		c.skipEarly(view)
+	}
 }
 
 func (c *Core) skipEarly(view uint64) {

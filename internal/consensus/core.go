@@ -69,8 +69,8 @@ type Core struct {
 	// horizon is the highest view that a certificate has justified.
 	horizon uint64
 	timers  viewTimers
-	// nonceProposedAt is when this manager last put a rejoin nonce in a header.
-	nonceProposedAt time.Time
+	// rejoinTermsRenewedAt is when this manager may again shorten rejoinTermBurst terms.
+	rejoinTermsRenewedAt time.Time
 
 	peers [FromLog + 1]peerProgress
 	// newestSigned holds, for each manager, what a start-up query returns.

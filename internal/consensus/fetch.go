@@ -60,10 +60,21 @@ func (c *Core) requestBlocks() {
 		size, isKnown := c.findPayloadSize(missing.reference)
 		byteCount += size
 		transferTime := time.Duration(byteCount) * fetchDelayPerByte
-		if c.isDue(missing.neededAt.Add(fetchDelay + min(transferTime, maxServeInterval))) {
+		delay := fetchDelay
+		if c.expectsBlocksOf(missing.View) {
+			delay += min(transferTime, maxServeInterval)
+		}
+		if c.isDue(missing.neededAt.Add(delay)) {
 			c.requestBlock(missing, transferTime, isKnown, size)
 		}
 	}
+}
+
+// expectsBlocksOf reports whether the leader of view is still trusted to deliver. Otherwise it could stall the next view
+// by naming a large block that it withholds.
+func (c *Core) expectsBlocksOf(view uint64) bool {
+	current := c.findRound(view)
+	return view >= c.view && (current == nil || !current.hasEnoughComplaints() && len(current.formedLocks) == 0)
 }
 
 func compareFetches(first, second *fetch) int {
@@ -96,7 +107,8 @@ func (c *Core) requestBlock(missing *fetch, transferTime time.Duration, hasSlot 
 	}
 	recipients := missing.holders &^ missing.requested
 	if size > maxParallelFetchBytes {
-		if missing.requested != 0 {
+		// A leader that has not delivered its block may not serve it either.
+		if missing.requested&^SelectPeer(certificate.GetLeader(missing.View)) != 0 {
 			return
 		}
 		recipients = selectHolder(recipients, certificate.GetLeader(missing.View)+1+missing.attemptCount)

@@ -62,13 +62,16 @@ const (
 	fetchDelayPerByte = 200 * time.Nanosecond
 	// maxParallelFetchBytes is the largest payload that is requested from all its holders at once.
 	maxParallelFetchBytes = 16 << 10
+	// starvedRequestCount block requests in one view make the followers relay small blocks to their sender.
+	starvedRequestCount = 8
 	// A Step that is stallThreshold late restarts the timers, at most once in stallInterval: the delay was local.
 	stallThreshold = 15 * time.Millisecond
 	stallInterval  = 500 * time.Millisecond
-	// A leader shortens its term to rejoinTerm for a waiting rejoin nonce, at most once in rejoinTermInterval, because a
-	// faulty manager can send nonces too.
+	// A leader shortens its term to rejoinTerm for a waiting rejoin nonce. A faulty manager can send nonces too, so it
+	// does that once in rejoinTermInterval on average, and up to rejoinTermBurst times in succession.
 	rejoinTerm         = time.Second
 	rejoinTermInterval = 2 * time.Minute
+	rejoinTermBurst    = 3
 	// minServedDuration is how long a view must have lasted for its end to count against its leader.
 	minServedDuration = 25 * time.Millisecond
 )

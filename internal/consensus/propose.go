@@ -30,7 +30,7 @@ func (c *Core) proposeBlock() bool {
 		header.RejoinNonce = c.selectRejoinNonce()
 	}
 	if !header.RejoinNonce.IsZero() {
-		c.nonceProposedAt = c.now
+		c.recordRejoinTerm()
 	}
 	message := c.signer.SignProposal(header, payload, nil)
 	current.own.lastProposal, _ = decodeHeader(message.Header)
@@ -103,10 +103,20 @@ func (c *Core) isTermOver() bool {
 		return false
 	}
 	term := c.policy.GetOwnTerm(c.now)
-	if !c.selectRejoinNonce().IsZero() && c.now.Sub(c.nonceProposedAt) > rejoinTermInterval {
+	if !c.selectRejoinNonce().IsZero() && c.mayShortenTerm() {
 		term = min(term, rejoinTerm)
 	}
 	return c.isDue(c.timers.termStartedAt.Add(term))
+}
+
+func (c *Core) mayShortenTerm() bool {
+	return c.rejoinTermsRenewedAt.Sub(c.now) <= (rejoinTermBurst-1)*rejoinTermInterval
+}
+
+func (c *Core) recordRejoinTerm() {
+	if c.mayShortenTerm() {
+		c.rejoinTermsRenewedAt = getLatest(c.rejoinTermsRenewedAt, c.now).Add(rejoinTermInterval)
+	}
 }
 
 // selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot crowd out
@@ -125,7 +135,7 @@ func (c *Core) sendProposal(message *api.Block) {
 	// Only a payload above the limit is refused here. The peers refuse it too, and end the view.
 	c.reportInvalid(FromLog, c.receiveBlock(FromLog, message, demandJustified))
 	if proposed := c.blocks[certificate.HashHeader(message.Header.Header)]; proposed != nil {
-		proposed.isJournaled, proposed.workSentAt = proposed.header.IsFirst(), c.now
+		proposed.isJournaled = proposed.header.IsFirst()
 	}
 	c.sendMessage(AllManagers, &api.PeerMessage{Block: &api.Block{
 		Header: message.Header, Payload: message.Payload, Justification: c.sendLaterPages(AllManagers, message.Justification),

@@ -17,6 +17,7 @@ func (c *Core) Receive(arrivedAt time.Time, from int, message *api.PeerMessage) 
 	c.now = arrivedAt
 	c.reportInvalid(from, c.receiveCommit(from, message.Commit))
 	if len(message.BlockRequest) == len(certificate.Hash{}) {
+		c.timers.blockRequestCounts[from]++
 		c.serveBlocks(from, certificate.Hash(message.BlockRequest), message.RequestedBlockCount)
 	}
 	if message.Block != nil {
@@ -268,7 +269,7 @@ func (c *Core) receiveBlock(from int, message *api.Block, need demand) error {
 	if c.root.Reaches(verified.Position) || c.blocks[verified.hash] != nil || need != demandFinal && from != FromLog && c.IsFarBehind() {
 		return nil
 	}
-	added := &block{verifiedHeader: verified, payload: message.Payload, source: from}
+	added := &block{verifiedHeader: verified, payload: message.Payload, source: from, arrivedAt: c.now}
 	if header.IsFirst() {
 		if added.parentLock, err = c.findParentLock(from, header, message.Justification); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -54,8 +55,9 @@ func (o *ownSignatures) getLastVote() *verifiedVote {
 type slot struct {
 	verifiedHeader
 	// holders have referred to the header.
-	holders PeerSet
-	votes   [certificate.ManagerCount]*api.Vote
+	holders       PeerSet
+	votes         [certificate.ManagerCount]*api.Vote
+	leaderVotedAt time.Time
 }
 
 func (r *round) searchSlots(height uint64) (index int, found bool) {
@@ -206,6 +208,10 @@ func (c *Core) recordBlockVote(current *round, target *slot, vote *api.Vote) {
 		return
 	}
 	target.votes[vote.Signer] = vote
+	if int(vote.Signer) == certificate.GetLeader(current.view) {
+		target.leaderVotedAt = c.now
+		c.relayLeaderVote(current, target)
+	}
 	if closing := current.closingVotes[vote.Signer]; closing != nil {
 		c.checkVotes(current, closing.vote, vote)
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -11,7 +12,7 @@ import (
 // viewTimers holds the times that matter within the current view.
 type viewTimers struct {
 	// termStartedAt is the time of the view's first commit.
-	enteredAt, termStartedAt time.Time
+	enteredAt, firstVotedAt, termStartedAt time.Time
 	// nextProposalAt paces the leader.
 	nextProposalAt time.Time
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
@@ -25,7 +26,8 @@ type viewTimers struct {
 	polledHash           certificate.Hash
 	hasWork              bool
 	// hasOmittedWork means that forwarded work has timed out while other blocks kept arriving.
-	hasOmittedWork bool
+	hasOmittedWork     bool
+	blockRequestCounts [FromLog + 1]int
 }
 
 func getLatest(first time.Time, others ...time.Time) time.Time {
@@ -54,6 +56,9 @@ func (c *Core) measureVote(current *round, target *block) {
 	if current.view != c.view {
 		return
 	}
+	if c.timers.firstVotedAt.IsZero() {
+		c.timers.firstVotedAt = c.now
+	}
 	if c.timers.votedAt = c.now; !c.hasUncommittedVote(current) {
 		c.timers.uncommittedSince = c.now
 	}
@@ -62,15 +67,25 @@ func (c *Core) measureVote(current *round, target *block) {
 	}
 }
 
-// measureCommit tells the policy how long work took under the current leader, and complains if that is too long.
+// measureCommit tells the policy when the leader delivered final and its vote for it, and complains if that is too late.
+// No other follower can delay either, so none can make the leader look slow.
 func (c *Core) measureCommit(final *block) {
 	if final.View != c.view {
 		return
 	}
 	c.timers.uncommittedSince = c.now
-	isMeasurable := c.maySign() && !c.timers.termStartedAt.IsZero() && final.workSentAt.After(getLatest(c.timers.termStartedAt, c.resumedAt))
-	if isMeasurable && c.policy.RecordLatency(c.now, c.getLeader(), c.now.Sub(final.workSentAt)) {
-		c.complain(c.addRound(c.view))
+	leader, current := c.getLeader(), c.addRound(c.view)
+	if leader == c.self || !c.maySign() || final.workSentAt.IsZero() {
+		return
+	}
+	votedAt := c.now
+	if voted := current.findSlot(final.Height); voted != nil && bytes.Equal(voted.votes[leader].GetCheckpoint(), final.checkpoint.Encode()) {
+		votedAt = voted.leaderVotedAt
+	}
+	// The previous leader can delay the first block, so only the timeout applies to that.
+	sentAt := getLatest(final.workSentAt, c.timers.firstVotedAt, c.resumedAt)
+	if c.policy.RecordResponse(c.now, leader, sentAt, getLatest(final.arrivedAt, votedAt)) {
+		c.complain(current)
 	}
 }
 
@@ -151,12 +166,14 @@ func (c *Core) getOwedProposal(current *round) (since time.Time, isOwed bool) {
 	if head.View < c.view {
 		since, isOwed = c.getFirstBlockTime()
 	}
-	if head.View == c.view && !acceptsChildInView(head) || !c.hasWindowSpace(head, 2) {
-		c.timers.isBlocked, c.timers.hasWork = true, false
+	// Work is forwarded and measured even while the window is full, or a leader could escape its deadlines by filling it.
+	hasEnded, wasBlocked := head.endsEpoch() || head.View == c.view && !acceptsChildInView(head), c.timers.isBlocked
+	if c.timers.isBlocked = hasEnded || !c.hasWindowSpace(head, 2); hasEnded {
+		c.timers.hasWork = false
 		return since, isOwed
 	}
-	if c.timers.isBlocked {
-		c.timers.isBlocked, c.timers.blockedAt = false, c.now
+	if wasBlocked {
+		c.timers.blockedAt = c.now
 	}
 	if c.isDue(c.timers.polledAt.Add(forwardInterval)) {
 		var gossip []byte
@@ -166,7 +183,7 @@ func (c *Core) getOwedProposal(current *round) (since time.Time, isOwed bool) {
 			c.scheduleWake(c.now.Add(forwardInterval))
 		}
 	}
-	if !c.timers.hasWork || c.timers.polledHash != head.hash {
+	if c.timers.isBlocked || !c.timers.hasWork || c.timers.polledHash != head.hash {
 		return since, isOwed
 	}
 	workSince := getLatest(c.timers.workSentAt, c.timers.blockedAt)

@@ -1,6 +1,8 @@
 package leadership
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -28,12 +30,21 @@ type linkRecord struct {
 	// Zero means unknown in all round trips.
 	smoothedRoundTrip time.Duration
 	minRoundTrip      windowedExtreme
+	// excesses holds by how much each of the last pings exceeded the minimum round trip.
+	excesses  [jitterSampleCount]time.Duration
+	pingCount int
 	// reportedRoundTrips are the peer's own claims.
 	reportedRoundTrips [certificate.ManagerCount]time.Duration
 }
 
 func (l *linkRecord) getMinRoundTrip() time.Duration {
 	return min(l.minRoundTrip.current, l.minRoundTrip.previous)
+}
+
+func (l *linkRecord) measureJitter() time.Duration {
+	sorted := l.excesses
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)-1-jitterOutlierCount]
 }
 
 // SetConnected records whether a stream to peer is open.
@@ -52,6 +63,17 @@ func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip ti
 	record.smoothedRoundTrip += (roundTrip - record.smoothedRoundTrip) / 8
 	record.minRoundTrip.advance(now, roundTripWindow, roundTrip)
 	record.minRoundTrip.current = min(record.minRoundTrip.current, roundTrip)
+	excess := roundTrip - record.getMinRoundTrip()
+	record.excesses[record.pingCount%jitterSampleCount] = excess
+	record.pingCount++
+	p.creditOthers(peer, pingCreditFactor*(excess-p.GetBlockInterval()-deadlineMargin-record.measureJitter()*3/2))
+}
+
+func (p *Policy) getOwnRoundTrip(peer int) time.Duration {
+	if peer == p.self {
+		return 0
+	}
+	return cmp.Or(p.peers[peer].getMinRoundTrip(), unknownRoundTrip)
 }
 
 // ListRoundTrips returns this manager's round trip to each manager in microseconds, for a ping.
@@ -70,25 +92,19 @@ func (p *Policy) RecordReportedRoundTrips(peer int, roundTripsUs []uint32) {
 	}
 }
 
-// findRoundTrip returns the longer of the measurements at both ends of a link, or 0.
-func (p *Policy) findRoundTrip(first, second int) time.Duration {
-	getMeasurement := func(from, to int) time.Duration {
-		if from == p.self {
-			return p.peers[to].getMinRoundTrip()
-		}
-		return p.peers[from].reportedRoundTrips[to]
-	}
-	return max(getMeasurement(first, second), getMeasurement(second, first))
-}
-
+// getRoundTrip returns the longer of the measurements at both ends of a link, so that a manager cannot make another look
+// distant without looking distant itself.
 func (p *Policy) getRoundTrip(first, second int) time.Duration {
 	if first == second {
 		return 0
 	}
-	if roundTrip := p.findRoundTrip(first, second); roundTrip != 0 {
-		return roundTrip
+	getMeasurement := func(from, to int) time.Duration {
+		if from == p.self {
+			return p.getOwnRoundTrip(to)
+		}
+		return cmp.Or(p.peers[from].reportedRoundTrips[to], unknownRoundTrip)
 	}
-	return unknownRoundTrip
+	return max(getMeasurement(first, second), getMeasurement(second, first))
 }
 
 // measureTriangleWithout returns how long the network delays a commit among the other three than omitted: from a

@@ -1,8 +1,9 @@
 // Package leadership decides who should lead, and how long to wait for a leader. It only causes complaints, which are
 // always safe, so each manager decides alone.
 //
-// The two managers that the round trips favor take turns. A leader is deposed when commands take longer to commit than
-// the other three would need without it, and is then excluded for a while.
+// The two managers with the shortest round trips take turns, and each has to meet those round trips: work that a follower
+// forwards must come back in a block that soon. A leader whose work is overdue for too long is deposed, and is then
+// excluded for a while.
 package leadership
 
 import (
@@ -23,20 +24,33 @@ type Policy struct {
 	maxTerm    time.Duration
 	peers      [certificate.ManagerCount]peerRecord
 	// localCost is the longest recent execution or sync of this manager, which its peers have to do too.
-	localCost   windowedExtreme
+	localCost     windowedExtreme
+	meanLocalCost time.Duration
+	term          termRecord
+	// shortTermAt is when this manager last chose a short term.
+	shortTermAt time.Time
+
 	refreshedAt time.Time
-	term        termRecord
+	isStale     bool
+	// preferredDistance is that of the second nearest eligible manager.
+	preferredDistance time.Duration
 }
 
 type peerRecord struct {
 	linkRecord
-	resultRecord
-	// ledAt is the start of the peer's last term, or else of the first term that this manager has seen.
-	ledAt time.Time
+	overdueRecord
+	exclusionRecord
+	// chosenRoundTrip is the round trip at the time when the peer may have been chosen as the next leader.
+	chosenRoundTrip time.Duration
+	// turnaround is the moving average of its response time as the leader.
+	turnaround time.Duration
+	trialAt    time.Time
 
 	// These fields are derived by refresh.
-	networkAllowance, allowance, predictedLatency time.Duration
-	isExcluded, isPreferred                       bool
+	distance, triangleOfOthers, jitterOfOthers time.Duration
+	isExcluded, isPreferred                    bool
+	// Each other excluded manager doubles the tolerance: either that one is faulty, or honest managers miss deadlines.
+	excludedOthersCount int
 }
 
 // New returns the policy of manager self, which is NoPeer outside the manager set.
@@ -46,15 +60,28 @@ func New(self int, maxTimeout time.Duration) *Policy {
 
 // refresh recomputes the derived fields if they are old.
 func (p *Policy) refresh(now time.Time) {
-	if now.Sub(p.refreshedAt) < refreshInterval {
+	elapsed := now.Sub(p.refreshedAt)
+	if elapsed < refreshInterval && !p.isStale {
 		return
 	}
-	p.refreshedAt = now
+	p.refreshedAt, p.isStale = now, false
+	var jitters [certificate.ManagerCount]time.Duration
 	for index := range p.peers {
 		record := &p.peers[index]
-		record.networkAllowance = p.measureTriangleWithout(index)
-		record.allowance = max(record.networkAllowance, p.getTailOfOthers(now, index))
-		record.isExcluded = p.deservesExclusion(now, index)
+		record.applyDecay(max(0, elapsed))
+		record.triangleOfOthers, record.isExcluded, jitters[index] = p.measureTriangleWithout(index), p.deservesExclusion(now, index), record.measureJitter()
+	}
+	for index := range p.peers {
+		record := &p.peers[index]
+		record.jitterOfOthers, record.excludedOthersCount = 0, 0
+		for other := range p.peers {
+			if other == index {
+				continue
+			}
+			if record.jitterOfOthers = max(record.jitterOfOthers, jitters[other]); p.peers[other].isExcluded {
+				record.excludedOthersCount++
+			}
+		}
 	}
 	p.rankLeaders(now)
 }
@@ -63,6 +90,9 @@ func (p *Policy) refresh(now time.Time) {
 func (p *Policy) RecordLocalCost(now time.Time, cost time.Duration) {
 	p.localCost.advance(now, localCostWindow, 0)
 	p.localCost.current = max(p.localCost.current, min(cost, p.maxTimeout))
+	p.creditOthers(p.self, 2*(cost-p.GetBlockInterval()-deadlineMargin-3*p.meanLocalCost))
+	// Each cost is weighted by itself, because more work waits for a long one.
+	p.meanLocalCost += time.Duration(float64(min(cost, p.maxTimeout)-p.meanLocalCost) * float64(max(0, cost)) / float64(cost.Abs()+meanCostMemory))
 }
 
 func (p *Policy) getLocalCost() time.Duration { return max(p.localCost.current, p.localCost.previous) }
@@ -72,17 +102,20 @@ func (p *Policy) getLocalCost() time.Duration { return max(p.localCost.current, 
 func (p *Policy) GetBlockInterval() time.Duration {
 	smallest := p.maxTimeout
 	for index := range p.peers {
-		smallest = min(smallest, p.peers[index].networkAllowance)
+		smallest = min(smallest, p.peers[index].triangleOfOthers)
 	}
-	return smallest / blocksPerCommitDelay
+	return max(smallest/blocksPerCommitDelay, minBlockInterval)
+}
+
+func (p *Policy) getTimeoutMargin(leader int) time.Duration {
+	record := &p.peers[leader]
+	return timeoutMargin + 2*(p.getLocalCost()+record.jitterOfOthers) + record.credit/16<<(2*record.excludedOthersCount)
 }
 
 // GetProposalTimeout returns how long after it was sent work leader may take to deliver a block.
 func (p *Policy) GetProposalTimeout(now time.Time, leader int, failedViewCount uint64) time.Duration {
 	p.refresh(now)
-	record := &p.peers[leader]
-	load := record.allowance - record.networkAllowance + p.getLocalCost()
-	base := max(minTimeout, min(p.getRoundTrip(max(p.self, 0), leader), record.networkAllowance)+2*load+timeoutMargin)
+	base := p.getLeaderRoundTrip(leader) + p.getTimeoutMargin(leader)
 	return min(min(base, p.maxTimeout)<<min(failedViewCount, maxDoublings), p.maxTimeout)
 }
 
@@ -92,7 +125,7 @@ func (p *Policy) GetProposalTimeout(now time.Time, leader int, failedViewCount u
 // commit, or two managers have failed and another view would only lengthen the uncommitted chain.
 func (p *Policy) GetCommitTimeout(now time.Time, leader int, failedViewCount uint64) time.Duration {
 	p.refresh(now)
-	base := max(minTimeout, p.peers[leader].allowance*3/2+2*p.getLocalCost()+timeoutMargin)
+	base := max(p.peers[leader].triangleOfOthers*3/2, p.getLeaderRoundTrip(leader)) + p.getTimeoutMargin(leader)
 	timeout := min(base, p.maxTimeout) << min(failedViewCount, maxDoublings)
 	for index := range p.peers {
 		if !p.IsAvailable(now, index) && p.IsAvailable(now, leader) {
@@ -113,7 +146,7 @@ func (p *Policy) DescribePeers(now time.Time) []*api.PeerStatus {
 		record := &p.peers[index]
 		status := &api.PeerStatus{
 			Index: uint32(index), Connected: record.isConnected,
-			RoundTripUs: uint64(record.smoothedRoundTrip.Microseconds()), TurnaroundUs: uint64(record.tail.Microseconds()),
+			RoundTripUs: uint64(record.smoothedRoundTrip.Microseconds()), TurnaroundUs: uint64(record.turnaround.Microseconds()),
 		}
 		switch {
 		case now.Before(record.accusedUntil):
@@ -121,7 +154,7 @@ func (p *Policy) DescribePeers(now time.Time) []*api.PeerStatus {
 		case record.isExcluded:
 			status.LeadershipNote = fmt.Sprintf("was replaced as a slow leader, and may lead again in %v", record.excludedUntil.Sub(now).Round(time.Second))
 		case !record.isPreferred && p.IsAvailable(now, index):
-			status.LeadershipNote = fmt.Sprintf("leads less, %d ms slower", (record.predictedLatency - p.getBestPrediction()).Milliseconds())
+			status.LeadershipNote = fmt.Sprintf("leads less, %d ms slower", (record.distance - p.preferredDistance).Round(time.Millisecond).Milliseconds())
 		}
 		statuses = append(statuses, status)
 	}

@@ -1,76 +1,103 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
 )
 
-// predictLatency returns the network delay under leader from a client in the worst region to a commit in the worst
-// region. A manager's location stands for its region.
-func (p *Policy) predictLatency(now time.Time, leader int) time.Duration {
-	var farthest, slowest time.Duration
-	for region := range p.peers {
-		// Nothing is known of a region whose manager has never been reachable.
-		if region != leader && p.findRoundTrip(leader, region) == 0 {
-			continue
-		}
-		arrivals := make([]time.Duration, 0, certificate.ManagerCount)
-		for voter := range p.peers {
-			if p.IsAvailable(now, voter) {
-				arrivals = append(arrivals, p.getRoundTrip(leader, voter)+p.getRoundTrip(voter, region))
-			}
-		}
-		slices.Sort(arrivals)
-		if farthest = max(farthest, p.getRoundTrip(leader, region)); len(arrivals) >= certificate.Quorum {
-			slowest = max(slowest, arrivals[certificate.Quorum-1])
-		}
+// termRecord describes the current term.
+type termRecord struct {
+	leader    int
+	startedAt time.Time
+	// If this manager leads, it chooses length and successor once, so that no later report can change them. Until then
+	// length is 0.
+	length    time.Duration
+	successor int
+}
+
+// measureDistance returns the mean of the two longest round trips of peer. The longest carries the commands of the worst
+// region. The other one counts because a leader has to meet the deadlines of only two followers.
+func (p *Policy) measureDistance(peer int) time.Duration {
+	var roundTrips [certificate.ManagerCount]time.Duration
+	for other := range roundTrips {
+		roundTrips[other] = p.getRoundTrip(peer, other)
 	}
-	return (farthest + slowest) / 2
+	slices.Sort(roundTrips[:])
+	return (roundTrips[len(roundTrips)-1] + roundTrips[len(roundTrips)-2]) / 2
 }
 
 func (p *Policy) isEligible(now time.Time, peer int) bool {
 	return p.IsAvailable(now, peer) && !p.peers[peer].isExcluded
 }
 
-// rankLeaders prefers the two best eligible managers, and any that is as good as the second.
+// rankLeaders prefers the two nearest eligible managers, and any that is as near as the second.
 func (p *Policy) rankLeaders(now time.Time) {
-	predictions := make([]time.Duration, 0, certificate.ManagerCount)
+	distances := make([]time.Duration, 0, certificate.ManagerCount)
 	for index := range p.peers {
-		if p.peers[index].predictedLatency = p.predictLatency(now, index); p.isEligible(now, index) {
-			predictions = append(predictions, p.peers[index].predictedLatency)
+		if p.peers[index].distance = p.measureDistance(index); p.isEligible(now, index) {
+			distances = append(distances, p.peers[index].distance)
 		}
 	}
-	slices.Sort(predictions)
+	if slices.Sort(distances); len(distances) > 0 {
+		p.preferredDistance = distances[min(1, len(distances)-1)]
+	}
+	for index := range p.peers {
+		p.peers[index].isPreferred = p.isEligible(now, index) && p.peers[index].distance <= p.preferredDistance+rankTolerance
+	}
+}
+
+// StartTerm records the first commit of a view of leader.
+func (p *Policy) StartTerm(now time.Time, leader int) {
 	for index := range p.peers {
 		record := &p.peers[index]
-		record.isPreferred = p.isEligible(now, index) && record.predictedLatency <= predictions[min(1, len(predictions)-1)]+rankTolerance
+		if index == p.term.leader {
+			record.trialAt = now.Add(max(minTrialInterval, trialBackoff*min(now.Sub(p.term.startedAt), fullTerm)))
+			if record.deposedAt.Before(p.term.startedAt) {
+				record.omissionCount = 0
+			}
+		} else if record.trialAt.IsZero() {
+			record.trialAt = now.Add(minTrialInterval)
+		}
+		if current := record.getMinRoundTrip(); index != leader || record.chosenRoundTrip == 0 || current < record.chosenRoundTrip {
+			record.chosenRoundTrip = current
+		}
 	}
+	p.term = termRecord{leader: leader, startedAt: now, successor: NoPeer}
 }
 
-func (p *Policy) getBestPrediction() time.Duration {
-	best := p.peers[0].predictedLatency
-	for index := range p.peers {
-		best = min(best, p.peers[index].predictedLatency)
-	}
-	return best
+// MaySucceed reports whether peer is preferred, or is due for a trial and at most twice as distant as a preferred manager.
+func (p *Policy) MaySucceed(now time.Time, peer int) bool {
+	p.refresh(now)
+	record := &p.peers[peer]
+	return record.isPreferred || p.isEligible(now, peer) && now.After(record.trialAt) && record.distance <= max(2*p.preferredDistance, timeoutMargin)
 }
 
-// GetOwnTerm returns how long this manager should lead.
+// GetOwnTerm returns how long this manager should lead the current term.
 func (p *Policy) GetOwnTerm(now time.Time) time.Duration {
-	if p.refresh(now); p.peers[p.self].isPreferred {
-		return p.maxTerm
+	if p.term.length == 0 && now.Sub(p.term.startedAt) >= shortTerm/2 {
+		p.refresh(now)
+		if p.term.length = p.maxTerm; !p.peers[p.self].isPreferred && now.Sub(p.shortTermAt) >= shortTermInterval {
+			p.term.length, p.shortTermAt = min(shortTerm, p.maxTerm), now
+		}
 	}
-	return min(trialTerm, p.maxTerm)
+	return cmp.Or(p.term.length, p.maxTerm)
+}
+
+// GetOwnSuccessor returns the next leader that this manager, as the leader, has chosen, or NoPeer.
+func (p *Policy) GetOwnSuccessor(now time.Time) int {
+	if now.Sub(p.term.startedAt) < min(p.GetOwnTerm(now)/2, successorDelay) {
+		return NoPeer
+	}
+	for offset := 1; offset < len(p.peers) && p.term.successor == NoPeer; offset++ {
+		if peer := (p.self + offset) % len(p.peers); p.MaySucceed(now, peer) {
+			p.term.successor = peer
+		}
+	}
+	return p.term.successor
 }
 
 // LimitTerm shortens the terms of this manager, so that a short simulation has planned rotations.
 func (p *Policy) LimitTerm(limit time.Duration) { p.maxTerm = min(limit, fullTerm) }
-
-// IsPassedOver reports whether this manager, as the leader, wants another successor than peer.
-func (p *Policy) IsPassedOver(now time.Time, peer int) bool {
-	p.refresh(now)
-	isTrialDue := p.isEligible(now, peer) && now.Sub(p.peers[peer].ledAt) > trialInterval
-	return !p.peers[peer].isPreferred && !isTrialDue && now.Sub(p.term.startedAt) >= trialTerm/2
-}

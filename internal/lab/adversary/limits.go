@@ -11,5 +11,8 @@ const (
 	MaxClientCommandBytes = api.MaxCommandBytes - 1024
 )
 
+// maxClientBacklogBytes is how much a colluding client sends before it waits for receipts.
+const maxClientBacklogBytes = api.MaxPayloadBytes
+
 // maxDeflationPercent is how much of a true round trip a false echo removes at most. A peer ignores an echo from the future.
 const maxDeflationPercent = 95

@@ -152,6 +152,11 @@ func (c Client) GetInterval() time.Duration {
 	return Milliseconds(min(1000/c.CommandsPerSecond, maxMilliseconds)).Duration()
 }
 
+// MaySend reports whether the client sends another command while pendingCount have no receipt.
+func (c Client) MaySend(pendingCount int) bool {
+	return (pendingCount+1)*c.CommandBytes <= maxClientBacklogBytes
+}
+
 // NewWithholdingStrategy returns the strategy that leads well, and withholds all help whose absence nobody can attribute.
 func NewWithholdingStrategy() Strategy {
 	var s Strategy

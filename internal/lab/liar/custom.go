@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/crc32"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,6 +73,7 @@ func (c *customStrategy) runClient(ctx context.Context) {
 	}
 	defer colluder.Close()
 	operation := &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: colludingPrefix + strings.Repeat("x", settings.CommandBytes)}}}
+	var pending []*client.Pending
 	for ticks := time.Tick(settings.GetInterval()); ; {
 		select {
 		case <-ctx.Done():
@@ -79,8 +81,19 @@ func (c *customStrategy) runClient(ctx context.Context) {
 		case <-c.mode.ctx.Done():
 			return
 		case <-ticks:
-			colluder.Submit(operation)
+			if pending = slices.DeleteFunc(pending, isDone); settings.MaySend(len(pending)) {
+				pending = append(pending, colluder.Submit(operation))
+			}
 		}
+	}
+}
+
+func isDone(pending *client.Pending) bool {
+	select {
+	case <-pending.Done():
+		return true
+	default:
+		return false
 	}
 }
 

@@ -127,7 +127,9 @@ func (c *cluster) sendOperatorCommand() {
 
 func (c *cluster) sendColludingCommand() {
 	client := c.Strategy.Client
-	c.sendCommand(operatorCount, &command{size: client.CommandBytes}, client.Recipients)
+	if client.MaySend(len(c.sessions[operatorCount]) - int(c.managers[c.Faulty].committed[operatorCount])) {
+		c.sendCommand(operatorCount, &command{size: client.CommandBytes}, client.Recipients)
+	}
 	if next := c.now + client.GetInterval(); next < c.getEndTime() {
 		c.scheduleEvent(next, c.sendColludingCommand)
 	}

@@ -65,7 +65,7 @@ func (c *cluster) recordCommit(checkpoint *certificate.Checkpoint) {
 	if checkpoint.Height <= c.committedHeight {
 		return
 	}
-	if c.committedAt > WarmUp+time.Second {
+	if c.committedAt > WarmUp+pingInterval*4 && c.now < c.getEndTime() {
 		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.now-c.committedAt)
 	}
 	c.committedHeight, c.committedAt = checkpoint.Height, c.now
