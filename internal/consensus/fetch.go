@@ -74,7 +74,11 @@ func (c *Core) requestBlocks() {
 // by naming a large block that it withholds.
 func (c *Core) expectsBlocksOf(view uint64) bool {
 	current := c.findRound(view)
-	return view >= c.view && (current == nil || !current.hasEnoughComplaints() && len(current.formedLocks) == 0)
+	if view < c.view || current == nil {
+		return view >= c.view
+	}
+	hasComplained := c.self >= 0 && current.complaints[c.self] != nil
+	return !hasComplained && !current.hasEnoughComplaints() && len(current.formedLocks) == 0
 }
 
 func compareFetches(first, second *fetch) int {

@@ -30,7 +30,10 @@ func TestHandoverThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 	s.setCut(true, managerZ, managerC)
 	s.commitCommands(1, managerA, managerB, managerC)
 	var handover certificate.Checkpoint
-	s.network.filter = func(from, _ *machine, message *api.PeerMessage) bool {
+	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+		if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && to.id == managerC && certificate.GetLeader(header.View) == managerZ {
+			return false // A and B do not relay the blocks of Z either.
+		}
 		checkpoint, isEnding := findEndingVote(message)
 		if isEnding && handover.View == 0 {
 			handover = checkpoint

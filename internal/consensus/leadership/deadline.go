@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -42,11 +43,10 @@ func (r *peerRecord) getRoundTripLimit() time.Duration {
 // getLeaderRoundTrip returns the round trip that leader has to meet: the one for which it was chosen.
 func (p *Policy) getLeaderRoundTrip(leader int) time.Duration {
 	record := &p.peers[leader]
-	roundTrip := min(p.getOwnRoundTrip(leader), record.getRoundTripLimit())
-	if record.chosenRoundTrip != 0 {
-		return min(roundTrip, record.chosenRoundTrip)
+	if leader == p.self {
+		return 0
 	}
-	return roundTrip
+	return min(cmp.Or(record.chosenRoundTrip, unknownRoundTrip), record.getRoundTripLimit())
 }
 
 // RecordResponse records that work which was sent to leader at sentAt has come back at respondedAt, in a block with the

@@ -32,8 +32,8 @@ const (
 	maxDoublings = 24
 	// unknownRoundTrip stands in for a round trip that nobody has measured. A leader's round trip always counts up to it.
 	unknownRoundTrip = 100 * time.Millisecond
-	// roundTripWindow is the time after which the minimum round trip starts to forget a sample. It exceeds a term.
-	roundTripWindow = 10 * time.Second
+	// roundTripWindow is the time after which the minimum round trip starts to forget a sample.
+	roundTripWindow = 3 * time.Second
 	// pingTimeout is the time without a ping after which a peer is unavailable.
 	pingTimeout = time.Second
 	// localCostWindow is the time after which the longest local execution or sync starts to be forgotten.

@@ -63,6 +63,7 @@ func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip ti
 	record.smoothedRoundTrip += (roundTrip - record.smoothedRoundTrip) / 8
 	record.minRoundTrip.advance(now, roundTripWindow, roundTrip)
 	record.minRoundTrip.current = min(record.minRoundTrip.current, roundTrip)
+	record.chosenRoundTrip = min(cmp.Or(record.chosenRoundTrip, roundTrip), roundTrip)
 	excess := roundTrip - record.getMinRoundTrip()
 	record.excesses[record.pingCount%jitterSampleCount] = excess
 	record.pingCount++

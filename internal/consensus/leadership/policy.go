@@ -40,7 +40,8 @@ type peerRecord struct {
 	linkRecord
 	overdueRecord
 	exclusionRecord
-	// chosenRoundTrip is the round trip at the time when the peer may have been chosen as the next leader.
+	// chosenRoundTrip is the lowest round trip since the start of the last term of another manager, in which the peer
+	// may have been chosen as the successor.
 	chosenRoundTrip time.Duration
 	// turnaround is the moving average of its response time as the leader.
 	turnaround time.Duration

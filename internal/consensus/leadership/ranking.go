@@ -61,8 +61,8 @@ func (p *Policy) StartTerm(now time.Time, leader int) {
 		} else if record.trialAt.IsZero() {
 			record.trialAt = now.Add(minTrialInterval)
 		}
-		if current := record.getMinRoundTrip(); index != leader || record.chosenRoundTrip == 0 || current < record.chosenRoundTrip {
-			record.chosenRoundTrip = current
+		if index != leader {
+			record.chosenRoundTrip = record.getMinRoundTrip()
 		}
 	}
 	p.term = termRecord{leader: leader, startedAt: now, successor: NoPeer}

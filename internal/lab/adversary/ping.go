@@ -48,7 +48,7 @@ func (f *Filter) EditReceivedPing(now time.Time, from int, ping *api.Ping) {
 	}
 	// A manager that finds itself next to every peer ranks itself first.
 	if f.strategy.Leader.Overstays {
-		if ping.RoundTripsUs[f.signer.Index] = 0; ping.EchoUs != 0 {
+		if ping.RoundTripsUs[f.signer.Index] = 1; ping.EchoUs != 0 {
 			ping.EchoUs = clock.Microseconds() - 1
 		}
 	}

@@ -158,7 +158,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 	case 7:
 		s.RoundTripPeriod = drawOptionalValue(500, 20_000) * milliseconds(m.IntN(2))
 	case 8:
-		s.HonestFor = drawOptionalValue(minHonestMs, 80_000)
+		s.HonestFor = drawOptionalValue(minHonestMs, 70_000)
 	case 9, 10:
 		if leader.BurstPeriod, leader.BurstLength = drawOptionalValue(100, 9000), 0; leader.BurstPeriod != 0 {
 			leader.BurstLength = m.drawValue(4, 150)

@@ -21,5 +21,5 @@ const (
 	// maxClientBytesPerSecond bounds the colluding client. More is a flood by an operator, which no leader policy can stop.
 	maxClientBytesPerSecond = 1 << 20
 	// minHonestMs starts an attack together with the measured commands.
-	minHonestMs = 29_000
+	minHonestMs = 19_000
 )

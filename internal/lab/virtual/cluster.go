@@ -57,10 +57,10 @@ type cluster struct {
 	managers                    [certificate.ManagerCount]*manager
 	sessions                    [operatorCount + 1][]*command
 	result                      Result
-	// committedHeight is the highest height at an honest manager, which it reached at committedAt.
-	committedHeight uint64
-	committedAt     time.Duration
-	failure         error
+	// finalBlocks holds the longest committed chain of an honest manager, which last grew at committedAt.
+	finalBlocks []*api.SyncEntry
+	committedAt time.Duration
+	failure     error
 }
 
 // Run runs scenario. It fails if a consensus core does.

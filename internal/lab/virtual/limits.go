@@ -17,7 +17,7 @@ const (
 const (
 	// WarmUp is the time before the measured commands, in which the faulty manager is already active. It outlasts
 	// the true round trips that the managers measure before faultStart.
-	WarmUp = 30 * time.Second
+	WarmUp = 20 * time.Second
 	// warmUpRate is the number of commands per second during WarmUp.
 	warmUpRate = 8
 	faultStart = time.Second

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -24,6 +25,8 @@ type manager struct {
 	busyUntil, pausedUntil, wakeAt time.Duration
 	// The last sync starts at syncStartsAt, and covers the records appended until then.
 	syncStartsAt, syncEndsAt time.Duration
+	// announcedHeight is the height of the peers at the last ping.
+	announcedHeight uint64
 }
 
 type link struct {
@@ -84,7 +87,30 @@ func (m *manager) sendPings() {
 	if m.filter == nil {
 		m.recordAccusations(m.policy.DescribePeers(m.getTime()))
 	}
+	m.requestCatchUp()
 	m.scheduleEvent(m.now+pingInterval, m.sendPings)
+}
+
+// requestCatchUp copies final blocks from the nearest honest peer, if the manager has lagged for a ping interval.
+func (m *manager) requestCatchUp() {
+	height, target, source := m.core.GetCommitted().Height, m.announcedHeight, -1
+	m.announcedHeight = uint64(len(m.finalBlocks))
+	for index, peer := range m.managers {
+		canServe := peer.filter == nil && !peer.isStopped && peer.core.GetCommitted().Height >= target
+		if canServe && (source < 0 || m.Network[m.index][index] < m.Network[m.index][source]) {
+			source = index
+		}
+	}
+	if height >= target || source < 0 || m.isStopped {
+		return
+	}
+	missing := m.finalBlocks[height:min(m.managers[source].core.GetCommitted().Height, m.announcedHeight)]
+	m.scheduleEvent(m.now+2*m.drawHopDelay(source, m.index), func() {
+		for _, entry := range slices.Backward(missing) {
+			m.core.ReceiveFinal(m.getTime(), source, entry)
+		}
+		m.requestStep(m.now)
+	})
 }
 
 func (m *manager) sendMessage(to int, message *api.PeerMessage) {
@@ -216,7 +242,7 @@ func (m *manager) handleOutput(output *consensus.Output) {
 	for index := range output.Commits {
 		final := &output.Commits[index]
 		if m.commitState(final.Execution.State.(*commandCounts), m.filter == nil); m.filter == nil {
-			m.recordCommit(&final.Checkpoint)
+			m.recordCommit(final)
 		}
 	}
 }

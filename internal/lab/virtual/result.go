@@ -61,14 +61,19 @@ func (r *Result) String() string {
 	return text.String()
 }
 
-func (c *cluster) recordCommit(checkpoint *certificate.Checkpoint) {
-	if checkpoint.Height <= c.committedHeight {
+func (c *cluster) recordCommit(final *consensus.Committed) {
+	checkpoint := &final.Checkpoint
+	if checkpoint.Height <= uint64(len(c.finalBlocks)) {
 		return
 	}
 	if c.committedAt > WarmUp+pingInterval*4 && c.now < c.getEndTime() {
 		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.now-c.committedAt)
 	}
-	c.committedHeight, c.committedAt = checkpoint.Height, c.now
+	entry := &api.SyncEntry{Block: final.Block}
+	if len(final.Proof.Ancestors) == 0 {
+		entry.Commit = final.Proof.Certificate
+	}
+	c.finalBlocks, c.committedAt = append(c.finalBlocks, entry), c.now
 	terms := &c.result.Terms
 	if len(*terms) == 0 || (*terms)[len(*terms)-1].View != checkpoint.View {
 		*terms = append(*terms, Term{View: checkpoint.View, Start: c.now})
