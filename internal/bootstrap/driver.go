@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/docker"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/memory"
@@ -71,6 +72,22 @@ func OpenDriver(ctx context.Context, workerDirectory string, options DriverOptio
 		}
 		return errors.Join(err, opened.close())
 	}, nil
+}
+
+// GetEndpointConsumer returns the value of worker.Config.Endpoints for a driver. It is nil for stand-ins.
+func GetEndpointConsumer(tasks driver.Driver) discovery.Consumer {
+	if containers, isDocker := tasks.(*docker.Driver); isDocker {
+		return containers.GetEndpointConsumer()
+	}
+	return nil
+}
+
+// RemoveNetworks ends the routing of a worker that has left its cluster, and whose endpoints would never change again.
+func RemoveNetworks(ctx context.Context, tasks driver.Driver) error {
+	if containers, isDocker := tasks.(*docker.Driver); isDocker {
+		return containers.RemoveAll(ctx)
+	}
+	return nil
 }
 
 // openedDriver is a driver with the operations that its owner has, and its agent lacks.

@@ -107,13 +107,16 @@ func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) 
 	agent, err := worker.New(worker.Config{
 		CPUMillis: stated.CpuMillis, MemoryMiB: stated.MemoryMib, Address: stated.Address,
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
-		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry,
+		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry, Endpoints: bootstrap.GetEndpointConsumer(tasks),
 	})
 	if err != nil {
 		return err
 	}
 	logger.Info("starting", "version", getVersion(), "cluster", identity.Trust.ClusterID(), "allow_commands", options.allowCommands)
-	if err = d.run(ctx, agent); errors.Is(err, worker.ErrRemoved) || errors.Is(err, worker.ErrDuplicateAgent) {
+	if err = d.run(ctx, agent); errors.Is(err, worker.ErrRemoved) {
+		err = errors.Join(err, bootstrap.RemoveNetworks(ctx, tasks))
+	}
+	if errors.Is(err, worker.ErrRemoved) || errors.Is(err, worker.ErrDuplicateAgent) {
 		return &exitError{exitNotRestartable, err}
 	}
 	return err

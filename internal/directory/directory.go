@@ -37,9 +37,11 @@ const (
 // Addresses come from 240.0.0.0/4, which Linux routes and which neither the Internet nor private networks use.
 const (
 	// TaskRange is the first address of the workers' subnets, and TaskRangeBits the length of their common prefix.
-	TaskRange, TaskRangeBits = 240 << 24, 6
+	TaskRange     = 240 << 24
+	TaskRangeBits = 6
 	// ServiceRange and ServiceRangeBits are the same for the virtual addresses of services.
-	ServiceRange, ServiceRangeBits = 244 << 24, 8
+	ServiceRange     = 244 << 24
+	ServiceRangeBits = 8
 	// SubnetBits is the prefix length of a worker's subnet, and SubnetSize its number of addresses.
 	SubnetBits = 22
 	SubnetSize = 1 << (32 - SubnetBits)

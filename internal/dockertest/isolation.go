@@ -18,9 +18,12 @@ import (
 const isolationVariable = "QUORATE_TEST_ISOLATED"
 
 // isolationCommand runs its further arguments. The shell stays as PID 1, where it reaps the engine's orphans.
+// Its resolv.conf keeps forwarded DNS queries on loopback.
 var isolationCommand = []string{
 	"unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child",
-	"bash", "-c", `mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /dev/shm && mount --make-rshared / && ip link set lo up && "$@"; exit $?`, "bash",
+	"bash", "-c", `mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /dev/shm && ` +
+		`echo nameserver 127.0.0.1 >/run/resolv.conf && { ! [ -e /etc/resolv.conf ] || mount --bind /run/resolv.conf /etc/resolv.conf; } && ` +
+		`mount --make-rshared / && ip link set lo up && "$@"; exit $?`, "bash",
 }
 
 // IsIsolated reports whether this process runs in the namespaces of RunIsolated.
@@ -31,7 +34,7 @@ func CheckRequirements() error {
 	if os.Geteuid() != 0 {
 		return errors.New("a private Docker Engine needs root")
 	}
-	for _, program := range []string{"dockerd", "containerd", "unshare", "nsenter", "ip", "iptables"} {
+	for _, program := range []string{"dockerd", "containerd", "unshare", "nsenter", "ip", "iptables", "nft"} {
 		if _, err := exec.LookPath(program); err != nil {
 			return err
 		}

@@ -103,3 +103,15 @@ const (
 	// backupDuration is how long the file of a backup outlives the last request for it.
 	backupDuration = time.Minute
 )
+
+// Limits of directory updates.
+const (
+	// directoryBytesPerSecond bounds the updates to all workers together, and workerDirectoryBytesPerSecond those to one.
+	directoryBytesPerSecond       = 16 << 20
+	workerDirectoryBytesPerSecond = 512 << 10
+	// directoryQueryBytes is charged to a worker for each query.
+	directoryQueryBytes = 64
+	// directoryUpdateBytes is the size from which an update gets no further proof.
+	directoryUpdateBytes   = 256 << 10
+	maxDirectoryProofBytes = 15 << 20
+)

@@ -16,6 +16,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -87,6 +88,8 @@ type Manager struct {
 	pacer          *pacer.Pacer
 	// largeSecretSlot admits one large secret at a time to the queue of pacer.
 	largeSecretSlot chan struct{}
+	// directoryLimiter counts the bytes of directory updates.
+	directoryLimiter *rate.Limiter
 	// Each signal wakes one of the loops that Run starts.
 	receiptSignal, orderSignal, reportSignal, statusSignal wait.Signal
 }
@@ -134,6 +137,7 @@ func New(config Config) (*Manager, error) {
 		statusSignal:    wait.NewSignal(),
 	}
 	m.pacer = pacer.New(m.workers.count)
+	m.directoryLimiter = newByteLimiter(directoryBytesPerSecond)
 	m.pool.SetClock(config.Now)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{

@@ -17,6 +17,7 @@ type metrics struct {
 	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
 	reports, reportBytes, invalidGossip, duplicateAgents         prometheus.Counter
 	orderBytes, skippedOrders, assignmentReads, overloadedScans  prometheus.Counter
+	directoryBytes                                               prometheus.Counter
 	validationSeconds, executionSeconds                          prometheus.Histogram
 }
 
@@ -33,6 +34,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.skippedOrders = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
 	m.assignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
 	m.orderBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
+	m.directoryBytes = m.addCounter("directory_bytes_total", "Bytes of the updates of names, endpoints and routes sent to workers.")
 	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that postponed claims of silence because heartbeat replies were late.")
 	m.duplicateAgents = m.addCounter("duplicate_agent_refusals_total", "Streams refused because another agent uses the worker's key.")
 	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")

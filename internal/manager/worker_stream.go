@@ -30,6 +30,8 @@ type workerStream struct {
 	relays relayTable
 	// instanceID is that of the api.AgentDescription.
 	instanceID uint64
+	// directoryLimiter belongs to the goroutine that reads the stream.
+	directoryLimiter *rate.Limiter
 
 	supportsDeltasAndProbes atomic.Bool
 	// queuedRead is the read that has passed the read wait and waits for the pacer.
@@ -230,6 +232,11 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 	if request.Secret != nil && !requests.tryStart(func(ctx context.Context) { m.answerSecretRequest(ctx, worker, request.Secret) }) {
 		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
 		worker.stream.Send(&api.WorkerResponse{Secret: &api.SecretReply{Id: request.Secret.Id, Error: refusal}})
+	}
+	if request.Directory != nil {
+		if err := m.serveDirectory(worker, request.Directory); err != nil {
+			return err
+		}
 	}
 	if request.Relay != nil {
 		return worker.relays.deliverReply(request.Relay)

@@ -33,7 +33,7 @@ func getPriority(message api.Message, size int) priority {
 	case *api.WorkerRequest:
 		isBulk = isLarge && message.Relay != nil && message.Status == nil
 	case *api.WorkerResponse:
-		isBulk = isLarge && (message.Secret != nil || message.Relay != nil) && message.Order == nil && message.OrderDelta == nil
+		isBulk = isLarge && (message.Secret != nil || message.Relay != nil || message.Directory != nil) && message.Order == nil && message.OrderDelta == nil
 	}
 	if isBulk {
 		return priorityBulk

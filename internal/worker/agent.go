@@ -2,9 +2,10 @@
 //
 // guard.go decides which assignment is authorized, and only reconcile.go and launch.go stop or start a task.
 // The other files move messages: session.go those of one manager, heartbeat.go the lease and reads, status.go task
-// facts, secrets.go secret shares, and logs.go log requests. peer.go bounds what each manager can cost the agent.
+// facts, secrets.go secret shares, directory.go endpoints, and logs.go log requests.
+// peer.go bounds what each manager can cost the agent.
 //
-// An idle agent has one timer, and one goroutine per manager besides the caller of Run.
+// An idle agent has one timer, and one goroutine per manager besides the caller of Run. Config.Endpoints adds one of each.
 package worker
 
 import (
@@ -24,6 +25,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -41,6 +43,11 @@ type Config struct {
 	// CPUMillis, MemoryMiB and Address, unless zero, replace the values in the worker's spec.
 	CPUMillis, MemoryMiB uint32
 	Address              string
+	// Endpoints, if set, receives the verified names, endpoints and routes that it selects.
+	Endpoints discovery.Consumer
+	// KeepsEndpointsInMemory saves an fsync for each change, and loses the endpoints at a restart. It is only for many
+	// agents on one disk, as in the lab (journal/endpoint-distribution.md).
+	KeepsEndpointsInMemory bool
 	// Logger is optional.
 	Logger *slog.Logger
 	// Metrics is optional.
@@ -58,6 +65,8 @@ type Agent struct {
 	endRun context.CancelCauseFunc
 	// background counts the goroutines that reconcile, that prepare or start a task, and that write the mark.
 	background sync.WaitGroup
+	// directoryResponses is nil without Config.Endpoints.
+	directoryResponses chan directoryResponse
 
 	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
 	mutex   sync.Mutex
@@ -151,6 +160,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.heartbeatTimer = time.AfterFunc(addJitter(a.heartbeatInterval), a.sendHeartbeats)
 	a.mutex.Unlock()
 
+	a.startDirectoryPoller(ctx)
 	link.Maintain(ctx, link.Config{
 		Network:   a.config.Network,
 		Channel:   transport.ChannelWorker,

@@ -35,7 +35,7 @@ func (a *Agent) startAssignedTasks(assignment *api.Assignment, occupiedSlots map
 		known, isAuthorized := a.tasks[assigned.Id], true
 		switch {
 		case known == nil:
-			isAuthorized = a.admitTask(assignment, getIdentity(assigned), occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
+			isAuthorized = a.admitTask(assignment, assigned, occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
 		case known.phase != phasePrepared || known.isOmitted:
 		case assigned.Held:
 			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
@@ -52,13 +52,15 @@ func (a *Agent) startAssignedTasks(assignment *api.Assignment, occupiedSlots map
 
 // admitTask gives a new task to the driver or, if it has to wait, adds its secrets to usedFetches. It reports whether
 // assignment stayed authorized.
-func (a *Agent) admitTask(assignment *api.Assignment, identity driver.Identity, isSlotOccupied bool, usedFetches map[*secretFetch]bool) bool {
+func (a *Agent) admitTask(assignment *api.Assignment, assigned *api.AssignedTask, isSlotOccupied bool, usedFetches map[*secretFetch]bool) bool {
+	identity := getIdentity(assigned)
 	encodedSpec, found := a.findSpec(identity.SpecHash)
 	if !found {
 		a.lacksSpec = true
 		return true
 	}
 	request, err := a.createRequest(identity, encodedSpec)
+	request.Address = assigned.Address
 	var fetches []*secretFetch
 	if err == nil {
 		fetches = a.fetchSecrets(request.Spec.Secrets)

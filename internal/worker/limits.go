@@ -34,6 +34,9 @@ const (
 	minRetryInterval = 250 * time.Millisecond
 	// maxStatusDelay is how long task facts are batched during a long sequence of driver calls.
 	maxStatusDelay = 5 * time.Millisecond
+	// directoryPollInterval is the time between directory requests. Two intervals and a round trip must fit into the
+	// default stop delay.
+	directoryPollInterval = 500 * time.Millisecond
 	// markDelay coalesces the writes of the mark.
 	markDelay = 10 * time.Second
 

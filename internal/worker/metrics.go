@@ -41,7 +41,7 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 		if s != nil {
 			connectedCount++
 		}
-		add(counter, "invalid_orders_total", "Orders that failed verification, by the index of the manager that sent them.",
+		add(counter, "invalid_orders_total", "Orders and directory updates that failed verification, by the index of the manager that sent them.",
 			a.counters.invalidOrders[index], prometheus.Labels{"manager": strconv.Itoa(index)})
 	}
 	for _, known := range a.tasks {

@@ -37,6 +37,7 @@ func newPeer() peer {
 func estimateCost(response *api.WorkerResponse, size int) int {
 	order := response.GetOrder()
 	itemCount := len(order.GetSpecs()) + len(order.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
+	itemCount += len(response.Directory.GetProofs()) + len(response.Directory.GetCertificate().GetSignatures())
 	return messageOverheadBytes + api.EstimateMemory(max(size, order.SizeVT()), itemCount)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -41,7 +42,9 @@ type session struct {
 	// deltaBase belongs to the stream's goroutine.
 	deltaBase orderdelta.Base
 	// hasWarned limits the log to one line about invalid orders per stream.
-	hasWarned bool
+	hasWarned atomic.Bool
+	// awaitsDirectory is set from a directory request until its response.
+	awaitsDirectory atomic.Bool
 }
 
 // serveManager handles the messages of manager index, whose key package link has checked.
@@ -65,6 +68,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if err = s.receiveDeltaAndProbe(response); err == nil {
 			isExpected, err = a.receiveOrderAndHeartbeat(s, response)
 		}
+		a.queueDirectoryUpdate(s, response.Directory)
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
 		}
@@ -225,8 +229,7 @@ func (a *Agent) recordInvalidOrder(s *session, err error) {
 	a.counters.invalidOrders[s.index]++
 	name := a.getManager(s.index).Name
 	a.mutex.Unlock()
-	if !s.hasWarned {
-		s.hasWarned = true
+	if !s.hasWarned.Swap(true) {
 		a.config.Logger.Warn("refused an invalid order; its sender is faulty", "manager", name, "error", err)
 	}
 }

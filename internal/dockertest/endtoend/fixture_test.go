@@ -44,9 +44,10 @@ func TestMain(m *testing.M) {
 // fixture is a development cluster with the docker driver, a registry, and an operator's directory.
 type fixture struct {
 	*devcluster.Cluster
-	t         *testing.T
-	registry  *dockertest.Registry
-	directory string
+	t          testing.TB
+	configPath string
+	registry   *dockertest.Registry
+	directory  string
 }
 
 func newFixture(t *testing.T, workerCount int) *fixture {
@@ -58,6 +59,7 @@ func newFixture(t *testing.T, workerCount int) *fixture {
 		Directory: f.directory, Executable: executablePath, Workers: workerCount, Driver: bootstrap.DockerDriver, Notify: func(message string) { t.Log(message) },
 	})
 	require.NoError(t, err)
+	f.configPath = f.AdminConfigPath
 	t.Cleanup(func() { require.NoError(t, f.Stop()) })
 	return f
 }
@@ -81,7 +83,7 @@ func (f *fixture) insertRegistry(text string) string {
 
 func (f *fixture) runCommand(arguments string) (output string, err error) {
 	command := exec.CommandContext(f.t.Context(), executablePath, strings.Fields(f.insertRegistry(arguments))...)
-	command.Dir, command.Env = f.directory, append(os.Environ(), "QUORATE_CONFIG="+f.AdminConfigPath, "DOCKER_CONFIG="+f.directory)
+	command.Dir, command.Env = f.directory, append(os.Environ(), "QUORATE_CONFIG="+f.configPath, "REGISTRY="+f.registry.Address, "DOCKER_CONFIG="+f.directory)
 	combined, err := command.CombinedOutput()
 	return string(combined), err
 }

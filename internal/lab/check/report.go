@@ -38,6 +38,7 @@ type Report struct {
 	Checked                      Coverage           `json:"checked"`
 	RunSeconds                   float64            `json:"run_s"`
 	BlocksPerSecond              float64            `json:"blocks_per_second"`
+	EndpointUpdates              int                `json:"endpoint_updates,omitempty"`
 	LabCPUCores                  map[string]float64 `json:"lab_cpu_cores"`
 	Clock                        ClockReport        `json:"clock"`
 	Faults                       []FaultReport      `json:"faults"`

@@ -131,6 +131,7 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 	}
 	switch {
 	case event.Listing != nil:
+		c.report.EndpointUpdates += event.EndpointUpdates
 		clear(a.running)
 		for _, id := range event.Listing.Tasks {
 			a.running[id] = true

@@ -36,6 +36,7 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.Float64Var(&w.overrides.Bulk.FloodRate, "bulk-rate", 0, "scale commands per second with which the operator \"bulk\" floods the cluster")
 	flags.IntVar(&w.overrides.Bulk.SecretCount, "bulk-secrets", 0, "`secrets` of 500 KiB that the operator \"bulk\" writes at once, every 10s")
 	flags.DurationVar(&w.overrides.Bulk.At, "bulk-at", 5*time.Second, "time of the bulk drains and deploy, and start of the flood and the secrets")
+	flags.IntVar(&w.overrides.ServicesPerNetwork, "services-per-network", 0, "put the services on networks of this `size`, and make every task a consumer of the busiest service")
 	return w
 }
 
@@ -44,7 +45,7 @@ func (w *workloadFlags) buildOptions() (generator.Options, error) {
 	options.Multiply(w.multiple)
 	given := w.overrides
 	options.Seed, options.BurstCommands, options.BurstAt, options.Faults = given.Seed, given.BurstCommands, given.BurstAt, given.Faults
-	options.Bulk = given.Bulk
+	options.Bulk, options.ServicesPerNetwork = given.Bulk, given.ServicesPerNetwork
 	for name, override := range map[string]func(){
 		"duration":  func() { options.Duration = given.Duration },
 		"workers":   func() { options.Workers = given.Workers },

@@ -154,6 +154,10 @@ func (g *generator) drawDeployment(name string, replicas int64) trace.Event {
 		Type: trace.TypeDeploy, Service: name, Image: name + ":0", Replicas: &replicas,
 		CPUMillis: 100 * size, MemoryMiB: 256 * size, Env: map[string]string{"SERVICE": name},
 	}
+	if networkSize := g.options.ServicesPerNetwork; networkSize > 0 {
+		event.Networks = []string{fmt.Sprintf("network-%d", (len(g.services)+g.jobCount)/networkSize), "shared"}
+		event.Env[trace.LookupVariable] = "service-0"
+	}
 	switch g.random.IntN(10) {
 	case 0:
 		event.Constraints = []string{"node.labels.disk==ssd"}

@@ -33,6 +33,9 @@ type Options struct {
 	BurstAt       time.Duration
 	// Bulk is the load of trace.BulkOperator, on top of all other commands.
 	Bulk Bulk
+	// ServicesPerNetwork, unless 0, puts the services on networks of that size. All of them then also share one network, on
+	// which every task resolves the service that changes most often.
+	ServicesPerNetwork int
 	// Faults are in the syntax of trace.ParseFault.
 	Faults []string
 }
@@ -75,6 +78,7 @@ func (o *Options) validate() error {
 		{"the duration in seconds", o.Duration.Seconds(), 0},
 		{"the number of commands", o.CommandRate * o.Duration.Seconds(), 0},
 		{"the number of reads", o.ReadRate * o.Duration.Seconds(), 0},
+		{"the number of services per network", float64(o.ServicesPerNetwork), 0},
 		{"the size of the burst", float64(o.BurstCommands), 0},
 		{"the number of workers to drain", float64(o.Bulk.DrainWorkers), 0},
 		{"the size of the large service", float64(o.Bulk.DeployReplicas), 0},

@@ -285,6 +285,8 @@ type WorkerEvent struct {
 	OrderHeight uint64 `json:"order_height,omitempty"`
 	// Listing is taken from the driver when an agent starts, and when the part ends.
 	Listing *Listing `json:"listing,omitempty"`
+	// EndpointUpdates accompanies Listing, and counts the verified changes of endpoints since the previous one.
+	EndpointUpdates int `json:"endpoint_updates,omitempty"`
 }
 
 // Listing holds the IDs of the tasks that run on a worker.

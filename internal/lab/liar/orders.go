@@ -61,6 +61,11 @@ func (f *orderForger) sendWorkerResponse(s *stream, response *api.WorkerResponse
 	if share := forged.Secret.GetShare(); len(share) > 0 {
 		share[0] ^= 1
 	}
+	// The genuine certificate and root, with a changed proof.
+	if forged.Directory = response.Directory.CloneVT(); forged.Directory != nil {
+		nodes := forged.Directory.Proofs[0].Nodes
+		nodes[len(nodes)/2] ^= 1
+	}
 	if forged.SizeVT() > 0 {
 		s.Stream.Send(forged)
 	}

@@ -17,8 +17,9 @@ type fleetDriver interface {
 // recordingDriver writes what an agent does to its tasks to the history.
 type recordingDriver struct {
 	fleetDriver
-	history *history.Writer
-	worker  int
+	history   *history.Writer
+	worker    int
+	endpoints endpointConsumer
 
 	mutex sync.Mutex
 	// signalled holds the tasks that were told to stop and have not been removed.
@@ -39,7 +40,7 @@ func (d *recordingDriver) recordOrder(height uint64) {
 }
 
 func (d *recordingDriver) recordListing() {
-	d.record(history.WorkerEvent{Listing: &history.Listing{Tasks: d.ListRunning()}})
+	d.record(history.WorkerEvent{Listing: &history.Listing{Tasks: d.ListRunning()}, EndpointUpdates: d.endpoints.takeUpdateCount()})
 }
 
 func (d *recordingDriver) Attach(report func(driver.Status)) ([]driver.Record, error) {
@@ -59,6 +60,7 @@ func (d *recordingDriver) Start(task driver.Task) driver.Status {
 	status := d.fleetDriver.Start(task)
 	if status.Started {
 		d.record(history.WorkerEvent{Started: task.ID})
+		d.endpoints.addTask(task)
 	}
 	if status.Exited {
 		d.record(history.WorkerEvent{Exited: task.ID})
@@ -76,6 +78,7 @@ func (d *recordingDriver) Stop(taskID uint64) {
 
 func (d *recordingDriver) Remove(taskID uint64) {
 	d.fleetDriver.Remove(taskID)
+	d.endpoints.removeTask(taskID)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delete(d.signalled, taskID)

@@ -64,6 +64,9 @@ func buildServiceSpec(event *trace.Event) *api.ServiceSpec {
 	for _, name := range event.Secrets {
 		spec.Task.Secrets = append(spec.Task.Secrets, &api.SecretReference{Name: name})
 	}
+	for _, name := range event.Networks {
+		spec.Task.Networks = append(spec.Task.Networks, &api.NetworkAttachment{Name: name})
+	}
 	return spec
 }
 

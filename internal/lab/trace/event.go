@@ -28,6 +28,9 @@ const (
 // BulkOperator is the operator whose commands disturb the others. The report also gives the latencies without it.
 const BulkOperator = "bulk"
 
+// LookupVariable is the key in Event.Env of a name that the tasks resolve on each of their networks.
+const LookupVariable = "LOOKUP"
+
 // Event is any line of a trace but the first. The numbers of a command are not validated, because a trace
 // may hold commands that the cluster must reject.
 type Event struct {
@@ -45,6 +48,7 @@ type Event struct {
 	Constraints       []string          `json:"constraints,omitempty"`
 	Env               map[string]string `json:"env,omitempty"`
 	Secrets           []string          `json:"secrets,omitempty"`
+	Networks          []string          `json:"networks,omitempty"`
 	UpdateParallelism *int64            `json:"update_parallelism,omitempty"`
 	Worker            string            `json:"worker,omitempty"`
 	Name              string            `json:"name,omitempty"`

@@ -24,6 +24,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/logstore"
+	"github.com/quorate/quorate/internal/worker/overlay"
 )
 
 // Config configures a Driver.
@@ -45,6 +46,9 @@ type Driver struct {
 	engine *client.Client
 	lock   *flock.Flock
 	logs   *logstore.Store
+	router *overlay.Router
+	// routerError, if set, is why router does not run.
+	routerError error
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
 	owner string
 	// ctx ends at Close, and with it the goroutines that background counts.
@@ -89,6 +93,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	if err = d.openDirectory(); err == nil {
+		d.openRouter()
 		err = d.adoptContainers(ctx)
 	}
 	if err != nil {
@@ -154,6 +159,9 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		case isRunning(state):
 			t.hasBeenStarted = true
 			d.lockFiles(t)
+			if t.Attachment != nil {
+				d.router.AddTask(t.ID, t.Attachment)
+			}
 			d.superviseTask(t)
 		case state == nil || state.Status != container.StateCreated || state.Error != "":
 			t.hasBeenStarted = true
@@ -230,7 +238,7 @@ func (d *Driver) StopAll(ctx context.Context) error {
 	})
 }
 
-// RemoveAll stops every task and removes its container. Named volumes stay.
+// RemoveAll stops every task and removes its container, and then the worker's part of the overlay. Named volumes stay.
 func (d *Driver) RemoveAll(ctx context.Context) error {
 	if err := d.StopAll(ctx); err != nil {
 		return err
@@ -240,7 +248,10 @@ func (d *Driver) RemoveAll(ctx context.Context) error {
 		d.removeTask(t)
 	}
 	d.mutex.Unlock()
-	return d.waitForRemovals(ctx)
+	if err := d.waitForRemovals(ctx); err != nil {
+		return err
+	}
+	return d.router.RemoveAll(ctx)
 }
 
 func (d *Driver) waitForRemovals(ctx context.Context) error {

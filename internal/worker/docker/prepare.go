@@ -40,6 +40,9 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 		return err
 	}
 	created, err := d.createRecord(request, image)
+	if err == nil {
+		created.Attachment, err = d.planAttachment(request)
+	}
 	if err != nil {
 		return err
 	}
@@ -79,6 +82,9 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
 	defer cancel()
 	options, err := d.convertSpec(&t.record, request.Spec, image)
+	if err == nil {
+		err = d.attachTask(ctx, t, &options)
+	}
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/overlay"
 )
 
 const (
@@ -44,6 +45,8 @@ type record struct {
 	HealthCheck *api.HealthCheck `json:"health_check,omitempty"`
 	// FilesDirectory holds the task's secrets and configs, if it has any.
 	FilesDirectory string `json:"files_directory,omitempty"`
+	// Attachment is nil for a container outside the overlay.
+	Attachment *overlay.Attachment `json:"attachment,omitempty"`
 }
 
 func (r *record) getIdentity() driver.Identity {

@@ -145,6 +145,9 @@ func (d *Driver) finishTask(t *task, state *container.State) {
 
 func (d *Driver) releaseTask(t *task) {
 	d.removeFiles(t)
+	if t.Attachment != nil {
+		d.router.RemoveTask(t.ID)
+	}
 	t.cancel()
 }
 

@@ -57,6 +57,8 @@ type Task struct {
 	Spec *api.TaskSpec
 	// Secrets holds the value of each of Spec.Secrets. The driver must not retain the values, which the caller erases.
 	Secrets [][]byte
+	// Address is that of api.AssignedTask.
+	Address uint32
 }
 
 // Record is what a driver knows of a task.

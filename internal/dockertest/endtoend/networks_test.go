@@ -1,0 +1,54 @@
+package endtoend
+
+import (
+	"fmt"
+	"net/netip"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/worker/overlay"
+)
+
+func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
+	f := newFixture(t, 2)
+	f.pushImage("web:1", "1")
+	create := func(name, worker, flags string) containerNetwork {
+		f.expectSuccess(fmt.Sprintf("service create --name %s --constraint node.hostname==%s %s REGISTRY/web:1", name, worker, flags), "")
+		return listContainerNetworks(engine, name)[0]
+	}
+	server, peer := create("server", "worker1", "--network a --publish 8181:80"), create("peer", "worker2", "--network a")
+	for _, client := range []containerNetwork{server, peer} {
+		f.waitUntil("a connection by name", func() bool {
+			addresses := client.resolveName("server")
+			return len(addresses) == 1 && canConnect(client.namespace, addresses[0]+":80")
+		})
+	}
+	f.waitUntil("the ingress port on loopback", func() bool { return canConnect("/proc/1/ns/net", "127.0.0.1:8181") })
+	for _, other := range []containerNetwork{create("local", "worker1", "--network b"), create("remote", "worker2", "--network b"), create("plain", "worker1", "")} {
+		if canConnect(other.namespace, server.address+":80") || canConnect(server.namespace, other.address+":80") || other.resolveName("server") != nil {
+			t.Errorf("%s and %s share no network, and one reaches the other", other.address, server.address)
+		}
+	}
+
+	require.NoError(t, f.Stop())
+	name := overlay.GetSubnet(netip.MustParseAddr(server.address)).GetName()
+	if state := string(require.Value(exec.Command("sh", "-c", "nft list tables && iptables-save && ip link").Output())); strings.Contains(state, name) {
+		t.Errorf("%s remains in:\n%s", name, state)
+	}
+}
+
+func TestNameOnALargeNetworkResolvesAtTheFirstQuery(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "reached")
+	stack := "services:\n  target: {image: REGISTRY/web:1, healthcheck: {test: [CMD, /program, 'get=http://127.0.0.1']}}\n"
+	for number := range directory.MaxSelectedNames / 2 {
+		stack += fmt.Sprintf("  idle%d: {image: REGISTRY/web:1, deploy: {replicas: 0}}\n", number)
+	}
+	f.writeFile("stack.yml", stack)
+	f.expectSuccess("stack deploy -c stack.yml large", "")
+	f.expectSuccess("service create --detach --name once --restart-condition none --network large_default REGISTRY/web:1 get=http://target", "")
+	f.waitForOutput("service logs --raw once", `^reached \d+`)
+}

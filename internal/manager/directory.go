@@ -1,0 +1,74 @@
+package manager
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/directory"
+)
+
+// newByteLimiter returns a limiter that starts with one second of bytesPerSecond.
+func newByteLimiter(bytesPerSecond int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond)
+}
+
+// serveDirectory responds to request on the goroutine of the worker's stream, and shares no lock or window with orders.
+// It drops a request above the byte rates, because the worker's next one goes to another manager.
+func (m *Manager) serveDirectory(worker *workerStream, request *api.DirectoryRequest) error {
+	if count := len(request.Queries); count > directory.MaxQueries {
+		return fmt.Errorf("the directory request has %d queries, limit %d", count, directory.MaxQueries)
+	}
+	if worker.directoryLimiter == nil {
+		worker.directoryLimiter = newByteLimiter(workerDirectoryBytesPerSecond)
+	}
+	committed, now := m.history.getLatest(), time.Now()
+	if !worker.canReceiveOrder(committed) || worker.directoryLimiter.TokensAt(now) <= 0 || m.directoryLimiter.TokensAt(now) <= 0 {
+		return nil
+	}
+	update := buildDirectoryUpdate(worker, committed, request)
+	size := update.SizeVT()
+	chargeBytes(worker.directoryLimiter, now, size+len(request.Queries)*directoryQueryBytes)
+	if update != nil {
+		chargeBytes(m.directoryLimiter, now, size)
+		worker.stream.Send(&api.WorkerResponse{Directory: update})
+		m.metrics.directoryBytes.Add(float64(size))
+	}
+	return nil
+}
+
+// chargeBytes takes size from limiter, whose balance may become negative.
+func chargeBytes(limiter *rate.Limiter, now time.Time, size int) {
+	for ; size > 0; size -= limiter.Burst() {
+		limiter.ReserveN(now, min(size, limiter.Burst()))
+	}
+}
+
+// buildDirectoryUpdate returns nil if the worker's copies are current. It ignores the networks on which the worker has no task.
+func buildDirectoryUpdate(worker *workerStream, committed *committedState, request *api.DirectoryRequest) *api.DirectoryUpdate {
+	root, path := committed.state.Fleet().GetDirectory()
+	networks := committed.state.Fleet().ListWorkerNetworks(worker.index)
+	var proofs []*api.DirectoryProof
+	size := 0
+	for _, requested := range request.Queries {
+		query := directory.Query{Selection: directory.Selection{Scope: requested.Scope, Name: requested.Name}, WorkerKey: worker.stream.PeerKey()}
+		if query.IsNetwork() && !networks[query.Scope] || bytes.Equal(requested.Digest, query.ComputeDigest(query.FindContent(root))) {
+			continue
+		}
+		nodes := query.Prove(root, requested.BaseHeight)
+		if len(nodes) <= maxDirectoryProofBytes {
+			proofs = append(proofs, &api.DirectoryProof{Scope: query.Scope, Name: query.Name, Nodes: nodes})
+		}
+		if size += len(nodes); size > directoryUpdateBytes {
+			break
+		}
+	}
+	if root == nil || len(proofs) == 0 {
+		return nil
+	}
+	hash := root.GetHash()
+	return &api.DirectoryUpdate{Certificate: committed.certificate, Root: hash[:], Path: path, Proofs: proofs}
+}

@@ -1,0 +1,73 @@
+package discovery
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/directory"
+)
+
+const fileVersion = 1
+
+type storedMirror struct {
+	FormatVersion int              `json:"format_version"`
+	ClusterID     certificate.Hash `json:"cluster_id"`
+	Newest        Position         `json:"newest"`
+	Copies        []storedCopy     `json:"copies"`
+}
+
+type storedCopy struct {
+	Selection directory.Selection `json:"selection"`
+	Position  Position            `json:"position"`
+	RootHash  certificate.Hash    `json:"root_hash"`
+	Proof     []byte              `json:"proof"`
+}
+
+// Save durably replaces the file at path with the copies, which are of the cluster with clusterID.
+func (m *Mirror) Save(path string, clusterID certificate.Hash) error {
+	stored := storedMirror{FormatVersion: fileVersion, ClusterID: clusterID, Newest: m.newest}
+	for selection, held := range m.subscriptions {
+		if held.root != nil {
+			proof := directory.Query{Selection: selection, WorkerKey: m.workerKey}.Prove(held.root, 0)
+			stored.Copies = append(stored.Copies, storedCopy{selection, held.position, held.root.GetHash(), proof})
+		}
+	}
+	encoded, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, encoded, 0o600)
+}
+
+// Load adds the copies in the file at path. After a restore, the file is of another cluster than clusterID. Its copies then
+// serve until the first update, whatever that one's position.
+func (m *Mirror) Load(path string, clusterID certificate.Hash) error {
+	var stored storedMirror
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &stored)
+	}
+	if err != nil {
+		return err
+	}
+	if stored.FormatVersion != fileVersion {
+		return fmt.Errorf("format version is %d, expected %d", stored.FormatVersion, fileVersion)
+	}
+	if stored.ClusterID == clusterID {
+		m.newest = stored.Newest
+	}
+	for _, entry := range stored.Copies {
+		held := &subscription{}
+		if held.root, err = (directory.Query{Selection: entry.Selection, WorkerKey: m.workerKey}).Verify(entry.RootHash, entry.Proof, nil); err != nil {
+			return err
+		}
+		if m.subscriptions[entry.Selection] = held; stored.ClusterID == clusterID {
+			held.position = entry.Position
+		}
+	}
+	return nil
+}

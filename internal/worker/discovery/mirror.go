@@ -1,0 +1,138 @@
+// Package discovery keeps a worker's verified copies of the parts of the directory that its tasks need.
+package discovery
+
+import (
+	"errors"
+	"maps"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/directory"
+)
+
+// View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.
+type View map[directory.Selection]*directory.Node
+
+// Consumer is whatever routes the traffic of a worker's tasks. Neither method may block.
+type Consumer interface {
+	// ListSelections returns the parts of the directory that the consumer needs now.
+	ListSelections() []directory.Selection
+	// ApplyView is called with the stored view before any task is prepared, and then after every change.
+	ApplyView(workerKey certificate.PublicKey, view View)
+}
+
+// Position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the handover
+// block, even if the old epoch committed descendants of it.
+type Position struct{ Epoch, Height uint64 }
+
+// IsBefore reports whether p is older than other.
+func (p Position) IsBefore(other Position) bool {
+	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Height < other.Height
+}
+
+// subscription is the state of one selection.
+type subscription struct {
+	// root is the verified copy, or nil.
+	root *directory.Node
+	// position is that of root or, without one, the oldest that is acceptable.
+	position Position
+	// needsWholeProof is set after a proof that referred to a node outside root.
+	needsWholeProof bool
+}
+
+// Mirror holds the copies of one worker. It is not safe for concurrent use.
+type Mirror struct {
+	workerKey     certificate.PublicKey
+	subscriptions map[directory.Selection]*subscription
+	// newest is the highest position that the worker has verified.
+	newest Position
+}
+
+// NewMirror returns a mirror without subscriptions.
+func NewMirror(workerKey certificate.PublicKey) *Mirror {
+	return &Mirror{workerKey: workerKey, subscriptions: map[directory.Selection]*subscription{}}
+}
+
+// Subscribe replaces the selections, and reports whether that has dropped a copy. mark is the position of the worker's
+// assignment. A new selection accepts nothing older than mark, or than any copy that the mirror has held.
+func (m *Mirror) Subscribe(selections []directory.Selection, mark Position) (hasChanged bool) {
+	if m.newest.IsBefore(mark) {
+		m.newest = mark
+	}
+	isSelected := make(map[directory.Selection]bool, len(selections))
+	for _, selection := range selections[:min(len(selections), directory.MaxQueries)] {
+		if isSelected[selection] = true; m.subscriptions[selection] == nil {
+			m.subscriptions[selection] = &subscription{position: m.newest}
+		}
+	}
+	maps.DeleteFunc(m.subscriptions, func(selection directory.Selection, held *subscription) bool {
+		hasChanged = hasChanged || !isSelected[selection] && held.root != nil
+		return !isSelected[selection]
+	})
+	return hasChanged
+}
+
+// CreateRequest returns the request for all changes, with its queries in random order.
+func (m *Mirror) CreateRequest() *api.DirectoryRequest {
+	request := &api.DirectoryRequest{}
+	for selection, held := range m.subscriptions {
+		query := &api.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
+		if held.root != nil {
+			if query.Digest = selection.ComputeDigest(selection.FindContent(held.root)); !held.needsWholeProof {
+				query.BaseHeight = held.position.Height
+			}
+		}
+		request.Queries = append(request.Queries, query)
+	}
+	return request
+}
+
+// AcceptUpdate replaces each copy for which update proves a newer one under a commit certificate of managers. It stops at
+// the first proof that fails, so hasChanged can accompany an error.
+func (m *Mirror) AcceptUpdate(update *api.DirectoryUpdate, managers *certificate.Managers) (hasChanged bool, _ error) {
+	if len(update.Root) != len(certificate.Hash{}) {
+		return false, errors.New("the directory's root is not a hash")
+	}
+	rootHash := certificate.Hash(update.Root)
+	checkpoint, err := managers.VerifyCommit(update.Certificate)
+	if err == nil {
+		err = certificate.VerifyMerkleProof(checkpoint.AssignmentsRoot, directory.EncodeRootLeaf(rootHash), update.Path)
+	}
+	if err != nil {
+		return false, err
+	}
+	position := Position{checkpoint.Epoch, checkpoint.Height}
+	if m.newest.IsBefore(position) {
+		m.newest = position
+	}
+	for _, proof := range update.Proofs {
+		query := directory.Query{Selection: directory.Selection{Scope: proof.Scope, Name: proof.Name}, WorkerKey: m.workerKey}
+		held := m.subscriptions[query.Selection]
+		if held == nil || position.IsBefore(held.position) || position == held.position && held.root != nil {
+			continue
+		}
+		root, err := query.Verify(rootHash, proof.Nodes, held.root)
+		if errors.Is(err, directory.ErrUnknownReference) {
+			if held.needsWholeProof || held.root == nil {
+				err = errors.New("the directory proof has a reference, and its query had no base height")
+			}
+			held.needsWholeProof = true
+		}
+		if err != nil {
+			return hasChanged, err
+		}
+		*held, hasChanged = subscription{root: root, position: position}, true
+	}
+	return hasChanged, nil
+}
+
+// GetView returns the content of the copies.
+func (m *Mirror) GetView() View {
+	view := make(View, len(m.subscriptions))
+	for selection, held := range m.subscriptions {
+		if held.root != nil {
+			view[selection] = selection.FindContent(held.root)
+		}
+	}
+	return view
+}

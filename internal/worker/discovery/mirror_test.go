@@ -1,0 +1,102 @@
+package discovery
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/link/linktest"
+	"github.com/quorate/quorate/internal/require"
+)
+
+var selections = []directory.Selection{{Scope: "backend"}}
+
+// createUpdate returns the update in which name is the only one of the selected network.
+func createUpdate(epoch *linktest.Epoch, height uint64, name string, baseHeight uint64, signers ...int) *api.DirectoryUpdate {
+	var root *directory.Node
+	root = root.Set(selections[0].Scope, nil, root.Set(name, []byte{}, nil))
+	root.Seal(1)
+	hash := root.GetHash()
+	tree := certificate.NewMerkleTree([][]byte{{}, directory.EncodeRootLeaf(hash)})
+	return &api.DirectoryUpdate{
+		Certificate: epoch.Certify(certificate.Checkpoint{Height: height, AssignmentsRoot: tree.Root()}, signers...), Root: hash[:], Path: tree.Prove(1),
+		Proofs: []*api.DirectoryProof{{Scope: selections[0].Scope, Nodes: directory.Query{Selection: selections[0]}.Prove(root, baseHeight)}},
+	}
+}
+
+func expectName(t *testing.T, m *Mirror, expected string) {
+	t.Helper()
+	if leaves := slices.Collect(m.GetView()[selections[0]].ListLeaves()); len(leaves) != 1 || leaves[0].Key != expected {
+		t.Fatalf("the view has %d names, expected only %q", len(leaves), expected)
+	}
+}
+
+func createMirror(epoch *linktest.Epoch) *Mirror {
+	m := NewMirror(certificate.PublicKey{})
+	m.Subscribe(selections, Position{})
+	require.Value(m.AcceptUpdate(createUpdate(epoch, 10, "current", 0, 0, 1, 2), epoch.Trust.Current()))
+	return m
+}
+
+func TestNoManagerCanChangeOrRollBackACopy(t *testing.T) {
+	replaced := linktest.NewEpoch(t)
+	epoch, path := replaced.Replace(t, 0, 5), filepath.Join(t.TempDir(), "endpoints")
+	require.NoError(t, createMirror(epoch).Save(path, epoch.Trust.ClusterID()))
+	genuine, forged := createUpdate(epoch, 11, "next", 0, 0, 1, 2), createUpdate(epoch, 11, "forged", 0, 0, 1)
+	for name, update := range map[string]*api.DirectoryUpdate{
+		"older":             createUpdate(epoch, 9, "older", 0, 0, 1, 2),
+		"two signers":       forged,
+		"replaced managers": createUpdate(replaced, 11, "forged", 0, 0, 1, 2),
+		"another root":      {Certificate: genuine.Certificate, Path: genuine.Path, Root: forged.Root, Proofs: forged.Proofs},
+		"another proof":     {Certificate: genuine.Certificate, Path: genuine.Path, Root: genuine.Root, Proofs: forged.Proofs},
+		"only a root":       {Root: genuine.Root},
+		"empty":             {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			restarted := NewMirror(certificate.PublicKey{})
+			require.NoError(t, restarted.Load(path, epoch.Trust.ClusterID()))
+			for _, m := range []*Mirror{createMirror(epoch), restarted} {
+				_, _ = m.AcceptUpdate(update, epoch.Trust.Current())
+				expectName(t, m, "current")
+				require.Value(m.AcceptUpdate(genuine, epoch.Trust.Current()))
+				expectName(t, m, "next")
+			}
+		})
+	}
+}
+
+func TestNewSelectionAcceptsNothingOlderThanTheWorkerHasVerified(t *testing.T) {
+	epoch := linktest.NewEpoch(t)
+	for height, mark := range map[uint64]Position{9: {}, 19: {1, 20}} {
+		m := createMirror(epoch)
+		m.Subscribe(nil, mark)
+		m.Subscribe(selections, mark)
+		if require.Value(m.AcceptUpdate(createUpdate(epoch, height, "older", 0, 0, 1, 2), epoch.Trust.Current())) {
+			t.Errorf("height %d is accepted after a copy at 10 and the mark %v", height, mark)
+		}
+	}
+}
+
+func TestUnknownReferenceIsFollowedByAWholeProof(t *testing.T) {
+	epoch := linktest.NewEpoch(t)
+	m, update := createMirror(epoch), createUpdate(epoch, 11, "next", 10, 0, 1, 2)
+	for _, isRetried := range []bool{true, false} {
+		_, err := m.AcceptUpdate(update, epoch.Trust.Current())
+		if baseHeight := m.CreateRequest().Queries[0].BaseHeight; err == nil || errors.Is(err, directory.ErrUnknownReference) != isRetried || baseHeight != 0 {
+			t.Fatalf("the error is %v, and the next base height %d", err, baseHeight)
+		}
+	}
+}
+
+func TestCopiesServeUntilTheFirstUpdateOfARestoredCluster(t *testing.T) {
+	lost, restored, path := linktest.NewEpoch(t), linktest.NewEpoch(t), filepath.Join(t.TempDir(), "endpoints")
+	m := NewMirror(certificate.PublicKey{})
+	require.NoError(t, errors.Join(createMirror(lost).Save(path, lost.Trust.ClusterID()), m.Load(path, restored.Trust.ClusterID())))
+	expectName(t, m, "current")
+	require.Value(m.AcceptUpdate(createUpdate(restored, 2, "restored", 0, 0, 1, 2), restored.Trust.Current()))
+	expectName(t, m, "restored")
+}
