@@ -55,6 +55,7 @@ The first implementation of level 2 had these faults.
 | 2,792 | Counting stopping tasks against the maximum per worker counted a task and its waiting successor twice. |
 | 3,633 | A drain replaced a serving task with the revision of its slot's failed start-first replacement. |
 | 4,787 | A pending replica took the room of a slot in the batch, and the update waited for that slot until its deadline. |
+| 41,310 | A container that was pulling on another worker took the room of replicas added in the same block, which then did not count against the budget. |
 | 49,371 | Draining the worker of a never-healthy task released its batch slot, so the update stopped the next ready task. |
 
 The checker was wrong three times. It blamed the fleet for stopping a predecessor whose ready replacement crashed later in the same block.

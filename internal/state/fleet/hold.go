@@ -139,7 +139,8 @@ func (f *Fleet) endHold(s *service, t *task) {
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (f *Fleet) canStopPredecessor(s *service, sl *slot) bool {
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
-	mayDisplace := s.blocked && getWorkerIndex(sl.taskID) != getWorkerIndex(sl.predecessorID)
+	// s.blocked does not cover the replicas that a command of this block has added.
+	mayDisplace := (s.blocked || s.getMissingCount() > 0) && getWorkerIndex(sl.taskID) != getWorkerIndex(sl.predecessorID)
 	return !mayDisplace && s.rollout.isActive() && s.rollout.waitsFor(sl) && f.findUnreadyOutdatedSlot(s) == 0 && f.canStopReadyTask(s, 1)
 }
 
