@@ -747,9 +747,11 @@ type Hello struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	ClusterId       []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The newest epoch that the dialer has verified.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The dialer understands EpochEnd, and can keep the connection across a handover.
+	SupportsRebinding bool `protobuf:"varint,4,opt,name=supports_rebinding,json=supportsRebinding,proto3" json:"supports_rebinding,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -803,13 +805,22 @@ func (x *Hello) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Hello) GetSupportsRebinding() bool {
+	if x != nil {
+		return x.SupportsRebinding
+	}
+	return false
+}
+
 // Welcome answers Hello.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The handovers that end Hello.epoch and every later epoch, in order.
 	Handovers []*Handover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// Why the manager refuses the stream. Empty if it accepts.
-	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// After an EpochEnd: the signature of the manager's current key over the TLS connection's exporter value.
+	KeyBinding    []byte `protobuf:"bytes,3,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +867,69 @@ func (x *Welcome) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Welcome) GetKeyBinding() []byte {
+	if x != nil {
+		return x.KeyBinding
+	}
+	return nil
+}
+
+// EpochEnd is the last message, in each direction, of a stream whose connection is kept. The manager sends it first,
+// and the dialer follows its own with a new Hello. No other message may use these field numbers, which identify it.
+type EpochEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's new epoch.
+	NextEpoch uint64 `protobuf:"varint,1000,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
+	// From the manager: as in Welcome.
+	Handovers     []*Handover `protobuf:"bytes,1001,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochEnd) Reset() {
+	*x = EpochEnd{}
+	mi := &file_certificate_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochEnd) ProtoMessage() {}
+
+func (x *EpochEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_certificate_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
+func (*EpochEnd) Descriptor() ([]byte, []int) {
+	return file_certificate_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EpochEnd) GetNextEpoch() uint64 {
+	if x != nil {
+		return x.NextEpoch
+	}
+	return 0
+}
+
+func (x *EpochEnd) GetHandovers() []*Handover {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
 }
 
 var File_certificate_proto protoreflect.FileDescriptor
@@ -918,15 +992,22 @@ const file_certificate_proto_rawDesc = "" +
 	"checkpoint\"W\n" +
 	"\bKeyOffer\x12-\n" +
 	"\amanager\x18\x01 \x01(\v2\x13.quorate.v1.ManagerR\amanager\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"g\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x96\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"W\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
+	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\"x\n" +
 	"\aWelcome\x122\n" +
 	"\thandovers\x18\x01 \x03(\v2\x14.quorate.v1.HandoverR\thandovers\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusalB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vkey_binding\x18\x03 \x01(\fR\n" +
+	"keyBinding\"_\n" +
+	"\bEpochEnd\x12\x1e\n" +
+	"\n" +
+	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x123\n" +
+	"\thandovers\x18\xe9\a \x03(\v2\x14.quorate.v1.HandoverR\thandoversB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_certificate_proto_rawDescOnce sync.Once
@@ -940,7 +1021,7 @@ func file_certificate_proto_rawDescGZIP() []byte {
 	return file_certificate_proto_rawDescData
 }
 
-var file_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_certificate_proto_goTypes = []any{
 	(*Manager)(nil),           // 0: quorate.v1.Manager
 	(*ManagerSet)(nil),        // 1: quorate.v1.ManagerSet
@@ -956,6 +1037,7 @@ var file_certificate_proto_goTypes = []any{
 	(*KeyOffer)(nil),          // 11: quorate.v1.KeyOffer
 	(*Hello)(nil),             // 12: quorate.v1.Hello
 	(*Welcome)(nil),           // 13: quorate.v1.Welcome
+	(*EpochEnd)(nil),          // 14: quorate.v1.EpochEnd
 }
 var file_certificate_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ManagerSet.managers:type_name -> quorate.v1.Manager
@@ -970,11 +1052,12 @@ var file_certificate_proto_depIdxs = []int32{
 	8,  // 9: quorate.v1.Receipt.checkpoint:type_name -> quorate.v1.CheckpointProof
 	0,  // 10: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
 	6,  // 11: quorate.v1.Welcome.handovers:type_name -> quorate.v1.Handover
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 12: quorate.v1.EpochEnd.handovers:type_name -> quorate.v1.Handover
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_certificate_proto_init() }
@@ -988,7 +1071,7 @@ func file_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_certificate_proto_rawDesc), len(file_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ const (
 	DomainReport     Domain = "quorate/report/v1"
 	DomainCommand    Domain = "quorate/command/v1"
 	DomainKeyOffer   Domain = "quorate/key-offer/v1"
+	DomainKeyBinding Domain = "quorate/key-binding/v1"
 	DomainLogReply   Domain = "quorate/log-reply/v1"
 )
 
