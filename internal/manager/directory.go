@@ -40,6 +40,13 @@ func (m *Manager) serveDirectory(worker *workerStream, request *api.DirectoryReq
 	return nil
 }
 
+// adaptDirectoryRate keeps directory updates to a share of the link's capacity, as far as the pacer has measured that.
+func (m *Manager) adaptDirectoryRate() {
+	bytesPerSecond := min(directoryWindowsPerSecond*m.pacer.GetWindowBytes(), directoryBytesPerSecond)
+	m.directoryLimiter.SetLimit(rate.Limit(bytesPerSecond))
+	m.directoryLimiter.SetBurst(bytesPerSecond / directoryWindowsPerSecond)
+}
+
 // chargeBytes takes size from limiter, whose balance may become negative.
 func chargeBytes(limiter *rate.Limiter, now time.Time, size int) {
 	for ; size > 0; size -= limiter.Burst() {

@@ -109,6 +109,8 @@ const (
 	// directoryBytesPerSecond bounds the updates to all workers together, and workerDirectoryBytesPerSecond those to one.
 	directoryBytesPerSecond       = 16 << 20
 	workerDirectoryBytesPerSecond = 512 << 10
+	// directoryWindowsPerSecond is about half of the link, whose window holds what it delivers in 100 ms.
+	directoryWindowsPerSecond = 5
 	// directoryQueryBytes is charged to a worker for each query.
 	directoryQueryBytes = 64
 	// directoryUpdateBytes is the size from which an update gets no further proof.

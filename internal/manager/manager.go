@@ -203,6 +203,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 		case <-ticker.C:
 			now := time.Now()
 			m.pool.Sweep(now)
+			m.adaptDirectoryRate()
 			m.history.prune(now)
 			m.backup.closeIfIdle(backupDuration)
 			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {

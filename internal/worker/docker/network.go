@@ -58,7 +58,8 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 	return attachment, nil
 }
 
-// attachTask adds t to the packet filter and the resolver, and connects the container in options to the worker's bridge.
+// attachTask connects the container in options to the worker's bridge. The router adds t to the packet filter and the
+// resolver while the engine creates the container.
 func (d *Driver) attachTask(ctx context.Context, t *task, options *client.ContainerCreateOptions) error {
 	if t.Attachment == nil {
 		return nil
@@ -75,7 +76,7 @@ func (d *Driver) attachTask(ctx context.Context, t *task, options *client.Contai
 		host.CapDrop = append(slices.Clip(host.CapDrop), "NET_RAW")
 	}
 	d.router.AddTask(t.ID, t.Attachment)
-	return d.router.Sync(ctx)
+	return d.router.WaitForBridge(ctx, subnet)
 }
 
 // bridgeEngine implements overlay.Engine.

@@ -115,6 +115,9 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			return fmt.Errorf("the engine cannot enforce a limit: %s", warning)
 		}
 	}
+	if t.Attachment != nil {
+		return d.router.Sync(ctx)
+	}
 	return nil
 }
 

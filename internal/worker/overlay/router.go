@@ -57,6 +57,8 @@ type Router struct {
 	inputs
 	// version rises with each change of inputs.
 	version uint64
+	// readySubnet is the subnet of the last successful Sync.
+	readySubnet Subnet
 }
 
 // inputs is all that the kernel's state derives from. Only tasks is modified in place.
@@ -122,7 +124,24 @@ func (r *Router) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	r.appliedVersion = version
-	return r.kernel.applyInputs(ctx, &current)
+	if err := r.kernel.applyInputs(ctx, &current); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readySubnet = r.kernel.subnet
+	return nil
+}
+
+// WaitForBridge returns when the bridge of subnet, which is that of an added task, exists.
+func (r *Router) WaitForBridge(ctx context.Context, subnet Subnet) error {
+	r.mutex.Lock()
+	isReady := r.readySubnet == subnet
+	r.mutex.Unlock()
+	if isReady {
+		return nil
+	}
+	return r.Sync(ctx)
 }
 
 // RemoveAll removes what any router with this state directory has created. Later changes have no effect.
