@@ -63,14 +63,19 @@ func (p *Pool) isHeldBack(pending *entry) bool {
 	if pending.large == nil || !pending.large.isHeldBack {
 		return false
 	}
+	holderCount, overdue := p.countHolders(pending.command.ID), time.Since(pending.large.expectedAt)
+	return overdue < 0 && holderCount < certificate.ManagerCount || overdue < forwardingTimeout && holderCount < certificate.ManagerCount-1
+}
+
+// countHolders includes this manager.
+func (p *Pool) countHolders(id certificate.Hash) int {
 	holderCount := 1
 	for peer := range p.announced {
-		if p.announced[peer].contains(pending.command.ID) {
+		if p.announced[peer].contains(id) {
 			holderCount++
 		}
 	}
-	overdue := time.Since(pending.large.expectedAt)
-	return overdue < 0 && holderCount < certificate.ManagerCount || overdue < forwardingTimeout && holderCount < certificate.ManagerCount-1
+	return holderCount
 }
 
 // RecordAnnouncements notes which large commands peer holds, and which it does not hold after all.
@@ -96,8 +101,12 @@ func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerC
 		if byteCount >= maxForwardBytes {
 			break
 		}
-		key := pending.command.Session
-		if now.Before(pending.large.forwardAt) || p.findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
+		key, forwardAt := pending.command.Session, pending.large.forwardAt
+		if p.countHolders(id) == certificate.ManagerCount-1 {
+			// Unless the fourth manager leads, the command commits meanwhile, and its block is the only copy sent.
+			forwardAt = forwardAt.Add(forwardingTimeout)
+		}
+		if now.Before(forwardAt) || p.findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
 			continue
 		}
 		pending.large.forwardAt = now.Add(largeForwardInterval)

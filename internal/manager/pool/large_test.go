@@ -65,6 +65,19 @@ func TestLargeCommandIsForwardedOnceToThePeersThatLackIt(t *testing.T) {
 	}
 }
 
+func TestLargeCommandThatCanCommitIsForwardedOnlyIfItDoesNot(t *testing.T) {
+	pool, chain := newPool(t)
+	large, start := signLargeCommand(chain, 1, MinLargeCommandBytes), time.Now()
+	pool.Add([]*state.Command{large}, nil, start)
+	for peer := range 2 {
+		pool.RecordAnnouncements(peer, []certificate.Hash{large.ID}, nil)
+	}
+	early, late := pool.ListLargeToForward(start.Add(forwardingTimeout))[2], pool.ListLargeToForward(start.Add(forwardingTimeout + forwardDelay))[2]
+	if len(early) != 0 || len(late) != 1 {
+		t.Errorf("forwarded %d commands early and %d late, expected 0 and 1", len(early), len(late))
+	}
+}
+
 func TestRestoreCommandsUndoesOmitCommands(t *testing.T) {
 	chain := managertest.NewChain(t)
 	rapid.Check(t, func(t *rapid.T) {
