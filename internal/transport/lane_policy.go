@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/rand"
-	"sync"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -82,7 +81,8 @@ func (s *stream) maintainLanes(ctx context.Context, dialLane func(context.Contex
 	}
 }
 
-// openLanes returns the lanes that have opened in time, or nil if those are fewer than minLaneCount.
+// openLanes returns as soon as minLaneCount lanes are open, or nil if too many fail. The others join later, because a
+// lost packet costs a handshake up to a second.
 func (s *stream) openLanes(ctx context.Context, dialLane func(context.Context, laneToken) (*wire, error)) *laneWriter {
 	var token laneToken
 	rand.Read(token[:])
@@ -90,31 +90,25 @@ func (s *stream) openLanes(ctx context.Context, dialLane func(context.Context, l
 		copy(body, token[:])
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(ctx, s.limits.handshakeTimeout)
-	defer cancel()
-	opened, start := &laneWriter{}, time.Now()
-	var mutex sync.Mutex
-	var group sync.WaitGroup
+	opened, laneCounts := &laneWriter{}, make(chan int, laneCount)
 	for range laneCount {
-		group.Go(func() {
-			lane, err := dialLane(ctx, token)
-			if err != nil {
-				return
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, s.limits.handshakeTimeout)
+			defer cancel()
+			if lane, err := dialLane(ctx, token); err == nil {
+				laneCounts <- opened.addLane(lane)
+			} else {
+				laneCounts <- 0
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if opened.lanes = append(opened.lanes, lane); len(opened.lanes) == minLaneCount {
-				// A lost packet costs a handshake up to a second, which is not worth waiting for.
-				time.AfterFunc(time.Since(start)/4, cancel)
-			}
-		})
+		}()
 	}
-	group.Wait()
-	if len(opened.lanes) < minLaneCount {
-		opened.close()
-		return nil
+	for range laneCount {
+		if <-laneCounts >= minLaneCount {
+			return opened
+		}
 	}
-	return opened
+	opened.close()
+	return nil
 }
 
 // selectLanes makes the writer continue on lanes, or on the stream's own connection if lanes is nil. The stream then

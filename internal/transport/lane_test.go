@@ -69,6 +69,11 @@ func (p *peerPair) startLanes(t *testing.T, parityCount int) *laneWriter {
 	if lanes == nil {
 		t.Fatal("the lanes did not open")
 	}
+	for start := time.Now(); len(lanes.listLanes()) < laneCount; time.Sleep(time.Millisecond) {
+		if time.Since(start) > testTimeout {
+			t.Fatalf("%d lanes have opened, expected %d", len(lanes.listLanes()), laneCount)
+		}
+	}
 	p.dialed.selectLanes(lanes, parityCount)
 	return lanes
 }

@@ -1,6 +1,9 @@
 package transport
 
-import "math"
+import (
+	"math"
+	"sync"
+)
 
 // A lost packet stalls a TCP connection for more than a round trip, and shrinks its congestion window. So while a
 // dialed Peer stream loses packets, it writes to laneCount additional connections, its lanes. Each write becomes
@@ -9,7 +12,10 @@ import "math"
 
 // laneWriter is the sending end of a set of lanes.
 type laneWriter struct {
-	lanes []*wire
+	mutex    sync.Mutex
+	lanes    []*wire
+	isClosed bool
+
 	// The remaining fields belong to the stream's writer.
 	parityCount int
 	nextLane    int
@@ -17,7 +23,26 @@ type laneWriter struct {
 	frame       []byte
 }
 
+// addLane takes ownership of lane, and returns the number of lanes.
+func (w *laneWriter) addLane(lane *wire) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isClosed {
+		lane.abort()
+	} else {
+		w.lanes = append(w.lanes, lane)
+	}
+	return len(w.lanes)
+}
+
+func (w *laneWriter) listLanes() []*wire {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lanes
+}
+
 func (w *laneWriter) write(data []byte) error {
+	lanes := w.listLanes()
 	for len(data) > 0 {
 		size := min(len(data), maxDataShards*maxShardBytes)
 		header := shardHeader{sequence: w.sequence, groupBytes: size, dataCount: (size + maxShardBytes - 1) / maxShardBytes}
@@ -30,7 +55,7 @@ func (w *laneWriter) write(data []byte) error {
 		for index, shard := range shards {
 			header.index = index
 			w.frame = header.appendFrame(w.frame[:0], shard)
-			if _, err := w.chooseLane(len(w.lanes) / len(shards)).connection.Write(w.frame); err != nil {
+			if _, err := w.chooseLane(lanes, len(lanes)/len(shards)).connection.Write(w.frame); err != nil {
 				return err
 			}
 		}
@@ -41,10 +66,10 @@ func (w *laneWriter) write(data []byte) error {
 }
 
 // chooseLane returns the first of the next candidateCount lanes that can transmit at once, or else the last of them.
-func (w *laneWriter) chooseLane(candidateCount int) *wire {
+func (w *laneWriter) chooseLane(lanes []*wire, candidateCount int) *wire {
 	for ; ; candidateCount-- {
-		lane := w.lanes[w.nextLane]
-		w.nextLane = (w.nextLane + 1) % len(w.lanes)
+		lane := lanes[w.nextLane]
+		w.nextLane = (w.nextLane + 1) % len(lanes)
 		if candidateCount <= 1 {
 			return lane
 		}
@@ -57,7 +82,7 @@ func (w *laneWriter) chooseLane(candidateCount int) *wire {
 // readStatistics returns the sums over all lanes, and their shortest round trips.
 func (w *laneWriter) readStatistics() (total pathStatistics, ok bool) {
 	total.roundTrip, total.minRoundTrip = math.MaxInt64, math.MaxInt64
-	for _, lane := range w.lanes {
+	for _, lane := range w.listLanes() {
 		path, ok := lane.socket.readStatistics()
 		if !ok {
 			return pathStatistics{}, false
@@ -74,6 +99,9 @@ func (w *laneWriter) readStatistics() (total pathStatistics, ok bool) {
 
 // close does not block. The kernel still delivers what has been written.
 func (w *laneWriter) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
 	for _, lane := range w.lanes {
 		lane.abort()
 	}

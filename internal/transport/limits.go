@@ -35,7 +35,7 @@ const (
 
 // Lanes.
 const (
-	// A stream opens laneCount lanes, and uses them if at least minLaneCount have opened.
+	// A stream opens laneCount lanes, and uses them once minLaneCount have opened.
 	laneCount    = 24
 	minLaneCount = maxDataShards + maxParityShards + 1
 	// maxShardBytes keeps a shard with its headers, TLS, TCP and IPv6 within a packet of 1,420 bytes, the MTU of common tunnels.
