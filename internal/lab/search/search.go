@@ -39,7 +39,7 @@ type Finding struct {
 }
 
 // GetLatency returns what the search maximizes.
-func (f *Finding) GetLatency() time.Duration { return max(f.Result.P99, f.Result.WorstOperatorP99) }
+func (f *Finding) GetLatency() time.Duration { return max(f.Result.P99, f.Result.WorstGroupP99) }
 
 // FindWorstStrategies returns the worst finding for each position.
 func FindWorstStrategies(ctx context.Context, options Options) (worst [certificate.ManagerCount]Finding, err error) {
@@ -164,7 +164,7 @@ func (s *positionSearch) evaluateCandidate(c candidate) (_ scoredCandidate, err 
 	if s.ReportEvaluation != nil {
 		s.ReportEvaluation(c.Finding)
 	}
-	// In the screening, no operator has enough commands for a percentile.
+	// In the screening, no group has enough commands for a percentile.
 	latency := [...]time.Duration{phaseSustained: c.Result.P95, phaseStalls: c.Result.P99, phaseFullLoad: c.GetLatency()}[s.phase]
 	encoded, err := json.Marshal(c.Strategy)
 	return scoredCandidate{c, latency - time.Duration(len(encoded))*complexityCostPerByte}, err

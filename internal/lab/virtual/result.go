@@ -14,8 +14,9 @@ import (
 
 // Result is the outcome of a Scenario. A command that never takes effect counts until the end of the run.
 type Result struct {
-	// These are effect latencies. WorstOperatorP99 covers the operators that send a twelfth of the commands or more.
-	P50, P95, P99, Max, WorstOperatorP99 time.Duration
+	// These are effect latencies. A group is the commands from one region, or of one operator that sends at least a
+	// twelfth of all.
+	P50, P95, P99, Max, WorstGroupP99 time.Duration
 	// LongestCommitGap is the longest time after WarmUp in which no honest manager reached a new height.
 	LongestCommitGap time.Duration
 	// Terms holds the views with a commit, those of WarmUp included.
@@ -49,8 +50,8 @@ func (r *Result) CountDepositions(leaders consensus.PeerSet) (count int) {
 // String gives the latencies, and the leaders and seconds of the first terms, with "!" after a deposition.
 func (r *Result) String() string {
 	var text strings.Builder
-	for index, value := range []time.Duration{r.P50, r.P99, r.WorstOperatorP99, r.Max, r.LongestCommitGap} {
-		fmt.Fprintf(&text, "%s %.1f ms, ", []string{"p50", "p99", "worst operator p99", "max", "commit gap"}[index], value.Seconds()*1000)
+	for index, value := range []time.Duration{r.P50, r.P99, r.WorstGroupP99, r.Max, r.LongestCommitGap} {
+		fmt.Fprintf(&text, "%s %.1f ms, ", []string{"p50", "p99", "worst region or operator p99", "max", "commit gap"}[index], value.Seconds()*1000)
 	}
 	fmt.Fprintf(&text, "%d terms, %d deposed:", len(r.Terms), r.CountDepositions(consensus.AllManagers))
 	for _, term := range r.Terms[:min(len(r.Terms), maxPrintedTerms)] {
@@ -126,9 +127,13 @@ func (c *cluster) summarizeLatencies() {
 	all := slices.Concat(latencies[:]...)
 	c.result.P50, c.result.P99, c.result.Max = getPercentile(all, 50), getPercentile(all, 99), getPercentile(all, 100)
 	c.result.P95 = getPercentile(all, 95)
-	for _, own := range latencies {
-		if len(own)*busyOperatorDivisor >= len(all) {
-			c.result.WorstOperatorP99 = max(c.result.WorstOperatorP99, getPercentile(own, 99))
+	groups := make([][]time.Duration, certificate.ManagerCount)
+	for operator, own := range latencies {
+		if groups[c.getRegion(operator)] = append(groups[c.getRegion(operator)], own...); len(own)*busyOperatorDivisor >= len(all) {
+			groups = append(groups, own)
 		}
+	}
+	for _, group := range groups {
+		c.result.WorstGroupP99 = max(c.result.WorstGroupP99, getPercentile(group, 99))
 	}
 }
