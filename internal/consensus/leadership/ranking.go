@@ -68,11 +68,10 @@ func (p *Policy) StartTerm(now time.Time, leader int) {
 	p.term = termRecord{leader: leader, startedAt: now, successor: NoPeer}
 }
 
-// MaySucceed reports whether peer is preferred, or is due for a trial and at most twice as distant as a preferred manager.
-func (p *Policy) MaySucceed(now time.Time, peer int) bool {
-	p.refresh(now)
+// isTrialDue reports whether peer has not led for long, and is at most twice as distant as a preferred manager.
+func (p *Policy) isTrialDue(now time.Time, peer int) bool {
 	record := &p.peers[peer]
-	return record.isPreferred || p.isEligible(now, peer) && now.After(record.trialAt) && record.distance <= max(2*p.preferredDistance, timeoutMargin)
+	return p.isEligible(now, peer) && now.After(record.trialAt) && record.distance <= max(2*p.preferredDistance, timeoutMargin)
 }
 
 // GetOwnTerm returns how long this manager should lead the current term.
@@ -91,12 +90,26 @@ func (p *Policy) GetOwnSuccessor(now time.Time) int {
 	if now.Sub(p.term.startedAt) < min(p.GetOwnTerm(now)/2, successorDelay) {
 		return NoPeer
 	}
-	for offset := 1; offset < len(p.peers) && p.term.successor == NoPeer; offset++ {
-		if peer := (p.self + offset) % len(p.peers); p.MaySucceed(now, peer) {
-			p.term.successor = peer
-		}
+	if p.term.successor == NoPeer {
+		p.term.successor = p.chooseSuccessor(now)
 	}
 	return p.term.successor
+}
+
+// chooseSuccessor returns the next manager that is due for a trial, or else the next preferred one, or NoPeer.
+func (p *Policy) chooseSuccessor(now time.Time) int {
+	p.refresh(now)
+	successor := NoPeer
+	for offset := 1; offset < len(p.peers); offset++ {
+		peer := (p.self + offset) % len(p.peers)
+		if p.isTrialDue(now, peer) {
+			return peer
+		}
+		if p.peers[peer].isPreferred && successor == NoPeer {
+			successor = peer
+		}
+	}
+	return successor
 }
 
 // LimitTerm shortens the terms of this manager, so that a short simulation has planned rotations.

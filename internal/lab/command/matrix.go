@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/check"
 	"github.com/quorate/quorate/internal/lab/generator"
+	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/lab/supervisor"
 	"github.com/quorate/quorate/internal/lab/trace"
 )
@@ -36,6 +37,9 @@ func listMatrixFaults(workload generator.Options, regions []string) []string {
 	}
 	for _, behavior := range trace.Behaviors {
 		addFaults("%s:MANAGER:%s@%v", trace.ActionByzantine, behavior, start)
+		if liar.NeedsLeadership(behavior) {
+			faults = append(faults, fmt.Sprintf("%s:%s:%s@%v", trace.ActionByzantine, trace.TargetLeader, behavior, start))
+		}
 	}
 	for _, action := range []string{trace.ActionKill, trace.ActionPause, trace.ActionPartition, trace.ActionWipe, trace.ActionRollback} {
 		addFaults("%s:MANAGER@%v+%v", action, start, length)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,7 @@ type searchOptions struct {
 	run                           supervisor.Options
 	workload                      *workloadFlags
 	roundTripsMs                  []float64
+	noise                         virtual.Noise
 	evaluationCount, realRunCount int
 	loadDirectory, saveDirectory  string
 }
@@ -46,6 +48,8 @@ func newSearchCommand() *cobra.Command {
 	options.workload = addWorkloadFlags(flags)
 	addRunFlags(flags, &options.run)
 	flags.Float64SliceVar(&options.roundTripsMs, "round-trips", virtual.ReferenceRoundTripsMs, "`milliseconds` between the regions 0-1, 0-2, 0-3, 1-2, 1-3 and 2-3")
+	flags.DurationVar(&options.noise.MaxPause, "virtual-pause", 0, "longest pause of a manager in virtual time")
+	flags.DurationVar(&options.noise.MeanPauseInterval, "virtual-pause-interval", time.Second, "mean time between the pauses of a manager in virtual time")
 	flags.IntVar(&options.evaluationCount, "evaluations", 40, "`number` of strategies for each position that meet the full load, after twenty times as many are screened")
 	flags.IntVar(&options.realRunCount, "real-runs", 0, "`number` of runs on real processes for each position's worst strategy, each with the next seed")
 	flags.StringVar(&options.loadDirectory, "load", "", "also start from manager-0.json to manager-3.json in this `directory`")
@@ -59,7 +63,7 @@ func runSearch(command *cobra.Command, options searchOptions) error {
 		return err
 	}
 	settings := search.Options{
-		Scenario:        virtual.Scenario{Seed: workload.Seed, Rate: workload.CommandRate, Duration: workload.Duration},
+		Scenario:        virtual.Scenario{Seed: workload.Seed, Rate: workload.CommandRate, Duration: workload.Duration, Noise: options.noise},
 		EvaluationCount: options.evaluationCount,
 	}
 	if !options.run.NoDelay {

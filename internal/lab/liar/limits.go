@@ -5,8 +5,8 @@ import "time"
 // What the liar knows of internal/consensus and its leader policy.
 const (
 	// slowDelay is just under the margin of the timeout, and unsuspectedDelay just under the delay that counts as late.
-	slowDelay        = 25 * time.Millisecond
-	unsuspectedDelay = 2 * time.Millisecond
+	slowDelay        = 32 * time.Millisecond
+	unsuspectedDelay = time.Millisecond
 	maxViewsAhead    = 16
 )
 

@@ -149,7 +149,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 			s.Commands.Delays[m.drawIndex()] += m.drawValue(2, 100)
 		}
 	case 6:
-		reportError, subject, isConsistent := drawOptionalValue(2, 200)*milliseconds(1-2*m.IntN(2)), m.drawPeer(), m.drawBool()
+		reportError, subject, isConsistent := drawOptionalValue(2, 200)-drawOptionalValue(2, 200), m.drawPeer(), m.drawBool()
 		for index := range s.Peers {
 			if isConsistent || &s.Peers[index] == peer {
 				s.Peers[index].ReportErrors[subject] = reportError

@@ -52,7 +52,7 @@ func newManager(c *cluster, signer *consensus.Signer) *manager {
 		m.core.SetVoting(true)
 		m.stepCore()
 	})
-	if c.Noise.MeanPauseInterval > 0 {
+	if c.Noise.MaxPause > 0 {
 		m.schedulePause()
 	}
 	return m

@@ -68,6 +68,9 @@ func (s *Scenario) validate() error {
 	if s.Faulty < 0 || s.Faulty >= certificate.ManagerCount {
 		return fmt.Errorf("the faulty manager is %d, expected 0 to %d", s.Faulty, certificate.ManagerCount-1)
 	}
+	if noise := s.Noise; min(noise.Jitter, noise.MaxPause, noise.CommandCost) < 0 || noise.MaxPause > 0 && noise.MeanPauseInterval < time.Millisecond {
+		return fmt.Errorf("the noise is %+v, expected no negative duration and at least 1ms between pauses", noise)
+	}
 	if s.Strategy != nil {
 		return s.Strategy.Validate()
 	}
