@@ -31,7 +31,7 @@ func FuzzGreeting(f *testing.F) {
 		if Accept(receiveBytes(mutatedHello), next, func() error { return nil }) == nil && !bytes.Contains(mutatedHello, clusterID[:]) {
 			t.Fatalf("the Hello %x of another cluster was accepted", mutatedHello)
 		}
-		err := greetManager(t.Context(), receiveBytes(fuzzing.ApplyMask(welcome, welcomeMask)), epoch.Trust, epoch.Trust.Current().Set().Managers[0])
+		err := greeting{trust: epoch.Trust}.greetManager(t.Context(), receiveBytes(fuzzing.ApplyMask(welcome, welcomeMask)), func(*api.Welcome) error { return nil })
 		if handover, found := errors.AsType[*HandoverError](err); found && handover.Trust.Current().Hash() != next.Current().Hash() {
 			t.Fatalf("the forged manager set %v was accepted", handover.Trust.Current().Set())
 		}

@@ -50,11 +50,16 @@ func QuoteRemoteText(text string) string {
 // Accept is the server's side of the greeting. It calls authorize after Hello has arrived, and sends an error of
 // authorize as the refusal. If it returns an error, the caller closes the stream.
 func Accept(stream transport.Stream, trust *certificate.Trust, authorize func() error) error {
+	_, err := acceptGreeting(stream, trust, &api.Welcome{}, authorize)
+	return err
+}
+
+// acceptGreeting completes welcome and sends it.
+func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *api.Welcome, authorize func() error) (*api.Hello, error) {
 	hello := &api.Hello{}
 	if err := receiveGreeting(context.Background(), stream, hello); err != nil {
-		return fmt.Errorf("receive Hello: %w", err)
+		return nil, fmt.Errorf("receive Hello: %w", err)
 	}
-	welcome := &api.Welcome{}
 	err := checkHello(hello, trust)
 	if err == nil {
 		welcome.Handovers = trust.ListHandoversSince(hello.Epoch)
@@ -64,7 +69,7 @@ func Accept(stream transport.Stream, trust *certificate.Trust, authorize func() 
 		welcome.Refusal = err.Error()
 	}
 	stream.Send(welcome)
-	return err
+	return hello, err
 }
 
 func checkHello(hello *api.Hello, trust *certificate.Trust) error {
@@ -86,43 +91,67 @@ func Dial(
 	ctx context.Context, network transport.Network, channel transport.Channel,
 	key *certificate.PrivateKey, trust *certificate.Trust, manager *api.Manager,
 ) (transport.Stream, error) {
+	return dialManager(ctx, network, channel, key, greeting{trust: trust}, manager)
+}
+
+func dialManager(
+	ctx context.Context, network transport.Network, channel transport.Channel, key *certificate.PrivateKey, sent greeting, manager *api.Manager,
+) (transport.Stream, error) {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	stream, err := network.Dial(dialCtx, manager.Address, channel, key)
 	if err != nil {
 		return nil, err
 	}
-	if err := greetManager(ctx, stream, trust, manager); err != nil {
+	if err := sent.greetManager(ctx, stream, func(*api.Welcome) error {
+		if peerKey := stream.PeerKey(); !bytes.Equal(peerKey[:], manager.SigningKey) {
+			return fmt.Errorf("the server has key %s, which is not this manager's key in epoch %d of cluster %s",
+				peerKey, sent.trust.Current().Epoch(), sent.trust.ClusterID())
+		}
+		return nil
+	}); err != nil {
 		stream.Close()
 		return nil, err
 	}
 	return stream, nil
 }
 
-func greetManager(ctx context.Context, stream transport.Stream, trust *certificate.Trust, manager *api.Manager) error {
-	clusterID := trust.ClusterID()
-	stream.Send(&api.Hello{ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: trust.Current().Epoch()})
-	welcome := &api.Welcome{}
-	if err := receiveGreeting(ctx, stream, welcome); err != nil {
-		return fmt.Errorf("receive Welcome: %w", err)
-	}
-	for _, handover := range welcome.Handovers {
+// greeting is what a dialer says in api.Hello.
+type greeting struct {
+	trust             *certificate.Trust
+	supportsRebinding bool
+}
+
+// checkHandovers returns a *HandoverError if handovers extend trust, and nil if they add nothing.
+func checkHandovers(trust *certificate.Trust, handovers []*api.Handover) error {
+	for _, handover := range handovers {
 		// A valid handover can be padded, and would be persisted with its padding.
 		if size := handover.SizeVT(); size > maxHandoverBytes {
 			return fmt.Errorf("handover has %d bytes, limit %d", size, maxHandoverBytes)
 		}
 	}
-	// A survivor of a replacement has a new key, so its handovers are read before its key is compared.
-	extended, err := trust.Extend(welcome.Handovers...)
-	if err != nil {
-		return err
-	}
-	if extended != trust {
+	extended, err := trust.Extend(handovers...)
+	if err == nil && extended != trust {
 		return &HandoverError{Trust: extended}
 	}
-	if peerKey := stream.PeerKey(); !bytes.Equal(peerKey[:], manager.SigningKey) {
-		return fmt.Errorf("the server has key %s, which is not this manager's key in epoch %d of cluster %s",
-			peerKey, trust.Current().Epoch(), clusterID)
+	return err
+}
+
+func (g greeting) greetManager(ctx context.Context, stream transport.Stream, checkKey func(*api.Welcome) error) error {
+	clusterID := g.trust.ClusterID()
+	stream.Send(&api.Hello{
+		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(), SupportsRebinding: g.supportsRebinding,
+	})
+	welcome := &api.Welcome{}
+	if err := receiveGreeting(ctx, stream, welcome); err != nil {
+		return fmt.Errorf("receive Welcome: %w", err)
+	}
+	// A survivor of a replacement has a new key, so its handovers are read before its key is checked.
+	if err := checkHandovers(g.trust, welcome.Handovers); err != nil {
+		return err
+	}
+	if err := checkKey(welcome); err != nil {
+		return err
 	}
 	if welcome.Refusal != "" {
 		return &RefusalError{Reason: welcome.Refusal}

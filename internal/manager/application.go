@@ -94,6 +94,7 @@ func (a application) IsObserver(key certificate.PublicKey) bool {
 
 func (a application) StatusChanged() {
 	a.statusSignal.Notify()
+	a.statusChanged.Notify()
 	a.receiptSignal.Notify()
 	a.reportSignal.Notify()
 }

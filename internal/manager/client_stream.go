@@ -21,6 +21,8 @@ import (
 type clientStream struct {
 	stream transport.Stream
 	epoch  uint64
+	// endEpoch ends the stream after a handover.
+	endEpoch func(*certificate.Trust)
 	// requestBytes is shared by all streams of the key.
 	requestBytes *semaphore.Weighted
 }
@@ -108,12 +110,12 @@ func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 	return nil
 }
 
-func (m *Manager) serveClient(ctx context.Context, stream transport.Stream) error {
-	trust, key := m.replica.GetStatus().Trust, stream.PeerKey()
-	if err := link.Accept(stream, trust, func() error { return m.authorizeClient(key) }); err != nil {
+func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) error {
+	status, key := m.replica.GetStatus(), stream.PeerKey()
+	if err := stream.Accept(status.Trust, status.Keys.Signing, func() error { return m.authorizeClient(key) }); err != nil {
 		return err
 	}
-	client := &clientStream{stream: stream, epoch: trust.Current().Epoch()}
+	client := &clientStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
 	m.clients.add(client)
 	defer m.clients.remove(client)
 	// closeInvalidStreams may have run between the authorization and the registration.

@@ -73,9 +73,9 @@ func (a application) Commit(blocks []replica.Committed) {
 func (m *Manager) runReceiptLoop(ctx context.Context) {
 	var epoch uint64
 	for m.receiptSignal.Wait(ctx) {
-		currentEpoch := m.replica.GetStatus().Trust.Current().Epoch()
-		mustRecheckStreams := currentEpoch != epoch
-		epoch = currentEpoch
+		trust := m.replica.GetStatus().Trust
+		mustRecheckStreams := trust.Current().Epoch() != epoch
+		epoch = trust.Current().Epoch()
 		for _, commit := range m.commits.drain() {
 			if commit.effects == nil {
 				m.pool.Install(commit.state)
@@ -87,7 +87,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 		}
 		if mustRecheckStreams {
 			m.verifiers.verifiers.Clear()
-			m.closeInvalidStreams(epoch)
+			m.closeInvalidStreams(trust)
 		}
 		if m.witness.HasUnsettledWorkers() {
 			m.reportSignal.Notify()
@@ -105,17 +105,20 @@ func (m *Manager) finishBlock(commit queuedCommit) {
 	}
 }
 
-// closeInvalidStreams ends the streams of revoked keys, and those bound to this manager's key of an earlier
-// epoch. Their dialers learn the handover when they reconnect.
-func (m *Manager) closeInvalidStreams(epoch uint64) {
+// closeInvalidStreams ends the streams of revoked keys, and those bound to this manager's key of an epoch that trust has left.
+func (m *Manager) closeInvalidStreams(trust *certificate.Trust) {
 	for _, client := range m.clients.list() {
-		if client.epoch < epoch || !m.canSignCommands(client.stream.PeerKey()) {
+		if !m.canSignCommands(client.stream.PeerKey()) {
 			client.stream.Close()
+		} else if client.epoch < trust.Current().Epoch() {
+			client.endEpoch(trust)
 		}
 	}
 	for _, worker := range m.workers.list() {
-		if index, err := m.findWorker(worker.stream.PeerKey()); worker.epoch < epoch || err != nil || index != worker.index {
+		if index, err := m.findWorker(worker.stream.PeerKey()); err != nil || index != worker.index {
 			worker.stream.Close()
+		} else if worker.epoch < trust.Current().Epoch() {
+			worker.endEpoch(trust)
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/keystore"
+	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/manager/pacer"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
@@ -70,8 +71,10 @@ type Manager struct {
 	peerLimits [certificate.ManagerCount]gossipLimits
 	// freshAt is when the read wait that finished last had begun.
 	freshAt atomic.Pointer[time.Time]
-	history *history
-	backup  backupFile
+	// statusChanged wakes the requests that wait for readiness.
+	statusChanged wait.Broadcast
+	history       *history
+	backup        backupFile
 	// querySlots is a semaphore of maxConcurrentQueries.
 	querySlots chan struct{}
 	// changeWaitCount is the number of reads that wait for a change.
@@ -180,9 +183,9 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 	var err error
 	switch channel {
 	case transport.ChannelClient:
-		err = m.serveClient(ctx, stream)
+		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveClient(ctx, stream) })
 	case transport.ChannelWorker:
-		err = m.serveWorker(ctx, stream)
+		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveWorker(ctx, stream) })
 	case transport.ChannelPeer, transport.ChannelSync:
 		m.replica.ServeStream(ctx, channel, stream)
 	}

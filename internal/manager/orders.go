@@ -103,6 +103,14 @@ func (m *Manager) pushOrder(worker *workerStream) {
 // answerAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker
 // replaces heartbeat, so a worker has one position in the pacer's queue, and gets the answer that is valid longest.
 func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *api.Heartbeat) {
+	// After a handover, the whole fleet reads before the new epoch's first commit. A retry would come much later.
+	if !m.replica.GetStatus().Ready {
+		if worker.earlyRead.Swap(heartbeat) != nil {
+			return
+		}
+		m.statusChanged.WaitUntil(ctx, func() bool { return m.replica.GetStatus().Ready })
+		heartbeat = worker.earlyRead.Swap(nil)
+	}
 	if _, err := m.waitForRead(ctx); err != nil || worker.queuedRead.Swap(heartbeat) != nil {
 		return
 	}

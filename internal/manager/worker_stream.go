@@ -28,14 +28,17 @@ type workerStream struct {
 	index  uint32
 	epoch  uint64
 	relays relayTable
+	// endEpoch ends the stream after a handover.
+	endEpoch func(*certificate.Trust)
 	// instanceID is that of the api.AgentDescription.
 	instanceID uint64
 	// directoryLimiter belongs to the goroutine that reads the stream.
 	directoryLimiter *rate.Limiter
 
 	supportsDeltasAndProbes atomic.Bool
-	// queuedRead is the read that has passed the read wait and waits for the pacer.
-	queuedRead atomic.Pointer[api.Heartbeat]
+	// earlyRead is the read that waits for the manager's readiness, and queuedRead the one that has passed the read wait
+	// and waits for the pacer.
+	earlyRead, queuedRead atomic.Pointer[api.Heartbeat]
 
 	orderMutex sync.Mutex
 	deltaBase  orderdelta.Base
@@ -144,11 +147,11 @@ func (m *Manager) receiveWorkerRequest(stream transport.Stream) (*api.WorkerRequ
 	return request, err
 }
 
-func (m *Manager) serveWorker(ctx context.Context, stream transport.Stream) error {
-	trust, key := m.replica.GetStatus().Trust, stream.PeerKey()
-	worker := &workerStream{stream: stream, epoch: trust.Current().Epoch()}
+func (m *Manager) serveWorker(ctx context.Context, stream *link.ServerStream) error {
+	status, key := m.replica.GetStatus(), stream.PeerKey()
+	worker := &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
 	var isRemoved bool
-	if err := link.Accept(stream, trust, func() (err error) {
+	if err := stream.Accept(status.Trust, status.Keys.Signing, func() (err error) {
 		isRemoved, err = m.authorizeWorker(worker)
 		return err
 	}); err != nil {

@@ -61,6 +61,8 @@ func newStubStream(key certificate.PublicKey, clusterID certificate.Hash) *stubS
 
 func (s *stubStream) PeerKey() certificate.PublicKey { return s.key }
 
+func (*stubStream) ExportChannelBinding() ([]byte, error) { return nil, net.ErrClosed }
+
 func (s *stubStream) Close() { s.cancel() }
 
 func (s *stubStream) Send(message api.Message) {

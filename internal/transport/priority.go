@@ -26,6 +26,9 @@ func getPriority(message api.Message, size int) priority {
 			return priorityBlock
 		}
 		isBulk = message.SyncResponse != nil || isLarge && (len(message.Gossip) > 0 || len(message.FetchedBlocks) > 0)
+	case *api.EpochEnd, *api.Hello:
+		// They must follow every message of the previous epoch.
+		isBulk = true
 	case *api.ClientRequest:
 		isBulk = len(message.Commands) > 0
 	case *api.ClientResponse:

@@ -89,3 +89,8 @@ func newServerTLSConfig(protocols []string, getKey func() *certificate.PrivateKe
 	}
 	return config
 }
+
+func (s *stream) ExportChannelBinding() ([]byte, error) {
+	state := s.wire.connection.ConnectionState()
+	return state.ExportKeyingMaterial("EXPORTER-Channel-Binding", nil, 32)
+}

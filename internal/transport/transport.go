@@ -37,6 +37,8 @@ type Stream interface {
 	Receive(message api.Message) error
 	// PeerKey returns the key that the other end has proved to hold.
 	PeerKey() certificate.PublicKey
+	// ExportChannelBinding returns the tls-exporter value of RFC 9266, which only the two ends of this connection share.
+	ExportChannelBinding() ([]byte, error)
 	// Close ends the stream after a bounded attempt to deliver queued messages. It never blocks, unblocks
 	// Receive, and may be called repeatedly.
 	Close()

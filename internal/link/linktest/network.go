@@ -4,6 +4,7 @@ package linktest
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -70,8 +71,9 @@ func (n *Network) Dial(_ context.Context, address string, _ transport.Channel, k
 func NewPipe(ctx context.Context, dialerKey, serverKey certificate.PublicKey) (dialed, accepted transport.Stream) {
 	ctx, cancel := context.WithCancel(ctx)
 	requests, responses := make(chan []byte, queueLength), make(chan []byte, queueLength)
-	return &stream{ctx: ctx, cancel: cancel, peerKey: serverKey, inbound: responses, outbound: requests},
-		&stream{ctx: ctx, cancel: cancel, peerKey: dialerKey, inbound: requests, outbound: responses}
+	binding := []byte(rand.Text())
+	return &stream{ctx: ctx, cancel: cancel, binding: binding, peerKey: serverKey, inbound: responses, outbound: requests},
+		&stream{ctx: ctx, cancel: cancel, binding: binding, peerKey: dialerKey, inbound: requests, outbound: responses}
 }
 
 // Serve implements transport.Network, and always fails. Use Listen.
@@ -83,6 +85,7 @@ type stream struct {
 	ctx               context.Context
 	cancel            context.CancelFunc
 	peerKey           certificate.PublicKey
+	binding           []byte
 	inbound, outbound chan []byte
 }
 
@@ -110,5 +113,7 @@ func (s *stream) Receive(message api.Message) error {
 }
 
 func (s *stream) PeerKey() certificate.PublicKey { return s.peerKey }
+
+func (s *stream) ExportChannelBinding() ([]byte, error) { return s.binding, nil }
 
 func (s *stream) Close() { s.cancel() }
