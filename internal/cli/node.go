@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -129,11 +130,18 @@ func (a *app) newNodeUpdateCommand() *cobra.Command {
 
 func (s *session) observeDrain(name string) observer {
 	var initialCount uint32
+	previousRemaining := uint64(math.MaxUint64)
 	readNext := s.watchQuery(newWorkerTasksQuery(name))
 	return func(ctx context.Context) (observation, error) {
 		result, err := readNext(ctx)
 		if err != nil {
 			return observation{}, err
+		}
+		current := describeStoppingTasks(name, result.Tasks, &initialCount)
+		// A drain that is complete or advancing needs no explanation, which would cost further reads.
+		isAdvancing := current.remaining < previousRemaining
+		if previousRemaining = current.remaining; current.done || isAdvancing {
+			return current, nil
 		}
 		node, err := s.getWorker(ctx, name)
 		if err != nil {
@@ -142,7 +150,6 @@ func (s *session) observeDrain(name string) observer {
 		if node.Availability != api.Availability_AVAILABILITY_DRAIN {
 			return observation{}, errors.New("another command has ended the drain of " + name)
 		}
-		current := describeStoppingTasks(name, result.Tasks, &initialCount)
 		current.cause = node.Message
 		current.isBlocked, err = s.areReplacementsPending(ctx, result.Tasks)
 		return current, err

@@ -113,6 +113,32 @@ func (c *cluster) listServiceFeatures() []feature {
 	}
 }
 
+// listWatchFeatures times a scale command until a watch of one service, or of all tasks, has returned its effect.
+func (c *cluster) listWatchFeatures() (features []feature) {
+	replicas := uint32(serviceReplicas)
+	addReplica := func(tb testing.TB) (previousHeight uint64) {
+		replicas++
+		outcome := c.Client.ScaleService(tb.Context(), "service-2", replicas)
+		require.NoError(tb, outcome.Err)
+		return outcome.Result.Height - 1
+	}
+	for _, watched := range []struct {
+		name, path string
+		query      *api.Query
+	}{
+		{"watch-service", "/v1/services/service-2", &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "service-2", OmitTasks: true}},
+		{"watch-tasks", "/v1/tasks", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS}},
+	} {
+		features = append(features, feature{watched.name + "/client", func(tb testing.TB) {
+			_, _, err := c.Client.WaitForChange(tb.Context(), watched.query, addReplica(tb))
+			require.NoError(tb, err)
+		}}, feature{watched.name + "/gateway", func(tb testing.TB) {
+			c.callGateway(tb, http.MethodGet, fmt.Sprintf("%s?changed_since=%d", watched.path, addReplica(tb)), "")
+		}})
+	}
+	return features
+}
+
 func (c *cluster) listStackFeatures(tb testing.TB) []feature {
 	writeStackFile := func(serviceCount int, extraKeys string) (path string) {
 		content := "services:\n"
@@ -165,7 +191,7 @@ func (c *cluster) listAdministrationFeatures() []feature {
 }
 
 func (c *cluster) listFeatures(tb testing.TB) []feature {
-	return slices.Concat(c.listReadFeatures(), c.listServiceFeatures(), c.listStackFeatures(tb), c.listAdministrationFeatures())
+	return slices.Concat(c.listReadFeatures(), c.listServiceFeatures(), c.listWatchFeatures(), c.listStackFeatures(tb), c.listAdministrationFeatures())
 }
 
 // BenchmarkFeatures changes the cluster, so it needs a fixed, small count of iterations such as -benchtime 3x.

@@ -6,11 +6,13 @@
 package schema
 
 import (
+	"cmp"
 	_ "embed" // For the pinned schemas.
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -42,6 +44,17 @@ type field struct {
 
 // LoadMessage parses the pinned schema of level, and returns its message type name.
 func LoadMessage(level uint32, name string) *Message {
+	messages, found := messagesByLevel.Load(level)
+	if !found {
+		messages, _ = messagesByLevel.LoadOrStore(level, parseLevel(level))
+	}
+	return cmp.Or(messages.(map[string]*Message)[name], &Message{name: name})
+}
+
+// messagesByLevel caches parseLevel, which every process runs at its start.
+var messagesByLevel sync.Map
+
+func parseLevel(level uint32) map[string]*Message {
 	messages := map[string]*Message{}
 	getMessage := func(name string) *Message {
 		if messages[name] == nil {
@@ -62,7 +75,7 @@ func LoadMessage(level uint32, name string) *Message {
 			message.fields[number].nested = getMessage(nestedName)
 		}
 	}
-	return getMessage(name)
+	return messages
 }
 
 // Defines reports whether m has a field with number or, if m is an enum, such a value.
