@@ -64,8 +64,9 @@ const (
 	// minRetryDelay and maxRetryDelay bound the delay before a manager that failed a request is asked again.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
-	// minBodyDelay is the least time that a read waits for the result from the preferred manager before it asks others.
+	// minBodyDelay and maxBodyDelay bound the wait for the result from the preferred manager before others are asked.
 	minBodyDelay = 3 * time.Millisecond
+	maxBodyDelay = time.Second
 	// certifiedReadDelay is how long a read relies on the managers' read heights alone.
 	certifiedReadDelay = 500 * time.Millisecond
 	// maxGreetingDuration is how long after its TLS handshake a manager counts as about to be ready, and

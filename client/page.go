@@ -103,7 +103,7 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 		case agreed && (r.bodySource == noManager || bodyTimer == nil):
 			// A liar that stays just within this delay doubles the time of a read. One that exceeds it loses its turn.
 			if r.bodySource != noManager || r.requestBody(ctx, digest) {
-				bodyTimer = time.After(max(minBodyDelay, time.Since(startedAt)))
+				bodyTimer = time.After(min(max(minBodyDelay, time.Since(startedAt)), maxBodyDelay))
 			}
 		case !agreed && r.targetKnown && !secondRound:
 			secondRound = true

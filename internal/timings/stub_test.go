@@ -53,6 +53,8 @@ type stubStream struct {
 	assignment atomic.Pointer[[]byte]
 	ordered    chan struct{}
 	heartbeats *time.Ticker
+	// isRegistered is set after the first request, before which a manager pushes no order.
+	isRegistered bool
 }
 
 func newStubStream(key certificate.PublicKey, clusterID certificate.Hash) *stubStream {
@@ -81,6 +83,10 @@ func (s *stubStream) Receive(message api.Message) error {
 		return message.UnmarshalVT(api.Encode(&api.Hello{ProtocolVersion: link.ProtocolVersion, ClusterId: s.clusterID[:]}))
 	}
 	request := &api.WorkerRequest{Heartbeat: &api.Heartbeat{}}
+	if !s.isRegistered {
+		s.isRegistered, request.Heartbeat.Read = true, true
+		return message.UnmarshalVT(api.Encode(request))
+	}
 	select {
 	case <-s.ctx.Done():
 		return net.ErrClosed
