@@ -29,8 +29,16 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.Float64Var(&w.overrides.CommandRate, "rate", 0, "commands per second")
 	flags.Float64Var(&w.overrides.ReadRate, "read-rate", 0, "reads per second")
 	flags.StringToIntVar(&w.overrides.Mix, "mix", nil, "weights of the command types (default scale=87,deploy=10,remove=1,drain=2)")
-	flags.IntVar(&w.overrides.BurstCommands, "burst", 0, "additional `commands` within one second")
-	flags.DurationVar(&w.overrides.BurstAt, "burst-at", 5*time.Second, "start of the burst")
+	flags.IntVar(&w.overrides.Burst.CommandCount, "burst", 0, "additional `commands` within --burst-length")
+	flags.DurationVar(&w.overrides.Burst.At, "burst-at", 5*time.Second, "start of the first burst")
+	flags.DurationVar(&w.overrides.Burst.Length, "burst-length", time.Second, "length of a burst")
+	flags.DurationVar(&w.overrides.Burst.Interval, "burst-interval", 0, "repeat the burst at this interval")
+	flags.BoolVar(&w.overrides.Burst.IsDistinct, "burst-distinct", false, "scale another service with each command of a burst")
+	flags.IntVar(&w.overrides.Shape.MinReplicas, "min-replicas", 0, "size of the smallest service (default 5)")
+	flags.IntVar(&w.overrides.Shape.MaxReplicas, "max-replicas", 0, "size of the largest service (default: a tenth of the tasks, up to 1000)")
+	flags.IntVar(&w.overrides.Shape.EnvironmentBytes, "environment-bytes", 0, "additional `bytes` of environment variables in each spec")
+	flags.IntSliceVar(&w.overrides.Shape.RegionWeights, "region-weights", nil, "shares of the workers in north, east, south and west (default 1,1,1,1)")
+	flags.BoolVar(&w.overrides.Shape.HasRandomRoundTrips, "random-round-trips", false, "draw round trips of 20 to 60 ms from the seed")
 	flags.IntVar(&w.overrides.Bulk.DrainWorkers, "bulk-drain", 0, "`workers` that the operator \"bulk\" drains at once")
 	flags.IntVar(&w.overrides.Bulk.DeployReplicas, "bulk-deploy", 0, "`replicas` of a service that the operator \"bulk\" deploys")
 	flags.Float64Var(&w.overrides.Bulk.FloodRate, "bulk-rate", 0, "scale commands per second with which the operator \"bulk\" floods the cluster")
@@ -44,7 +52,7 @@ func (w *workloadFlags) buildOptions() (generator.Options, error) {
 	options, err := generator.GetPreset(w.preset)
 	options.Multiply(w.multiple)
 	given := w.overrides
-	options.Seed, options.BurstCommands, options.BurstAt, options.Faults = given.Seed, given.BurstCommands, given.BurstAt, given.Faults
+	options.Seed, options.Burst, options.Shape, options.Faults = given.Seed, given.Burst, given.Shape, given.Faults
 	options.Bulk, options.ServicesPerNetwork = given.Bulk, given.ServicesPerNetwork
 	for name, override := range map[string]func(){
 		"duration":  func() { options.Duration = given.Duration },

@@ -3,6 +3,7 @@
 package generator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -58,10 +59,13 @@ func Generate(options Options) (*trace.Trace, error) {
 
 	seconds := options.Duration.Seconds()
 	times := g.drawTimes(int(options.CommandRate*seconds), 0, seconds*1000)
-	times = append(times, g.drawTimes(options.BurstCommands, trace.ToMilliseconds(options.BurstAt), 1000)...)
-	slices.Sort(times)
+	arrivals := g.drawBursts()
 	for _, atMs := range times {
-		g.addEvent(g.drawCommand(), trace.PhaseRun, atMs)
+		arrivals = append(arrivals, arrival{atMs, g.drawCommand})
+	}
+	slices.SortStableFunc(arrivals, func(left, right arrival) int { return cmp.Compare(left.atMs, right.atMs) })
+	for _, next := range arrivals {
+		g.addEvent(next.drawCommand(), trace.PhaseRun, next.atMs)
 	}
 	for _, atMs := range g.drawTimes(int(options.ReadRate*seconds), 0, seconds*1000) {
 		name := g.services[g.chooseService()].deployment.Service
@@ -87,11 +91,11 @@ func Generate(options Options) (*trace.Trace, error) {
 
 func formatOperator(index int) string { return fmt.Sprintf("operator-%d", index) }
 
-// buildFleet gives each region a quarter of the workers: 3 in 5 large with SSDs, the rest small with disks.
+// buildFleet gives each region its share of the workers: 3 in 5 large with SSDs, the rest small with disks.
 func buildFleet(options Options) trace.Fleet {
-	fleet := trace.Fleet{Type: trace.TypeFleet, Name: options.Name, Regions: Regions, RoundTripMs: referenceRoundTripMs}
+	fleet := trace.Fleet{Type: trace.TypeFleet, Name: options.Name, Regions: Regions, RoundTripMs: options.Shape.drawRoundTrips(options.Seed)}
 	for i, region := range Regions {
-		count := (options.Workers + len(Regions) - 1 - i) / len(Regions)
+		count := options.Shape.countWorkers(i, options.Workers)
 		smallCount := count * 2 / 5
 		fleet.Workers = append(fleet.Workers,
 			trace.WorkerGroup{Count: count - smallCount, Region: region, CPUMillis: 32000, MemoryMiB: 131072, Labels: map[string]string{"disk": "ssd"}},
@@ -138,14 +142,22 @@ func (g *generator) addSetup() {
 	for i := range secretCount {
 		g.addEvent(trace.Event{Type: trace.TypeSecret, Name: fmt.Sprintf("secret-%d", i), SizeBytes: 32 << i}, trace.PhaseSetup, 0)
 	}
-	largest := int64(min(max(g.options.Tasks/10, 1), 1000))
+	smallest := cmp.Or(g.options.Shape.MinReplicas, defaultMinReplicas)
+	largest := int64(cmp.Or(g.options.Shape.MaxReplicas, max(min(max(g.options.Tasks/10, 1), defaultMaxReplicas), g.options.Shape.MinReplicas)))
 	for remaining := int64(g.options.Tasks); remaining > 0; {
-		replicas := min(g.drawPareto(5, 1.2, largest), remaining)
+		replicas := min(g.drawPareto(float64(smallest), 1.2, largest), remaining)
 		remaining -= replicas
-		deployment := g.drawDeployment(fmt.Sprintf("service-%d", len(g.services)), replicas)
-		g.services = append(g.services, service{deployment: deployment, replicas: replicas})
-		g.addEvent(deployment, trace.PhaseSetup, 0)
+		g.addService(replicas)
 	}
+	for g.options.Burst.IsDistinct && len(g.services) < g.options.Burst.CommandCount {
+		g.addService(1)
+	}
+}
+
+func (g *generator) addService(replicas int64) {
+	deployment := g.drawDeployment(fmt.Sprintf("service-%d", len(g.services)), replicas)
+	g.services = append(g.services, service{deployment: deployment, replicas: replicas})
+	g.addEvent(deployment, trace.PhaseSetup, 0)
 }
 
 func (g *generator) drawDeployment(name string, replicas int64) trace.Event {
@@ -154,6 +166,7 @@ func (g *generator) drawDeployment(name string, replicas int64) trace.Event {
 		Type: trace.TypeDeploy, Service: name, Image: name + ":0", Replicas: &replicas,
 		CPUMillis: 100 * size, MemoryMiB: 256 * size, Env: map[string]string{"SERVICE": name},
 	}
+	g.padEnvironment(event.Env)
 	if networkSize := g.options.ServicesPerNetwork; networkSize > 0 {
 		event.Networks = []string{fmt.Sprintf("network-%d", (len(g.services)+g.jobCount)/networkSize), "shared"}
 		event.Env[trace.LookupVariable] = "service-0"
@@ -190,9 +203,11 @@ func (g *generator) drawCommand() trace.Event {
 	panic("generator: the draw exceeds the sum of the weights")
 }
 
-// drawScale steps a service towards or past its nominal size, so that the task count does not drift.
-func (g *generator) drawScale() trace.Event {
-	chosen := &g.services[g.chooseService()]
+func (g *generator) drawScale() trace.Event { return g.drawScaleOf(g.chooseService()) }
+
+// drawScaleOf steps the service at index towards or past its nominal size, so that the task count does not drift.
+func (g *generator) drawScaleOf(index int) trace.Event {
+	chosen := &g.services[index]
 	nominal := *chosen.deployment.Replicas
 	step := g.drawPareto(1, 1.5, max(nominal/2, 1))
 	if chosen.replicas > nominal || chosen.replicas == nominal && g.random.IntN(2) == 0 {

@@ -61,7 +61,7 @@ func TestPeakLoadIsUnevenAndKeepsItsTaskCount(t *testing.T) {
 func TestMixBurstAndFaults(t *testing.T) {
 	generated := generatePeak(t, func(o *Options) {
 		o.Mix, o.CommandRate, o.ReadRate = map[string]int{trace.TypeScale: 1}, 0, 0
-		o.BurstCommands, o.Faults = 3000, []string{"byzantine:leader:censor@1s"}
+		o.Burst.CommandCount, o.Faults = 3000, []string{"byzantine:leader:censor@1s"}
 	})
 	scaleCount := 0
 	for _, event := range generated.Events {
@@ -109,5 +109,49 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 		if _, err := Generate(options); err == nil {
 			t.Errorf("%s: Generate succeeded", name)
 		}
+	}
+}
+
+func TestRepeatedBurstsScaleDistinctServices(t *testing.T) {
+	generated := generatePeak(t, func(o *Options) {
+		o.CommandRate, o.ReadRate = 0, 0
+		o.Burst = Burst{CommandCount: 3000, At: 15 * time.Second, Length: 750 * time.Millisecond, Interval: 15 * time.Second, IsDistinct: true}
+	})
+	servicesByBurst := map[int]map[string]bool{1: {}, 2: {}, 3: {}}
+	for _, event := range generated.Events {
+		if atMs := int(event.AtMs); event.Phase == trace.PhaseRun {
+			if servicesByBurst[atMs/15000] == nil || atMs%15000 >= 750 {
+				t.Fatalf("a command at %d ms is in no burst", atMs)
+			}
+			servicesByBurst[atMs/15000][event.Service] = true
+		}
+	}
+	for index, services := range servicesByBurst {
+		if len(services) != 3000 {
+			t.Errorf("burst %d scales %d services, expected 3000", index, len(services))
+		}
+	}
+}
+
+func TestShapeChangesServicesAndNetwork(t *testing.T) {
+	generated := generatePeak(t, func(o *Options) {
+		o.Workers, o.Tasks, o.Duration = 201, 300, 0
+		o.Shape = Shape{MinReplicas: 1, MaxReplicas: 4, EnvironmentBytes: 1024, RegionWeights: []int{1, 2, 3, 14}, HasRandomRoundTrips: true}
+	})
+	for _, event := range generated.Events {
+		if event.Type == trace.TypeDeploy && (*event.Replicas > 4 || len(event.Env) != 1+1024/paddingVariableBytes) {
+			t.Fatalf("%s has %d replicas and %d variables", event.Service, *event.Replicas, len(event.Env))
+		}
+	}
+	workerCounts := map[string]int{}
+	for _, group := range generated.Fleet.Workers {
+		workerCounts[group.Region] += group.Count
+	}
+	if expected := map[string]int{"north": 11, "east": 20, "south": 30, "west": 140}; !maps.Equal(workerCounts, expected) {
+		t.Errorf("the regions have %v workers, expected %v", workerCounts, expected)
+	}
+	roundTrips := slices.Sorted(maps.Values(generated.Fleet.RoundTripMs))
+	if len(roundTrips) != 6 || roundTrips[0] < 20 || roundTrips[5] > 60 || maps.Equal(generated.Fleet.RoundTripMs, referenceRoundTripMs) {
+		t.Errorf("the round trips are %v, expected 6 new values from 20 to 60", generated.Fleet.RoundTripMs)
 	}
 }

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,10 +28,9 @@ type Options struct {
 	ReadRate    float64
 	// Mix holds the relative weights of the command types scale, deploy, remove and drain.
 	// Half of the remove share creates the services that it removes, and half of the drain share activates workers.
-	Mix map[string]int
-	// BurstCommands are sent within the second that starts at BurstAt, on top of CommandRate.
-	BurstCommands int
-	BurstAt       time.Duration
+	Mix   map[string]int
+	Shape Shape
+	Burst Burst
 	// Bulk is the load of trace.BulkOperator, on top of all other commands.
 	Bulk Bulk
 	// ServicesPerNetwork, unless 0, puts the services on networks of that size. All of them then also share one network, on
@@ -43,7 +43,7 @@ type Options struct {
 // GetPreset returns the options of the workload called name: peak or small.
 func GetPreset(name string) (Options, error) {
 	options := Options{
-		Name: name, Seed: 1,
+		Name: name, Seed: 1, Burst: Burst{Length: time.Second},
 		Mix: map[string]int{trace.TypeScale: 87, trace.TypeDeploy: 10, trace.TypeRemove: 1, trace.TypeDrain: 2},
 	}
 	switch name {
@@ -79,7 +79,13 @@ func (o *Options) validate() error {
 		{"the number of commands", o.CommandRate * o.Duration.Seconds(), 0},
 		{"the number of reads", o.ReadRate * o.Duration.Seconds(), 0},
 		{"the number of services per network", float64(o.ServicesPerNetwork), 0},
-		{"the size of the burst", float64(o.BurstCommands), 0},
+		{"the size of the burst", float64(o.Burst.CommandCount), 0},
+		{"the number of bursts", float64(o.Burst.countBursts(o.Duration)), 0},
+		{"the size of all bursts", float64(o.Burst.CommandCount) * float64(o.Burst.countBursts(o.Duration)), 0},
+		{"the length of a burst in seconds", o.Burst.Length.Seconds(), 0},
+		{"the interval of bursts in seconds", o.Burst.Interval.Seconds(), 0},
+		{"the minimum number of replicas", float64(o.Shape.MinReplicas), 0},
+		{"the maximum number of replicas", float64(cmp.Or(o.Shape.MaxReplicas, o.Shape.MinReplicas)), float64(o.Shape.MinReplicas)},
 		{"the number of workers to drain", float64(o.Bulk.DrainWorkers), 0},
 		{"the size of the large service", float64(o.Bulk.DeployReplicas), 0},
 		{"the number of large secrets", float64(o.Bulk.SecretCount) * (o.Duration.Seconds()/secretInterval.Seconds() + 1), 0},
@@ -102,5 +108,5 @@ func (o *Options) validate() error {
 	if total == 0 {
 		return errors.New("the mix has no positive weight")
 	}
-	return nil
+	return o.Shape.validate()
 }
