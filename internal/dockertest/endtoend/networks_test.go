@@ -2,12 +2,15 @@ package endtoend
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/overlay"
 )
@@ -37,6 +40,28 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 	name := overlay.GetSubnet(netip.MustParseAddr(server.address)).GetName()
 	if state := string(require.Value(exec.Command("sh", "-c", "nft list tables && iptables-save && ip link").Output())); strings.Contains(state, name) {
 		t.Errorf("%s remains in:\n%s", name, state)
+	}
+}
+
+func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "1")
+	client, buffer := require.Value(net.ListenPacket("udp4", "127.0.0.1:0")), make([]byte, 1)
+	defer client.Close()
+	for _, command := range []string{"service create --name udp --publish 8182:53/udp REGISTRY/web:1", "service update --update-monitor 1s --force udp"} {
+		f.expectSuccess(command, "")
+		var server net.PacketConn
+		require.NoError(t, dockertest.RunInNetworkNamespace(listContainerNetworks(engine, "udp")[0].namespace, func() (err error) {
+			server, err = net.ListenPacket("udp4", ":53")
+			return err
+		}))
+		f.waitUntil("a datagram after "+command, func() bool {
+			require.Value(client.WriteTo(buffer, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:8182"))))
+			require.NoError(t, server.SetDeadline(time.Now().Add(100*time.Millisecond)))
+			_, _, err := server.ReadFrom(buffer)
+			return err == nil
+		})
+		require.NoError(t, server.Close())
 	}
 }
 

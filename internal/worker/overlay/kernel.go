@@ -52,7 +52,7 @@ type kernel struct {
 	tunnel        tunnel
 	rules         string
 	names         *resolver.Table
-	targets       []netip.Addr
+	plan          rulesPlan
 	occupiedPorts []ingressPort
 	// hairpinPorts is keyed by interface index.
 	hairpinPorts map[int]bool
@@ -174,17 +174,10 @@ func (k *kernel) writeRules(ctx context.Context, plan *rulesPlan) error {
 	if err := errors.Join(k.enableHairpin(), runProgram(ctx, rules, "nft", "-f", "-")); err != nil {
 		return err
 	}
-	targets, removedTargets := plan.listTargets(), staleFlowFilter{}
-	for _, previous := range k.targets {
-		if _, found := slices.BinarySearchFunc(targets, previous, netip.Addr.Compare); !found {
-			removedTargets[previous] = true
-		}
+	if err := plan.deleteStaleFlows(&k.plan); err != nil {
+		k.logger.Warn("cannot delete the UDP flows of removed endpoints", "error", err)
 	}
-	if k.rules, k.targets = rules, targets; len(removedTargets) > 0 {
-		if _, err := netlink.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, removedTargets); err != nil {
-			k.logger.Warn("cannot delete the UDP flows of removed endpoints", "error", err)
-		}
-	}
+	k.rules, k.plan = rules, *plan
 	return nil
 }
 

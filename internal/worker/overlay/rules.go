@@ -118,13 +118,40 @@ func (p *rulesPlan) removeOccupiedPorts() (removed []ingressPort, _ error) {
 	return removed, nil
 }
 
-// staleFlowFilter selects the UDP flows that were translated to one of its addresses. Unlike a TCP connection, such a flow
-// would keep its target for as long as the client sends.
-type staleFlowFilter map[netip.Addr]bool
+// staleFlowFilter selects the UDP flows that were translated to a removed target, or that began before their ingress port was
+// served. Unlike a TCP connection, such a flow would keep its destination for as long as the client sends.
+type staleFlowFilter struct {
+	removedTargets map[netip.Addr]bool
+	addedPorts     map[uint16]bool
+}
 
 func (f staleFlowFilter) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
-	target, _ := netip.AddrFromSlice(flow.Reverse.SrcIP.To4())
-	return flow.Forward.Protocol == unix.IPPROTO_UDP && f[target] && !flow.Forward.DstIP.Equal(flow.Reverse.SrcIP)
+	if flow.Forward.Protocol != unix.IPPROTO_UDP {
+		return false
+	}
+	if flow.Forward.DstIP.Equal(flow.Reverse.SrcIP) {
+		return f.addedPorts[flow.Forward.DstPort]
+	}
+	return f.removedTargets[convertIP(flow.Reverse.SrcIP)]
+}
+
+// deleteStaleFlows is called when p has replaced previous in the kernel.
+func (p *rulesPlan) deleteStaleFlows(previous *rulesPlan) (err error) {
+	targets, filter := p.listTargets(), staleFlowFilter{map[netip.Addr]bool{}, map[uint16]bool{}}
+	for _, target := range previous.listTargets() {
+		if _, found := slices.BinarySearchFunc(targets, target, netip.Addr.Compare); !found {
+			filter.removedTargets[target] = true
+		}
+	}
+	for _, ingress := range p.Ingress {
+		if ingress.Protocol == "udp" && !slices.ContainsFunc(previous.Ingress, func(old ingressPlan) bool { return old.ingressPort == ingress.ingressPort }) {
+			filter.addedPorts[uint16(ingress.Number)] = true
+		}
+	}
+	if len(filter.removedTargets)+len(filter.addedPorts) > 0 {
+		_, err = netlink.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, filter)
+	}
+	return err
 }
 
 // runProgram includes the program's output in its error.

@@ -1,0 +1,48 @@
+# An overlay, or translation to host ports
+
+The mechanism is in [docs/service-networks.md](../docs/service-networks.md).
+
+## Problem
+
+Of 24 public stack files that deployed, 23 used networks and 12 ingress ports, and both were ignored. Containers on different workers had to reach each other
+by name, with the kernel carrying the packets, and without an agent or a quorum.
+
+## Options
+
+- **Host ports.** The client's worker translates a service's address to a port of the server's machine, and the engine translates that to the container.
+- **Overlay.** Each worker has a subnet, and VXLAN connects them. The client's worker translates a service's address to a task's.
+
+Commit 1906ab5 has both in `BenchmarkDataPath` (`internal/dockertest/endtoend`). For host ports it has only the data path, with fixed ports and
+without allocation or isolation. Two containers ran on two engines in network namespaces, joined by veth pairs.
+
+| | machine to machine | host ports | overlay |
+| --- | --- | --- | --- |
+| Link bytes for a one-byte request and response | 136 | 136 | 236 |
+| Link bytes for a connection with one such exchange | 678 | 678 | 1,177 |
+
+A veth pair carries segments of 64 KiB, so the stream does not show what a real link pays: by calculation, 1,348 of 1,464 bytes are payload
+instead of 1,448 of 1,514, or 3.7% less.
+
+## Decision
+
+The overlay, although it costs more. Host ports need every port in advance, and stack files do not declare the ports between their services: the
+example's Redis names none. A server also sees only the client's machine, so isolation would need to tell every server's worker where its
+clients run. Programs that advertise their own address, as clustered databases do, would not work at all.
+
+## Smaller decisions
+
+| question | choice | reason |
+| --- | --- | --- |
+| One bridge for each network, as in Swarm, or one for each worker? | One for each worker, and a packet filter | A task has one interface and address, which the engine sets up before its first instruction, and networks need no state of their own. |
+| Who chooses a task's address? | The state machine | It is certified with the order, and no worker can claim another's. It costs 5 bytes for each task in an assignment. |
+| Which range? | 240.0.0.0/6 | 65,536 workers with 1,024 addresses each need 26 bits, which no private range has. |
+| Task addresses in DNS, or a virtual address? | Virtual | A client that resolves a name once, at its start, must survive an update of the server. |
+| DNS in the agent? | Its own process | Names must resolve while the agent restarts. |
+| nftables through netlink, or through `nft`? | `nft` | The whole policy is one readable template. Each change costs a process, which runs while the engine creates the container. Routes and devices use netlink. |
+
+## What failed
+
+- A task could not reach itself through its service's address. We had made the bridge promiscuous, expecting the host to route the translated packet back. On this kernel
+  it did not. Hairpin mode on each port works. The three-worker example passed without it, because no service there calls itself.
+- An accept in our nftables table cannot override the engine's iptables drop, since a packet must pass both. The table therefore marks a packet, and one rule
+  in `DOCKER-USER` accepts the mark. This also means that the bridge drops traffic between tasks if someone deletes the table.
