@@ -24,6 +24,7 @@ type textFormat struct{ description, prefix string }
 var (
 	identityFormat    = textFormat{"manager identity", "quorate-manager-v1:"}
 	trustFormat       = textFormat{"trust file", "quorate-trust-v1:"}
+	successionFormat  = textFormat{"succession", "quorate-succession-v1:"}
 	recoveryKeyFormat = textFormat{"recovery key", "quorate-recovery-key-v1:"}
 )
 

@@ -41,6 +41,16 @@ func VerifyBackup(path string, snapshot io.Writer) (*client.BackupInfo, error) {
 func CreateRestoredCluster(
 	directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager, replacesRecoveryKey bool,
 ) (client.Config, error) {
+	config, err := defineRestoredCluster(directory, admin, backup, managers, replacesRecoveryKey)
+	if err != nil {
+		return client.Config{}, err
+	}
+	return config, createSuccession(filepath.Join(directory, SuccessionFile), backup.Trust, config.Trust, admin.Key)
+}
+
+func defineRestoredCluster(
+	directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager, replacesRecoveryKey bool,
+) (client.Config, error) {
 	configPath, recoveryKey := filepath.Join(directory, AdminConfigFile), backup.Trust.Genesis().RecoveryKey
 	existing, err := client.LoadConfig(configPath)
 	if err == nil {

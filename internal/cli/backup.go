@@ -175,7 +175,9 @@ func (a *app) newBackupRestoreCommand() *cobra.Command {
 		}
 		return a.printLines(document,
 			fmt.Sprintf("Restored as cluster %s. The administrator's configuration is %s.", config.Trust.ClusterID(), config.Path), summary,
-			fmt.Sprintf("Restart each worker with `--trust %s`; it keeps its tasks.", bootstrap.TrustFile))
+			fmt.Sprintf("To move the workers, run `quorate manager endorse %s %s` on two old managers in turn.",
+				filepath.Join(*directory, bootstrap.SuccessionFile), config.Trust.ClusterID()),
+			fmt.Sprintf("Or restart each worker with `--trust %s`. Either way it keeps its tasks.", bootstrap.TrustFile))
 	}
 	return command
 }

@@ -41,6 +41,7 @@ func (a *app) newManagerCommand() *cobra.Command {
 		a.newManagerInitCommand(),
 		a.newManagerJoinCommand(),
 		a.newManagerReplaceCommand(),
+		a.newManagerEndorseCommand(),
 	)
 	keyDirectory, dataDirectory := addKeyDirectoryFlag(command), addDataDirectoryFlag(command)
 	listenAddress := command.Flags().String("listen", "", "`host:port` to bind (default: the port of the manager's address, on all interfaces unless that address is loopback)")

@@ -104,7 +104,7 @@ func (a *app) runWorker(ctx context.Context, d *daemon, options *workerOptions) 
 	if err != nil {
 		return err
 	}
-	agent, err := worker.New(worker.Config{
+	agent, err := worker.NewService(worker.Config{
 		CPUMillis: stated.CpuMillis, MemoryMiB: stated.MemoryMib, Address: stated.Address,
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
 		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry, Endpoints: bootstrap.GetEndpointConsumer(tasks),

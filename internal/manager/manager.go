@@ -186,6 +186,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveClient(ctx, stream) })
 	case transport.ChannelWorker:
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveWorker(ctx, stream) })
+	case transport.ChannelSuccession:
+		err = m.serveSuccession(stream)
 	case transport.ChannelPeer, transport.ChannelSync:
 		m.replica.ServeStream(ctx, channel, stream)
 	}

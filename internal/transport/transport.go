@@ -25,6 +25,8 @@ const (
 	ChannelWorker Channel = "Worker"
 	// ChannelClient carries api.ClientRequest and api.ClientResponse.
 	ChannelClient Channel = "Client"
+	// ChannelSuccession carries one api.Succession from the manager, without a greeting.
+	ChannelSuccession Channel = "Succession"
 )
 
 // Stream is an authenticated, bidirectional sequence of messages. They arrive in order, except that others overtake

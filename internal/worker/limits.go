@@ -51,3 +51,12 @@ const (
 	logBytesPerSecond = 2 << 20
 	logBurstBytes     = 16 << 20
 )
+
+const (
+	// successionInterval is how often a worker without a lease asks whether its cluster has been restored, and
+	// successionTimeout how long it waits for each manager.
+	successionInterval = 10 * time.Second
+	successionTimeout  = 3 * time.Second
+	// maxSuccessionBytes has room for the handovers of about 1,000 manager replacements.
+	maxSuccessionBytes = 1 << 20
+)

@@ -1,0 +1,119 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wait"
+)
+
+// Service runs an Agent, and replaces it with one for the restored cluster after a succession. Tasks keep running.
+type Service struct {
+	agent atomic.Pointer[Agent]
+}
+
+// NewService returns a service that has not connected yet.
+func NewService(config Config) (*Service, error) {
+	agent, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	service := &Service{}
+	service.agent.Store(agent)
+	return service, nil
+}
+
+// CheckReady is Agent.CheckReady.
+func (s *Service) CheckReady() error { return s.agent.Load().CheckReady() }
+
+// Run is Agent.Run.
+func (s *Service) Run(ctx context.Context) error {
+	for {
+		agent := s.agent.Load()
+		successor, err := agent.runUntilSuccession(ctx)
+		if err != nil || successor == nil {
+			return err
+		}
+		config := agent.config
+		config.Logger.Warn("moving to the restored cluster", "cluster", successor.ClusterID())
+		if config.Trust = successor; config.Metrics != nil {
+			config.Metrics.Unregister(newCollector(agent))
+		}
+		if err := SaveTrust(config.DataDirectory, successor); err != nil {
+			return err
+		}
+		if agent, err = New(config); err != nil {
+			return err
+		}
+		s.agent.Store(agent)
+	}
+}
+
+func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.Trust, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		defer cancel()
+		// A worker with a lease does not ask, so a succession cannot take workers from a cluster that still commits.
+		for successor == nil && wait.Sleep(ctx, addJitter(successionInterval)) == nil {
+			if !a.hasLease() {
+				successor = a.findSuccessor(ctx)
+			}
+		}
+	})
+	err = a.Run(ctx)
+	cancel()
+	group.Wait()
+	return successor, err
+}
+
+func (a *Agent) hasLease() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.guard.checkLease(time.Now()) == nil
+}
+
+// findSuccessor asks at each manager's address. A succession certifies itself, so it does not matter who responds.
+func (a *Agent) findSuccessor(ctx context.Context) *certificate.Trust {
+	trust := a.config.Trust
+	if stored, err := loadTrust(a.config.DataDirectory); err == nil && stored.ClusterID() == trust.ClusterID() && stored.Current().Epoch() > trust.Current().Epoch() {
+		trust = stored
+	}
+	a.mutex.Lock()
+	isCurrent := a.guard.managers.Epoch() == trust.Current().Epoch()
+	a.mutex.Unlock()
+	if !isCurrent {
+		return nil
+	}
+	for _, manager := range trust.Current().Set().Managers {
+		if succession, err := a.fetchSuccession(ctx, manager.Address); err == nil {
+			if successor, err := trust.VerifySuccession(succession); err == nil {
+				return successor
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Agent) fetchSuccession(ctx context.Context, address string) (*api.Succession, error) {
+	ctx, cancel := context.WithTimeout(ctx, successionTimeout)
+	defer cancel()
+	stream, err := a.config.Network.Dial(ctx, address, transport.ChannelSuccession, a.config.Key)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, stream.Close)
+	succession := &api.Succession{}
+	size, err := link.ReceiveBounded(stream, succession)
+	if err == nil && size > maxSuccessionBytes {
+		err = errors.New("the succession exceeds the size limit")
+	}
+	return succession, err
+}
