@@ -38,3 +38,16 @@ const (
 	clockSkew       = 365 * 24 * time.Hour
 	clockSkewPeriod = 2 * time.Second
 )
+
+// The floods stay near the receivers' rate limits, above which only the sender's own queue grows.
+const (
+	claimedHeightExcess = 1 << 20
+	entriesPerResponse  = 512
+	// syncResponsesPerTick gives 6.5 MB/s on the two Sync streams to a peer, which its rate limit counts as 215 MB/s.
+	syncResponsesPerTick = 16
+	requestsPerTick      = 10
+
+	// ExtendChain votes for the last chainCommitDuration of each chainPeriod.
+	chainPeriod         = 70 * time.Second
+	chainCommitDuration = 10 * time.Second
+)

@@ -59,10 +59,11 @@ type managerPart struct {
 	options ManagerOptions
 	manager *manager.Manager
 	// liar is nil if the manager is always honest.
-	liar           *liar.Liar
-	registry       *prometheus.Registry
-	workerIndexes  trace.WorkerIndexes
-	consensusBytes atomic.Int64
+	liar          *liar.Liar
+	registry      *prometheus.Registry
+	workerIndexes trace.WorkerIndexes
+	// consensusBytes counts the messages sent on the Peer channel, and otherBytes those on all others.
+	consensusBytes, otherBytes atomic.Int64
 }
 
 // RunManager runs a manager until ctx ends.
@@ -94,6 +95,9 @@ func (m *managerPart) run(ctx context.Context) error {
 		Listener: listener, Logger: m.Logger, Metrics: m.registry, Version: "lab", OnCommit: m.recordCommit,
 		Network: ObserveSends(m.NewNetwork(m.getManagerEndpoint(m.options.Number, m.options.Index)), transport.ChannelPeer,
 			func(message api.Message) { m.consensusBytes.Add(int64(message.SizeVT())) }),
+	}
+	for _, channel := range []transport.Channel{transport.ChannelSync, transport.ChannelWorker, transport.ChannelClient} {
+		config.Network = ObserveSends(config.Network, channel, func(message api.Message) { m.otherBytes.Add(int64(message.SizeVT())) })
 	}
 	if err := m.attachLiar(&config); err != nil {
 		return err
@@ -192,7 +196,7 @@ func (m *managerPart) gatherCounters() []history.Counter {
 	if err != nil {
 		m.Logger.Warn("gathering metrics failed", "error", err)
 	}
-	counters := m.listLies()
+	counters := append(m.listLies(), history.Counter{Name: "sent_bytes", Value: float64(m.consensusBytes.Load() + m.otherBytes.Load())})
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			name := family.GetName()
