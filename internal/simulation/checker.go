@@ -23,6 +23,8 @@ type checker struct {
 	highest certificate.Checkpoint
 	// endedEpoch is the newest epoch whose handover is final.
 	endedEpoch uint64
+	// firstBlocks and certifiedBlocks are the newest that have an honest vote, and that can have a commit certificate.
+	firstBlocks, certifiedBlocks []*archivedBlock
 }
 
 // read is one client's read, sent to all managers when height was final.

@@ -126,6 +126,7 @@ func (*keyDirectory) Directory() string { return keyDirectoryPath }
 // Votes that end an epoch use Ed25519, because the production trust chain verifies them.
 type cheapScheme struct {
 	verdicts map[[sha256.Size]byte]bool
+	usage    *usage
 }
 
 func needsEd25519(domain certificate.Domain, message []byte) bool {
@@ -142,8 +143,8 @@ func hashStatement(managers *certificate.Managers, signer uint32, domain certifi
 	return sha256.Sum256(append(append(append(input, domain...), message...), suffix...))
 }
 
-func (*cheapScheme) Sign(managers *certificate.Managers, signer uint32, key *certificate.PrivateKey, domain certificate.Domain, message []byte) []byte {
-	if needsEd25519(domain, message) {
+func (s *cheapScheme) Sign(managers *certificate.Managers, signer uint32, key *certificate.PrivateKey, domain certificate.Domain, message []byte) []byte {
+	if s.usage.signatures++; needsEd25519(domain, message) {
 		return consensus.Ed25519{}.Sign(managers, signer, key, domain, message)
 	}
 	digest := hashStatement(managers, signer, domain, message, nil)
@@ -151,7 +152,7 @@ func (*cheapScheme) Sign(managers *certificate.Managers, signer uint32, key *cer
 }
 
 func (s *cheapScheme) Verify(managers *certificate.Managers, signer uint32, domain certificate.Domain, message, signature []byte) bool {
-	if signer >= certificate.ManagerCount {
+	if s.usage.signatures++; signer >= certificate.ManagerCount {
 		return false
 	}
 	if !needsEd25519(domain, message) {

@@ -28,6 +28,7 @@ type machine struct {
 	isDegraded, isFailed, hasLostJournal bool
 	// restartDelay follows a disk failure.
 	restartDelay time.Duration
+	hasRestarted bool
 	statistics   consensus.Statistics
 }
 
@@ -44,6 +45,13 @@ type process struct {
 	committedState consensus.State
 	isCorrupted    bool
 	reads          []pendingRead
+	// lastSent is checked once, although it goes to several peers.
+	lastSent      *api.PeerMessage
+	lastSentBytes int
+	sentBuckets   [node.ObserverSlot + 1]struct {
+		level     int
+		drainedAt time.Duration
+	}
 }
 
 func (w *world) addMachine(owner int, trust *certificate.Trust) *machine {
@@ -93,7 +101,7 @@ func (m *machine) killProcess() {
 	if m.running.node != nil {
 		requireNoError(m.running.node.Close())
 	}
-	m.running, m.disk.failAt = nil, 0
+	m.running, m.disk.failAt, m.hasRestarted = nil, 0, true
 	m.world.updateLinks()
 }
 
@@ -159,7 +167,9 @@ func (p *process) runStep() {
 		p.scheduleStep(0)
 		return
 	}
-	if wakeAt := p.node.Step(now); p.node.Err() != nil {
+	before := m.world.usage
+	wakeAt := p.node.Step(now)
+	if m.world.checkCall(m, before, 0); p.node.Err() != nil {
 		m.handleFailure(p.node.Err())
 	} else if wakeAt.After(now) {
 		p.scheduleStep(wakeAt.Sub(now))
@@ -170,12 +180,24 @@ func (p *process) runStep() {
 
 // Send implements node.Environment.
 func (p *process) Send(peer int, message *api.PeerMessage) {
-	if w := p.machine.world; p.machine.isHonest() {
-		w.checker.checkSent(p, message)
-		w.sendMessage(p.machine, peer, message, 0)
-	} else {
+	w := p.machine.world
+	if !p.machine.isHonest() {
 		w.liar.interceptSent(p, peer, message)
+		return
 	}
+	hasNewVote := false
+	if message != p.lastSent {
+		p.lastSent, p.lastSentBytes = message, message.SizeVT()
+		hasNewVote = w.checker.checkSent(p, message)
+	}
+	if w.checksResources {
+		p.countSentBytes(peer, p.lastSentBytes)
+	}
+	var delay time.Duration
+	if w.adversary != nil {
+		delay = w.adversary.observeSent(p, peer, message, hasNewVote)
+	}
+	w.sendMessage(p.machine, peer, message, delay)
 }
 
 // RunInBackground implements node.Environment.
@@ -201,6 +223,9 @@ func (p *process) PublishStatus(status node.Status) {
 	}
 	if status.Reason == "" && !p.isCorrupted {
 		m.isDegraded, m.isFailed, m.hasLostJournal = false, false, false
+	}
+	if m.world.adversary != nil && m.isHonest() && status.Phase != previous.Phase {
+		m.world.scheduleEvent(0, func() { m.world.adversary.observePhase(p) })
 	}
 	m.world.checker.answerReads(p)
 }

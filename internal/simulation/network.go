@@ -176,8 +176,9 @@ func (w *world) deliverMessage(sender, receiver *process, message *api.PeerMessa
 	if !receiver.machine.isHonest() {
 		w.liar.observeReceived(receiver, sender.getSlot(), message)
 	}
-	invalidCount := receiver.machine.statistics.InvalidMessages
+	invalidCount, before := receiver.machine.statistics.InvalidMessages, w.usage
 	receiver.node.Receive(w.getTime(), sender.getSlot(), message)
+	w.checkCall(receiver.machine, before, message.SizeVT())
 	if sender.machine.isHonest() && receiver.machine.statistics.InvalidMessages != invalidCount {
 		w.reportViolation("%s finds a message of honest %s invalid: %s", receiver.machine, sender.machine, describeMessage(message))
 	}

@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestRandomSchedules")
-	seedCount = flag.Uint64("seeds", 300, "the number of seeds of TestRandomSchedules")
+	seedCount = flag.Uint64("seeds", 1000, "the number of seeds of TestRandomSchedules")
 	isTracing = flag.Bool("trace-events", false, "print every simulated event")
 )
 
@@ -47,6 +47,9 @@ func TestRandomSchedules(t *testing.T) {
 				for kind, count := range report.Counts {
 					totals[kind] += count
 				}
+				for resource, peak := range report.Peaks {
+					totals["peak "+resource] = max(totals["peak "+resource], peak)
+				}
 				mutex.Unlock()
 			}
 		})
@@ -75,7 +78,9 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		395684: "a restart after a crashed start found its data incomplete",
 		551609: "a snapshot became durable before the blocks below it",
 	} {
-		if _, err := Run(seed, getOptions()); err != nil {
+		options := getOptions()
+		options.isNonAdaptive = true
+		if _, err := Run(seed, options); err != nil {
 			t.Errorf("%v (earlier cause: %s)", err, fault)
 		}
 	}

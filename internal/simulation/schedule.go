@@ -20,16 +20,25 @@ type schedule struct {
 	newcomer          *machine
 }
 
-func (w *world) runRandomSchedule() {
-	s := &schedule{world: w, endsAt: 500*time.Millisecond + w.drawDuration(3*time.Second), backups: map[int]directoryImage{}}
+func (w *world) newSchedule(endsAt time.Duration) *schedule {
+	s := &schedule{world: w, endsAt: endsAt, backups: map[int]directoryImage{}}
 	s.drawEnvironment()
-	if w.drawChance(0.65) {
+	return s
+}
+
+// runRandomSchedule injects faults at random times, beside the adversary if isAdaptive.
+func (w *world) runRandomSchedule(isAdaptive bool) {
+	s := w.newSchedule(500*time.Millisecond + w.drawDuration(3*time.Second))
+	if isAdaptive {
+		w.addAdversary(w.random.IntN(certificate.ManagerCount)).schedule = s
+		w.adversary.varyTactic(drawElement(w, 300*time.Millisecond, 3*time.Second))
+	} else if w.drawChance(0.65) {
 		w.addLiar(w.random.IntN(certificate.ManagerCount)).drawBehavior()
 	}
 	w.startAll()
 	s.repeatAction(drawElement(w, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond, 300*time.Millisecond), w.submitCommand)
 	s.repeatAction(30*time.Millisecond, w.checker.startRead)
-	if w.liar != nil {
+	if w.liar != nil && !isAdaptive {
 		s.repeatAction(drawElement(w, 300*time.Millisecond, 3*time.Second), w.liar.drawBehavior)
 	}
 	for _, fault := range []func(){s.partitionNetwork, s.crashMachine, s.failWrite, s.pauseMachine, s.loseData, s.crashAll} {
@@ -40,7 +49,14 @@ func (w *world) runRandomSchedule() {
 	if w.drawChance(0.3) {
 		s.repeatAction(200*time.Millisecond, s.advanceReplacement)
 	}
+	s.finishRun()
+}
+
+// finishRun runs until the faults heal, and checks liveness.
+func (s *schedule) finishRun() {
+	w := s.world
 	w.runFor(s.endsAt)
+	w.checkStoredBytes()
 	w.healFaults()
 	if s.exceedsFaultBound {
 		w.countEvent("runs beyond the fault bound", w.machines[0])
@@ -160,7 +176,10 @@ func (s *schedule) loseData() {
 	if s.backups[victim.id] == nil || s.drawChance(0.2) {
 		s.backups[victim.id] = victim.disk.copyDirectory(dataDirectoryPath)
 	}
-	kind := drawElement(s.world, "wipe", "wipe", "rollback", "rollback", "damage", "corrupt execution", "lost journal")
+	s.loseDataOf(victim, drawElement(s.world, "wipe", "wipe", "rollback", "rollback", "damage", "corrupt execution", "lost journal"))
+}
+
+func (s *schedule) loseDataOf(victim *machine, kind string) {
 	if victim.isHonest() && !s.admitLoss(victim, kind == "corrupt execution" || kind == "lost journal") {
 		return
 	}

@@ -1,8 +1,8 @@
 // Package simulation runs the production consensus core, node and storage under a seeded scheduler, on a simulated
 // network and on disks that can lose power at any write. One seed determines a whole run.
 //
-// A run injects faults for a few simulated seconds and then heals them all, except for the liar. It checks safety and
-// the freshness of reads throughout, and liveness at the end.
+// A run injects faults for up to a few simulated hours and then heals them all, except for the Byzantine manager. It checks
+// safety, the freshness of reads and the use of resources throughout, and liveness at the end.
 package simulation
 
 import (
@@ -23,6 +23,8 @@ const (
 	livenessBound = 10 * time.Second
 	// maxEvents ends a run that spins without advancing the clock.
 	maxEvents = 5_000_000
+	// maxEventsPerSecond is what each simulated second adds to maxEvents.
+	maxEventsPerSecond = 20_000
 )
 
 // Options configures Run.
@@ -31,6 +33,8 @@ type Options struct {
 	NewWorkload func(genesis *certificate.Trust, random *rand.Rand) Workload
 	// Trace is optional, and receives a line for each event.
 	Trace io.Writer
+	// isNonAdaptive selects the schedule without the adversary, whatever the seed.
+	isNonAdaptive bool
 }
 
 // Report summarizes a run. Equal seeds give equal reports.
@@ -38,6 +42,8 @@ type Report struct {
 	Events, Height, Epochs int
 	// Counts holds how often each kind of fault or recovery occurred.
 	Counts map[string]int
+	// Peaks holds the highest use of each bounded resource by an honest manager.
+	Peaks map[string]int
 	// FinalBlock is the hash of the highest final block.
 	FinalBlock certificate.Hash
 }
@@ -50,8 +56,12 @@ func Run(seed uint64, options Options) (report Report, err error) {
 		}
 	}()
 	w := newWorld(seed, options)
-	w.runRandomSchedule()
-	report = Report{Events: w.eventCount, Height: int(w.checker.highest.Height), Epochs: len(w.sets), Counts: w.counts, FinalBlock: w.checker.highest.BlockHash}
+	if w.checksResources = true; options.isNonAdaptive {
+		w.runRandomSchedule(false)
+	} else {
+		w.runSchedule(seed)
+	}
+	report = Report{Events: w.eventCount, Height: int(w.checker.highest.Height), Epochs: len(w.sets), Counts: w.counts, Peaks: w.peaks, FinalBlock: w.checker.highest.BlockHash}
 	if w.violation != nil {
 		err = fmt.Errorf("seed %d: %w", seed, w.violation)
 	}
@@ -80,6 +90,14 @@ type world struct {
 	checker  checker
 	// liar is nil if all managers are honest.
 	liar *liar
+	// adversary is nil unless it controls the liar.
+	adversary *adversary
+	archive   archive
+
+	// checksResources is false in the scenarios whose commands or snapshots are large.
+	checksResources bool
+	usage           usage
+	peaks           map[string]int
 
 	counts    map[string]int
 	violation error
@@ -92,9 +110,11 @@ func newWorld(seed uint64, options Options) *world {
 	binary.LittleEndian.PutUint64(chachaSeed[:], seed)
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0x51)), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace,
-		tuning: node.DefaultTuning, scheme: &cheapScheme{}, counts: map[string]int{},
-		sets: [][certificate.ManagerCount]int{{0, 1, 2, 3}},
+		tuning: node.DefaultTuning, counts: map[string]int{}, peaks: map[string]int{},
+		archive: archive{blocks: map[certificate.Hash]*archivedBlock{}, views: map[viewKey]*archivedView{}},
+		sets:    [][certificate.ManagerCount]int{{0, 1, 2, 3}},
 	}
+	w.scheme = &cheapScheme{usage: &w.usage}
 	// Every sync of the simulated disk copies the whole file.
 	w.tuning.JournalBytes = 16 << 10
 	if options.NewWorkload == nil {
@@ -159,8 +179,8 @@ func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
 		}
 		w.elapsed = next.at
 		next.run()
-		if w.eventCount++; w.eventCount > maxEvents {
-			w.reportViolation("the run has more than %d events", maxEvents)
+		if w.eventCount++; w.eventCount > maxEvents+maxEventsPerSecond*int(w.elapsed/time.Second) {
+			w.reportViolation("the run has %d events", w.eventCount)
 		}
 	}
 	return false

@@ -33,8 +33,9 @@ func (c *checker) getStatements(key statementKey) *statements {
 	return c.statements[key]
 }
 
-// checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk.
-func (c *checker) checkSent(sender *process, message *api.PeerMessage) {
+// checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk. It also
+// archives the content of message.
+func (c *checker) checkSent(sender *process, message *api.PeerMessage) (hasNewVote bool) {
 	if evidence := message.Evidence; evidence != nil && c.world.machines[c.world.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
 		c.world.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
 	}
@@ -44,12 +45,16 @@ func (c *checker) checkSent(sender *process, message *api.PeerMessage) {
 			c.checkVote(sender.machine, statementKey{message.Epoch, vote.View, int(vote.Signer)}, vote)
 		}
 	}
-	if message.Block == nil {
-		return
+	if message.Block != nil {
+		if sent := c.world.archive.recordBlock(message.Block); isSender(certificate.GetLeader(sent.View)) {
+			c.checkProposal(sender.machine, sent.Header)
+		}
 	}
-	if header := requireValue(certificate.DecodeHeader(message.Block.Header.Header)); isSender(certificate.GetLeader(header.View)) {
-		c.checkProposal(sender.machine, header)
+	hasNewVote = message.Vote != nil && isSender(int(message.Vote.Signer)) && c.world.archive.recordVote(message.Epoch, message.Vote)
+	if hasNewVote && len(message.Vote.Checkpoint) != 0 {
+		c.checkAncestry(sender, c.world.archive.recordBlock(&api.Block{Header: message.Vote.Header}))
 	}
+	return hasNewVote
 }
 
 func (c *checker) checkVote(sender *machine, key statementKey, vote *api.Vote) {
@@ -64,6 +69,11 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *api.Vote) {
 	if len(vote.Checkpoint) != 0 {
 		if slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool { return known.header.Height == added.header.Height }) {
 			c.world.reportViolation("%s voted twice at height %d of view %d", sender, added.header.Height, key.view)
+		}
+		if c.final[added.header.Height-1].BlockHash != added.header.ParentHash && slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool {
+			return known.header.Height+1 == added.header.Height && certificate.HashHeader(known.vote.Header.Header) != added.header.ParentHash
+		}) {
+			c.world.reportViolation("%s voted for two chains in view %d", sender, key.view)
 		}
 		sent.blockVotes = append(sent.blockVotes, added)
 		c.countBlockVote(key.signer, requireValue(certificate.DecodeCheckpoint(vote.Checkpoint)))

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// replaceProposal reports whether the adversary sends a tree of its own in the view of a block of its node.
+func (a *adversary) replaceProposal(proposal *api.Block) bool {
+	header := requireValue(certificate.DecodeHeader(proposal.Header.Header))
+	if certificate.GetLeader(header.View) != a.signer.Index || header.Epoch != a.getEpoch() {
+		return false
+	}
+	plan := a.getPlan(header.View)
+	// A fork starts at the first block, or at any later one.
+	if rate := a.tactic.fork * drawElement(a.world, 0.5, 1); !plan.isForked && a.blocks[certificate.HashHeader(proposal.Header.Header)] == nil && a.world.drawChance(rate) {
+		plan.isForked = true
+		a.proposeTree(header, proposal)
+	}
+	if !plan.isForked {
+		a.recordBlock(proposal)
+	}
+	return plan.isForked
+}
+
+// proposeTree replaces proposal by up to three branches. Each peer gets a prefix of one, and the rest stays hidden until
+// a closing vote or a lock names it.
+func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) {
+	w := a.world
+	w.counts["adversary: tree of proposals"]++
+	a.branches = nil
+	for range drawElement(w, 1, 2, 2, 2, 3) {
+		var branch []*archivedBlock
+		if len(a.branches) > 0 {
+			trunk := drawElement(w, a.branches...)
+			branch = slices.Clone(trunk[:w.random.IntN(len(trunk))])
+		}
+		count := 1
+		if header.IsOpen || a.drawCorruption() {
+			if count += w.random.IntN(4); w.drawChance(0.01) {
+				w.counts["adversary: chain beyond the window"]++
+				count += consensus.WindowBlocks
+			}
+		}
+		a.branches = append(a.branches, a.extendBranch(branch, count, header, proposal))
+	}
+	for peer := range certificate.ManagerCount {
+		for attempt := range drawElement(w, 0, 1, 1, 1, 1, 2, 2) {
+			branch := drawElement(w, a.branches...)
+			if w.drawChance(0.4) {
+				branch = branch[:1+w.random.IntN(len(branch))]
+			}
+			if attempt > 0 {
+				branch = branch[w.random.IntN(len(branch)):]
+			}
+			a.sendBranch(consensus.SelectPeer(peer), a.drawDelay(), branch)
+		}
+	}
+}
+
+// extendBranch appends count blocks to branch. If branch is empty, the first takes the position of proposal, which has header.
+func (a *adversary) extendBranch(branch []*archivedBlock, count int, header certificate.Header, proposal *api.Block) []*archivedBlock {
+	w, endsOpen := a.world, header.IsOpen && a.world.drawChance(0.6)
+	for index := range count {
+		payload, justification := proposal.Payload, proposal.Justification
+		var parent *archivedBlock
+		if len(branch) > 0 {
+			parent, payload, justification = branch[len(branch)-1], nil, nil
+		} else if other := a.drawRecentBlock(); other != nil && other.View < header.View && w.drawChance(0.3) {
+			parent, justification = other, a.buildJustification(other, header.View)
+		}
+		if parent != nil {
+			header.Height, header.ParentView, header.ParentHash = parent.Height+1, parent.View, parent.hash
+		}
+		if w.drawChance(0.3 / float64(count)) {
+			payload = w.workload.ForgePayload(payload)
+		}
+		// A random nonce makes the block differ from its siblings. A real one tries to end a rejoin too early.
+		if header.IsOpen, header.RejoinNonce = index < count-1 || endsOpen, a.nonce; a.nonce.IsZero() || w.drawChance(0.5) {
+			binary.LittleEndian.PutUint64(header.RejoinNonce[:], w.random.Uint64())
+		}
+		branch = append(branch, a.recordBlock(a.signer.SignProposal(header, payload, justification)))
+	}
+	return branch
+}
+
+func (a *adversary) sendBranch(peers consensus.PeerSet, delay time.Duration, branch []*archivedBlock) {
+	for _, block := range branch {
+		a.sendEach(peers, delay, func() *api.PeerMessage { return &api.PeerMessage{Block: block.message} })
+	}
+}
+
+// drawRecentBlock returns nil if it draws a block of another epoch, or if there is none.
+func (a *adversary) drawRecentBlock() *archivedBlock {
+	if len(a.ordered) == 0 {
+		return nil
+	}
+	if drawn := drawElement(a.world, a.ordered[max(0, len(a.ordered)-drawElement(a.world, 1, 4, 16)):]...); drawn.Epoch == a.getEpoch() {
+		return drawn
+	}
+	return nil
+}
+
+// buildEarlyProposal returns a child of parent in one of the adversary's next views, which its node may never enter.
+func (a *adversary) buildEarlyProposal(parent *archivedBlock) *api.Block {
+	w := a.world
+	header := certificate.Header{View: parent.View + 1, Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: w.drawChance(0.5)}
+	for certificate.GetLeader(header.View) != a.signer.Index {
+		header.View++
+	}
+	binary.LittleEndian.PutUint64(header.RejoinNonce[:], w.random.Uint64())
+	if w.drawChance(0.5) {
+		return a.signer.SignProposal(header, nil, a.buildJustification(parent, header.View))
+	}
+	// A block in the middle of a view needs no justification, so only the limits on a peer keep it out of memory.
+	header.View += certificate.ManagerCount * w.random.Uint64N(drawElement[uint64](w, 4, 1000))
+	header.ParentView, header.Height = header.View, header.Height+w.random.Uint64N(drawElement[uint64](w, 256, 100_000))
+	return a.signer.SignProposal(header, nil, nil)
+}

@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// maxResponseBlocks exceeds what an honest manager accepts in one response.
+const maxResponseBlocks = 600
+
+// runProbes sends unsolicited messages until the run ends.
+func (a *adversary) runProbes() {
+	if a.tactic.probeInterval != 0 && a.selectSender() {
+		a.sendEach(consensus.AllManagers, 0, a.buildProbe)
+	}
+	a.world.scheduleEvent(a.world.drawDuration(2*cmp.Or(a.tactic.probeInterval, 100*time.Millisecond)), a.runProbes)
+}
+
+// buildProbe returns a well-formed message of any kind about a recent block, or nil.
+func (a *adversary) buildProbe() *api.PeerMessage {
+	w, target := a.world, a.drawRecentBlock()
+	if target == nil {
+		return nil
+	}
+	w.counts["adversary: unsolicited message"]++
+	switch w.random.IntN(12) {
+	case 0, 1:
+		return &api.PeerMessage{Ping: a.buildFalsePing(target)}
+	case 2:
+		return &api.PeerMessage{BlockRequest: target.hash[:], RequestedBlockCount: drawElement[uint32](w, 0, 1, math.MaxUint32)}
+	case 3:
+		request := &api.SyncRequest{Height: w.random.Uint64N(max(target.Height, 1)), NeedsSnapshot: w.drawChance(0.3)}
+		if len(a.offers) > 0 && w.drawChance(0.3) {
+			request.SnapshotHeight = requireValue(certificate.DecodeCheckpoint(drawElement(w, a.offers...).Manifest.Checkpoint)).Height
+			request.ChunkIndex = a.mutateInteger(1)
+		}
+		return &api.PeerMessage{SyncRequest: request}
+	case 4:
+		return &api.PeerMessage{SyncResponse: a.buildSyncResponse(&api.SyncRequest{Height: target.Height - min(target.Height, 8)})}
+	case 5:
+		return &api.PeerMessage{FetchedBlocks: a.buildFetchedBlocks(target, 8)}
+	case 6:
+		return &api.PeerMessage{Commit: a.buildCommit(target)}
+	case 7:
+		return &api.PeerMessage{Justification: a.buildJustification(target, target.View+1+w.random.Uint64N(4))}
+	case 8:
+		return &api.PeerMessage{Evidence: a.buildFalseEvidence(target)}
+	case 9:
+		return a.buildComplaint(target.View + w.random.Uint64N(drawElement[uint64](w, 4, 32, 1<<20)))
+	}
+	return &api.PeerMessage{Block: a.buildEarlyProposal(target)}
+}
+
+func (a *adversary) buildFalsePing(target *archivedBlock) *api.Ping {
+	w, nonce := a.world, a.nonce
+	return &api.Ping{
+		SentAtUs: int64(a.mutateInteger(0)), EchoUs: w.drawDuration(w.elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
+		View: a.mutateInteger(target.View), Commit: a.buildCommit(drawElement(w, target, nil, nil)), Voting: w.drawChance(0.7), Starting: w.drawChance(0.5),
+		RejoinNonce: drawElement(w, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
+	}
+}
+
+// buildFalseEvidence pairs the votes of an honest manager for target and its parent. It returns nil if there are none.
+func (a *adversary) buildFalseEvidence(target *archivedBlock) *api.Evidence {
+	var statements []*api.SignedStatement
+	for _, block := range a.listChain(target, 2) {
+		for _, vote := range block.votes {
+			if len(target.votes) > 0 && vote.Signer == target.votes[0].Signer {
+				statements = append(statements, &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote.Checkpoint, Signature: vote.Signature})
+			}
+		}
+	}
+	if len(statements) == 0 {
+		return nil
+	}
+	return &api.Evidence{
+		FormatVersion: certificate.EvidenceVersion, Epoch: target.Epoch, Signer: target.votes[0].Signer, First: statements[0], Second: statements[len(statements)-1],
+	}
+}
+
+// respondToRequest responds to a request in message, from the peer in slot, before any honest manager can.
+func (a *adversary) respondToRequest(slot int, message *api.PeerMessage) {
+	isRequest := message.BlockRequest != nil || message.SyncRequest != nil || message.Ping.GetStarting()
+	if !isRequest || !a.world.drawChance(a.tactic.serve) {
+		return
+	}
+	a.world.counts["adversary: response"]++
+	response := &api.PeerMessage{Epoch: a.getEpoch()}
+	switch {
+	case message.BlockRequest != nil:
+		response.FetchedBlocks = a.buildFetchedBlocks(a.blocks[certificate.Hash(message.BlockRequest)], int(message.RequestedBlockCount))
+	case message.SyncRequest != nil:
+		response.SyncResponse = a.buildSyncResponse(message.SyncRequest)
+	default:
+		response.StartupReply = &api.StartupReply{}
+		if target := a.findCertifiableBlock(); target != nil {
+			votes := slices.Concat(target.votes, a.getView(target.Epoch, target.View).closingVotes)
+			votes = slices.DeleteFunc(votes, func(vote *api.Vote) bool { return int(vote.Signer) != slot })
+			response.StartupReply = &api.StartupReply{Commit: a.buildCommit(drawElement(a.world, target, nil)), Proposal: target.message.Header, Votes: votes}
+		}
+	}
+	if a.drawCorruption() {
+		response = a.mutateMessage(a.signer, response)
+	}
+	a.world.sendMessage(a.sender.machine, slot, response, a.drawDelay())
+}
+
+// buildFetchedBlocks returns tip with too few or too many ancestors, sometimes without their justifications or payloads.
+func (a *adversary) buildFetchedBlocks(tip *archivedBlock, requestedCount int) (blocks []*api.Block) {
+	w := a.world
+	for _, block := range a.listChain(tip, drawElement(w, 1, max(requestedCount, 1), requestedCount+4)) {
+		message := block.message
+		if w.drawChance(0.1) {
+			message = &api.Block{Header: message.Header, Payload: drawElement(w, message.Payload, nil)}
+		}
+		blocks = append(blocks, message)
+	}
+	return blocks
+}
+
+// findCertifiableBlock returns the newest block of the epoch whose commit certificate the adversary can complete, or nil.
+func (a *adversary) findCertifiableBlock() *archivedBlock {
+	for _, block := range slices.Backward(a.ordered) {
+		if block.Epoch == a.getEpoch() && len(block.votes) >= certificate.Quorum-1 {
+			return block
+		}
+	}
+	return nil
+}
+
+// buildSyncResponse returns a false chunk, offers of snapshots that it does not serve, or a certificate that no honest
+// manager may have, with all or some of its blocks.
+func (a *adversary) buildSyncResponse(request *api.SyncRequest) *api.SyncResponse {
+	w, tip := a.world, a.findCertifiableBlock()
+	response := &api.SyncResponse{Height: a.mutateInteger(request.Height), Continued: w.drawChance(0.3)}
+	switch {
+	case request.SnapshotHeight != 0:
+		response.SnapshotHeight, response.ChunkIndex, response.Chunk = request.SnapshotHeight, request.ChunkIndex, make([]byte, w.random.IntN(513))
+	case tip == nil || tip.Height <= request.Height || w.drawChance(0.3):
+		for _, offer := range a.offers {
+			if offer = offer.CloneVT(); w.drawChance(0.5) {
+				offer.Proof = nil
+			}
+			offer.Manifest.ChainWeight += drawElement[uint64](w, 0, 0, 1)
+			response.Offers = append(response.Offers, offer)
+		}
+	default:
+		response.Entries = []*api.SyncEntry{{Commit: a.buildCommit(tip)}}
+		count := int(min(tip.Height-request.Height, maxResponseBlocks))
+		for _, block := range a.listChain(tip, drawElement(w, count, count, count-1, 1)) {
+			response.Entries = append(response.Entries, &api.SyncEntry{Block: block.message})
+		}
+	}
+	return response
+}

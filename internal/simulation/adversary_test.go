@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// runAtBothLevels runs each tactic with sequential and with pipelined views. A nil tactic varies.
+func runAtBothLevels(t *testing.T, tactics map[string]*tactic, run func(*scenario)) {
+	for name, fixed := range tactics {
+		for _, level := range []int{1, 2} {
+			t.Run(fmt.Sprintf("%s at level %d", name, level), func(t *testing.T) {
+				t.Parallel()
+				s := newScenario(t, 0)
+				if s.checksResources = true; level == 1 {
+					s.useSequentialViews()
+				}
+				if added := s.addAdversary(managerZ); fixed == nil {
+					added.varyTactic(20 * time.Second)
+				} else {
+					added.tactic, added.isTacticFixed = *fixed, true
+				}
+				run(s)
+				s.requireNoViolation()
+				t.Logf("ended after %v in view %d at height %d, with peaks %v", s.elapsed, s.checker.highest.View, s.checker.highest.Height, s.peaks)
+			})
+		}
+	}
+}
+
+func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
+	t.Parallel()
+	runAtBothLevels(t, map[string]*tactic{
+		"varying tactics":               nil,
+		"views end without a commit":    {complain: 1, close: 1, skipEarly: 1},
+		"forks and hidden locks":        {complain: 1, close: 1, certify: 1, fork: 1, serve: 0.5},
+		"commits reach only some peers": {complain: 1, close: 1, vote: 0.1, fork: 0.3, serve: 1, probeInterval: time.Second},
+	}, func(s *scenario) { s.runOutage(s.machines[managerC], time.Hour) })
+}
+
+func TestFloodOfEveryMessageKindStaysWithinTheResourceBounds(t *testing.T) {
+	t.Parallel()
+	runAtBothLevels(t, map[string]*tactic{
+		"flood": {complain: 1, close: 1, certify: 1, fork: 1, serve: 1, corrupt: 0.05, probeInterval: 500 * time.Microsecond},
+	}, func(s *scenario) {
+		s.startAll()
+		s.startLoad(20*time.Millisecond, 20*time.Second)
+		for range 20 {
+			s.runFor(time.Second)
+			s.checkStoredBytes()
+		}
+		s.checkLiveness()
+	})
+}

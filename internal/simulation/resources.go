@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"reflect"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+)
+
+// Bounds on each honest manager. The simulated commands are small, so these are far below the limits of production.
+const (
+	maxMemoryBytes = 4 << 20
+	// maxDiskBytes includes the preallocated signing journal. The log grows by diskBytesPerBlock until a snapshot.
+	maxDiskBytes      = 4 << 20
+	diskBytesPerBlock = 1 << 10
+	// A manager may send each peer sentBurstBytes at once, and sentBytesPerSecond after that.
+	sentBurstBytes     = 8 << 20
+	sentBytesPerSecond = 1 << 20
+	// These bound one Step, or the handling of one message. A message pays for one more signature with each
+	// messageBytesPerSignature of its size.
+	maxExecutionsPerCall     = 1
+	maxSignaturesPerCall     = 1024
+	messageBytesPerSignature = 32
+	maxSentBytesPerCall      = 2 << 20
+)
+
+// usage counts the work of all managers. Only one runs at a time.
+type usage struct{ executions, signatures, sentBytes int }
+
+// checkBound records the peak of a resource, and reports a violation if value exceeds limit.
+func (w *world) checkBound(m *machine, resource string, value, limit int) {
+	if value == 0 || !m.isHonest() {
+		return
+	}
+	if value > w.peaks[resource] {
+		w.peaks[resource] = value
+	}
+	if value > limit {
+		w.reportViolation("%s has %d %s, limit %d", m, value, resource, limit)
+	}
+}
+
+// checkCall bounds the work of m since before. messageBytes is the size of the message that it has handled, or 0.
+func (w *world) checkCall(m *machine, before usage, messageBytes int) {
+	if w.checksResources && w.usage != before {
+		w.checkBound(m, "executions in one call", w.usage.executions-before.executions, maxExecutionsPerCall)
+		w.checkBound(m, "signatures in one call", w.usage.signatures-before.signatures, maxSignaturesPerCall+messageBytes/messageBytesPerSignature)
+		w.checkBound(m, "bytes sent in one call", w.usage.sentBytes-before.sentBytes, maxSentBytesPerCall)
+	}
+}
+
+// countSentBytes fills the leaky bucket of p for peer.
+func (p *process) countSentBytes(peer, size int) {
+	w, bucket := p.machine.world, &p.sentBuckets[peer]
+	w.usage.sentBytes += size
+	bucket.level, bucket.drainedAt = max(0, bucket.level-int((w.elapsed-bucket.drainedAt).Seconds()*sentBytesPerSecond))+size, w.elapsed
+	w.checkBound(p.machine, "bytes sent to one peer above the rate", bucket.level, sentBurstBytes)
+}
+
+// Execute implements consensus.Application.
+func (p *process) Execute(parent consensus.State, managers *certificate.Managers, height uint64, payload []byte) (consensus.Execution, error) {
+	p.machine.world.usage.executions++
+	return p.Application.Execute(parent, managers, height, payload)
+}
+
+// checkStoredBytes bounds the memory and the disk of each honest manager.
+func (w *world) checkStoredBytes() {
+	for _, m := range w.machines {
+		if m.isHonest() && m.running != nil {
+			w.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes)
+			w.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+diskBytesPerBlock*int(w.checker.highest.Height))
+		}
+	}
+}
+
+// measureHeap returns the bytes that value refers to, so that no new field of a node escapes the bound. It stops at
+// interfaces, behind which are the application and the simulator.
+func measureHeap(value reflect.Value, visited map[uintptr]bool) (size int) {
+	kind := value.Kind()
+	if kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map {
+		if value.IsNil() || visited[value.Pointer()] {
+			return 0
+		}
+		visited[value.Pointer()] = true
+	}
+	switch kind {
+	case reflect.Pointer:
+		return int(value.Type().Elem().Size()) + measureHeap(value.Elem(), visited)
+	case reflect.String:
+		return value.Len()
+	case reflect.Struct:
+		for index := range value.NumField() {
+			size += measureHeap(value.Field(index), visited)
+		}
+	case reflect.Map:
+		for key, element := range value.Seq2() {
+			size += int(key.Type().Size()+element.Type().Size()) + measureHeap(key, visited) + measureHeap(element, visited)
+		}
+	case reflect.Slice, reflect.Array:
+		element := value.Type().Elem()
+		if kind == reflect.Slice {
+			size = value.Cap() * int(element.Size())
+		}
+		for index := 0; index < value.Len() && element.Kind() >= reflect.Array; index++ {
+			size += measureHeap(value.Index(index), visited)
+		}
+	}
+	return size
+}
+
+func (d *disk) measureDirectory(path string) (size int) {
+	for _, name := range requireValue(d.memory.List(path)) {
+		child := d.memory.PathJoin(path, name)
+		if info := requireValue(d.memory.Stat(child)); info.IsDir() {
+			size += d.measureDirectory(child)
+		} else {
+			size += int(info.Size())
+		}
+	}
+	return size
+}
