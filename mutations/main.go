@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -34,6 +35,7 @@ func runCommand() error {
 	filter := flag.String("filter", "", "regular expression that selects planted bugs by name")
 	jobCount := flag.Int("jobs", max(1, runtime.GOMAXPROCS(0)/coresPerJob), "number of bugs to test at once")
 	isVerbose := flag.Bool("verbose", false, "print the output of each test that catches a bug")
+	test := flag.String("test", "", "package directory and test function, separated by a space, to run in place of each bug's own")
 	flag.Parse()
 	if flag.NArg() > 0 {
 		return fmt.Errorf("unexpected argument %q: select bugs with -filter", flag.Arg(0))
@@ -48,6 +50,9 @@ func runCommand() error {
 	selected := slices.DeleteFunc(slices.Clone(plantedBugs), func(bug plantedBug) bool { return !pattern.MatchString(bug.name) })
 	if len(selected) == 0 {
 		return fmt.Errorf("-filter %q matches no planted bug", *filter)
+	}
+	for index := range selected {
+		selected[index].test = cmp.Or(*test, selected[index].test)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -20,9 +20,13 @@ type adversary struct {
 	tactic tactic
 	// isTacticFixed keeps the tactic for the whole run.
 	isTacticFixed bool
+	// dormantBlocks is the number of copies of its own proposals that it sends before it draws its first tactic.
+	dormantBlocks int
 	plans         map[viewKey]*viewPlan
 	// schedule is nil if the adversary controls only its own manager.
 	schedule *schedule
+	// onVote is optional, and is called for each new honest vote.
+	onVote func(sender *machine, vote *api.Vote)
 
 	// sender and signer are set by selectSender.
 	sender *process
@@ -46,6 +50,8 @@ type tactic struct {
 	close, certify, crash float64
 	// corrupt applies to each part of a message that it builds. Invalid messages cost it the leadership.
 	corrupt float64
+	// hidesCommits keeps every commit certificate back, and feignsAbsence claims that its manager is not voting.
+	hidesCommits, feignsAbsence bool
 	// probeInterval is the mean time between unsolicited messages, or 0 for none.
 	probeInterval time.Duration
 }
@@ -56,10 +62,10 @@ type viewPlan struct {
 	// remainingVotes counts the honest block votes until it stops voting, and complains.
 	remainingVotes int
 	// delayedTo holds, for each honest sender, the recipients whose messages of the view take delay longer.
-	delayedTo               [certificate.ManagerCount]consensus.PeerSet
-	delay                   time.Duration
-	delaysBlocks            bool
-	hasComplained, isForked bool
+	delayedTo                            [certificate.ManagerCount]consensus.PeerSet
+	delay                                time.Duration
+	delaysBlocks                         bool
+	hasSeenVote, hasComplained, isForked bool
 }
 
 func (w *world) addAdversary(owner int) *adversary {
@@ -71,7 +77,7 @@ func (w *world) addAdversary(owner int) *adversary {
 
 func (a *adversary) drawTactic() {
 	w := a.world
-	if a.isTacticFixed {
+	if a.isTacticFixed || a.dormantBlocks > 0 {
 		return
 	}
 	a.tactic = tactic{
@@ -79,7 +85,11 @@ func (a *adversary) drawTactic() {
 		complain: drawElement(w, 0, 0.5, 1, 1), delay: drawElement(w, 0, 0.2, 0.5), fork: drawElement(w, 0.3, 1, 1),
 		skipEarly: drawElement(w, 0, 0, 0.3, 1), close: drawElement(w, 0, 0.5, 1), certify: drawElement(w, 0, 0.4, 1),
 		crash: drawElement(w, 0, 0, 0.02, 0.1), corrupt: drawElement(w, 0, 0, 0.05, 0.25),
+		hidesCommits: w.drawChance(0.4), feignsAbsence: w.drawChance(0.1),
 		probeInterval: drawElement(w, 0, 0, 20*time.Millisecond, 100*time.Millisecond),
+	}
+	if a.tactic.hidesCommits {
+		a.tactic.relay, a.tactic.vote = 0, 0
 	}
 	a.script, a.behavior = a.filterOwnMessage, behavior{}
 	switch w.random.IntN(10) {
@@ -165,6 +175,10 @@ func (a *adversary) sendEach(peers consensus.PeerSet, delay time.Duration, build
 // filterOwnMessage decides what becomes of a message of the adversary's own node.
 func (a *adversary) filterOwnMessage(sender *process, peer int, message *api.PeerMessage) {
 	w := a.world
+	if message.Block != nil && a.dormantBlocks > 0 {
+		a.dormantBlocks--
+		a.drawTactic()
+	}
 	if !a.selectSender() || message.Block != nil && a.replaceProposal(message.Block) {
 		return
 	}
@@ -172,8 +186,8 @@ func (a *adversary) filterOwnMessage(sender *process, peer int, message *api.Pee
 	case message.SyncRequest != nil || message.BlockRequest != nil || w.drawChance(a.tactic.relay):
 	case message.Ping != nil:
 		message = message.CloneVT()
-		message.Ping.Commit = nil
-	case message.Block == nil || a.tactic == tactic{}:
+		message.Ping.Commit, message.Ping.Voting = nil, !a.tactic.feignsAbsence
+	case message.Block == nil || a.tactic.hidesCommits || a.tactic == tactic{}:
 		return
 	}
 	w.sendMessage(sender.machine, peer, message, 0)
@@ -230,6 +244,9 @@ func (a *adversary) reactToMessage(sender *machine, message *api.PeerMessage, ha
 	}
 	if hasNewVote {
 		a.reactToVote(message.Vote)
+		if a.onVote != nil {
+			a.onVote(sender, message.Vote)
+		}
 	}
 	if w := a.world; (hasNewVote || message.Block != nil) && a.controlsSchedule() && w.drawChance(a.tactic.crash) {
 		// Without a delay, only the adversary learns the signature.

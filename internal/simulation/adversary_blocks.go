@@ -34,6 +34,12 @@ func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) 
 	w := a.world
 	w.counts["adversary: tree of proposals"]++
 	a.branches = nil
+	isPeerDown := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running == nil })
+	if header.IsOpen && (w.drawChance(0.003) || isPeerDown && w.drawChance(0.1)) {
+		w.counts["adversary: chain beyond the window"]++
+		a.sendBranch(consensus.AllManagers, 0, a.extendBranch(nil, consensus.WindowBlocks+4, header, proposal))
+		return
+	}
 	for range drawElement(w, 1, 2, 2, 2, 3) {
 		var branch []*archivedBlock
 		if len(a.branches) > 0 {
@@ -42,10 +48,7 @@ func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) 
 		}
 		count := 1
 		if header.IsOpen || a.drawCorruption() {
-			if count += w.random.IntN(4); w.drawChance(0.01) {
-				w.counts["adversary: chain beyond the window"]++
-				count += consensus.WindowBlocks
-			}
+			count += w.random.IntN(4)
 		}
 		a.branches = append(a.branches, a.extendBranch(branch, count, header, proposal))
 	}
@@ -68,6 +71,9 @@ func (a *adversary) extendBranch(branch []*archivedBlock, count int, header cert
 	w, endsOpen := a.world, header.IsOpen && a.world.drawChance(0.6)
 	for index := range count {
 		payload, justification := proposal.Payload, proposal.Justification
+		if a.tactic.hidesCommits {
+			justification = nil
+		}
 		var parent *archivedBlock
 		if len(branch) > 0 {
 			parent, payload, justification = branch[len(branch)-1], nil, nil
@@ -109,10 +115,7 @@ func (a *adversary) drawRecentBlock() *archivedBlock {
 // buildEarlyProposal returns a child of parent in one of the adversary's next views, which its node may never enter.
 func (a *adversary) buildEarlyProposal(parent *archivedBlock) *api.Block {
 	w := a.world
-	header := certificate.Header{View: parent.View + 1, Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: w.drawChance(0.5)}
-	for certificate.GetLeader(header.View) != a.signer.Index {
-		header.View++
-	}
+	header := certificate.Header{View: a.findOwnView(parent.View + 1), Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: w.drawChance(0.5)}
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], w.random.Uint64())
 	if w.drawChance(0.5) {
 		return a.signer.SignProposal(header, nil, a.buildJustification(parent, header.View))
@@ -121,4 +124,12 @@ func (a *adversary) buildEarlyProposal(parent *archivedBlock) *api.Block {
 	header.View += certificate.ManagerCount * w.random.Uint64N(drawElement[uint64](w, 4, 1000))
 	header.ParentView, header.Height = header.View, header.Height+w.random.Uint64N(drawElement[uint64](w, 256, 100_000))
 	return a.signer.SignProposal(header, nil, nil)
+}
+
+// findOwnView returns the first view from view on that the adversary leads.
+func (a *adversary) findOwnView(view uint64) uint64 {
+	for certificate.GetLeader(view) != a.signer.Index {
+		view++
+	}
+	return view
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
@@ -18,6 +19,8 @@ func (w *world) runSchedule(seed uint64) {
 		w.runRandomSchedule(false)
 	case seed%16 == 4:
 		w.runRandomSchedule(true)
+	case seed%32 == 3:
+		w.runRejoinSchedule()
 	default:
 		w.runViewChangeSchedule()
 	}
@@ -28,6 +31,9 @@ func (w *world) runViewChangeSchedule() {
 	s := w.newSchedule(100*time.Millisecond + w.drawDuration(drawElement(w, 200*time.Millisecond, 800*time.Millisecond)))
 	w.tuning.MaxTerm = drawElement(w, 0, 30*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond)
 	w.addAdversary(drawElement(w, 0, 1, 1, 1, 2, 2, 3)).schedule = s
+	if w.drawChance(0.7) {
+		w.adversary.tactic, w.adversary.dormantBlocks = tactic{relay: 1}, drawElement(w, 1, 1, 4, 7)
+	}
 	w.adversary.varyTactic(drawElement(w, 200*time.Millisecond, 3*time.Second))
 	w.startAll()
 	w.submitCommand()
@@ -53,7 +59,7 @@ func (s *schedule) crashSigner(target *machine) {
 func (w *world) runOutageSchedule(duration time.Duration) {
 	w.newSchedule(duration)
 	w.addAdversary(w.random.IntN(certificate.ManagerCount)).varyTactic(drawElement(w, 3*time.Second, duration/10, duration))
-	w.runOutage(w.machines[(w.liar.owner+1+w.random.IntN(certificate.ManagerCount-1))%certificate.ManagerCount], duration)
+	w.runOutage(w.drawHonestMember(), duration)
 }
 
 // runOutage keeps the honest manager target down for duration, during which nothing commits without the adversary.
@@ -68,5 +74,44 @@ func (w *world) runOutage(target *machine, duration time.Duration) {
 		target.killProcess()
 		target.disk.losePower(false)
 	})
+	s.finishRun()
+}
+
+func (w *world) drawHonestMember() *machine {
+	return w.machines[(w.liar.owner+1+w.random.IntN(certificate.ManagerCount-1))%certificate.ManagerCount]
+}
+
+// runRejoinSchedule makes one honest manager close the adversary's next view, and lose its journal before any other has
+// that vote. The adversary then helps it to rejoin, and forks as soon as it knows the nonce.
+func (w *world) runRejoinSchedule() {
+	s := w.newSchedule(500 * time.Millisecond)
+	a := w.addAdversary(w.random.IntN(certificate.ManagerCount))
+	target := w.drawHonestMember()
+	s.exceedsFaultBound, a.tactic, a.isTacticFixed = true, tactic{relay: 1}, true
+	w.network.lossRate, w.network.stallRate, w.tuning.MaxTerm = 0, 0, drawElement(w, 100*time.Millisecond, 400*time.Millisecond)
+	w.startAll()
+	s.repeatAction(drawElement(w, 30*time.Millisecond, 300*time.Millisecond), w.submitCommand)
+	w.runFor(100*time.Millisecond + w.drawDuration(200*time.Millisecond))
+	if w.violation != nil || !a.selectSender() {
+		return
+	}
+	view := a.findOwnView(target.running.node.Describe().View)
+	w.sendMessage(a.sender.machine, target.owner, &api.PeerMessage{Epoch: 1, Complaints: []*api.Vote{a.signer.SignComplaint(view)}}, 0)
+	hasClosed := false
+	a.onVote = func(sender *machine, vote *api.Vote) {
+		hasClosed = hasClosed || sender == target && vote.View == view && len(vote.Checkpoint) == 0
+	}
+	w.network.filter = func(from, _ *machine, _ *api.PeerMessage) bool { return from != target || !hasClosed }
+	if w.runUntil(100*time.Millisecond, func() bool { return hasClosed }) {
+		s.loseDataOf(target, "lost journal")
+		target.startProcess(false)
+	}
+	w.network.filter = nil
+	if w.runUntil(200*time.Millisecond, func() bool { return !a.nonce.IsZero() }) && w.drawChance(0.5) {
+		a.tactic = tactic{relay: 1, vote: 1, complain: 1, fork: 1}
+		clear(a.plans)
+	}
+	w.submitCommand()
+	s.endsAt = 0
 	s.finishRun()
 }

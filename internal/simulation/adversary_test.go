@@ -33,8 +33,10 @@ func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
 	t.Parallel()
 	runAtBothLevels(t, map[string]*tactic{
 		"varying tactics":               nil,
-		"views end without a commit":    {complain: 1, close: 1, skipEarly: 1},
-		"forks and hidden locks":        {complain: 1, close: 1, certify: 1, fork: 1, serve: 0.5},
+		"views end without a commit":    {complain: 1, close: 1, skipEarly: 1, hidesCommits: true},
+		"a second manager seems absent": {complain: 1, close: 1, fork: 1, hidesCommits: true, feignsAbsence: true},
+		"false pings":                   {complain: 1, close: 1, fork: 1, hidesCommits: true, probeInterval: 200 * time.Millisecond},
+		"forks and hidden locks":        {complain: 1, close: 1, certify: 1, fork: 1, serve: 0.5, hidesCommits: true},
 		"commits reach only some peers": {complain: 1, close: 1, vote: 0.1, fork: 0.3, serve: 1, probeInterval: time.Second},
 	}, func(s *scenario) { s.runOutage(s.machines[managerC], time.Hour) })
 }

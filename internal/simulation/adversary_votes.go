@@ -13,15 +13,18 @@ const maxForgedSkips = 40
 
 func (a *adversary) reactToVote(honest *api.Vote) {
 	w, view, plan := a.world, honest.View, a.getPlan(honest.View)
+	for later := view + 1; later <= view+1+consensus.MaxEarlySkips && !plan.hasSeenVote; later++ {
+		if w.drawChance(a.tactic.skipEarly) {
+			a.sendComplaints(later)
+		}
+	}
+	plan.hasSeenVote = true
 	if len(honest.Checkpoint) != 0 {
 		named := a.recordBlock(&api.Block{Header: honest.Header})
 		if plan.remainingVotes--; plan.remainingVotes <= 0 {
 			a.sendComplaints(view)
 		} else if len(named.votes) == 1 {
 			a.sendEach(plan.voteTo, 0, func() *api.PeerMessage { return &api.PeerMessage{Vote: a.signBlockVote(named)} })
-		}
-		if named.IsFirst() && len(named.votes) == 1 && w.drawChance(a.tactic.skipEarly) {
-			a.sendComplaints(view + 1 + w.random.Uint64N(consensus.MaxEarlySkips+1))
 		}
 		if named.IsOpen && !a.drawCorruption() {
 			return
@@ -63,10 +66,10 @@ func (a *adversary) drawBlock(view uint64) *archivedBlock {
 	return drawElement(a.world, blocks[max(0, len(blocks)-drawElement(a.world, 4, len(blocks))):]...)
 }
 
-// signBlockVote signs the true outcome of target if an honest vote has shown it, and otherwise a false one.
+// signBlockVote signs the true outcome of target if an honest vote has shown it and the tactic allows a commit, and otherwise a false one.
 func (a *adversary) signBlockVote(target *archivedBlock) *api.Vote {
 	checkpoint := certificate.Checkpoint{ClusterID: target.ClusterID, Epoch: target.Epoch, View: target.View, Height: target.Height, BlockHash: target.hash}
-	if len(target.votes) > 0 {
+	if len(target.votes) > 0 && !a.tactic.hidesCommits {
 		checkpoint = requireValue(certificate.DecodeCheckpoint(target.votes[0].Checkpoint))
 	}
 	return a.signer.SignBlockVote(checkpoint, target.message.Header)
@@ -87,9 +90,10 @@ func (a *adversary) signClosingVote(view uint64, target *archivedBlock) *api.Vot
 	return a.replaceAttachments(a.signer.SignViewChange(view, target.message.Header))
 }
 
-// buildCommit adds the adversary's vote to two honest ones for target. It returns nil if target is nil or lacks them.
+// buildCommit adds the adversary's vote to two honest ones for target. It returns nil if target is nil or lacks them, or
+// if the tactic hides commits.
 func (a *adversary) buildCommit(target *archivedBlock) *api.CommitCertificate {
-	if target == nil || len(target.votes) < certificate.Quorum-1 {
+	if target == nil || a.tactic.hidesCommits || len(target.votes) < certificate.Quorum-1 {
 		return nil
 	}
 	if target.commit == nil {

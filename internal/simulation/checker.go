@@ -103,6 +103,9 @@ func (c *checker) checkCommitted(p *process, block *consensus.Committed, verifie
 		c.world.reportViolation("%s committed height %d, which is not the child of its block at height %d", p.machine, checkpoint.Height, previous.Height)
 	}
 	c.recordFinal(checkpoint)
+	if c.world.checksResources {
+		c.world.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors)
+	}
 	if ancestors := block.Proof.Ancestors; len(ancestors) > 0 && len(verified.GetAncestors()) == len(ancestors)+1 &&
 		&ancestors[0] == &verified.Ancestors[1] && block.Proof.Certificate == verified.Certificate && bytes.Equal(ancestors[0], checkpoint.Encode()) {
 		return

@@ -16,6 +16,7 @@ const (
 	// A manager may send each peer sentBurstBytes at once, and sentBytesPerSecond after that.
 	sentBurstBytes     = 8 << 20
 	sentBytesPerSecond = 1 << 20
+	maxProofAncestors  = 1024
 	// These bound one Step, or the handling of one message. A message pays for one more signature with each
 	// messageBytesPerSignature of its size.
 	maxExecutionsPerCall     = 1

@@ -128,6 +128,7 @@ type ManagerReport struct {
 	Views                   uint64             `json:"views"`
 	SkippedViews            uint64             `json:"skipped_views"`
 	ConsensusBytesPerSecond float64            `json:"consensus_bytes_per_second"`
+	SentBytesPerSecond      float64            `json:"sent_bytes_per_second"`
 	CountersPerSecond       map[string]float64 `json:"counters_per_second"`
 }
 

@@ -118,6 +118,7 @@ func (c *checker) measureManager(index int, window interval) {
 			manager.IdleCPUCores = roundToThousandths(manager.IdleCPUCores + cpuSeconds/idle.end.Sub(idle.start).Seconds())
 		}
 	}
+	manager.SentBytesPerSecond = manager.CountersPerSecond[history.SentBytesCounter]
 	views := counterIncrease{window: window}
 	for _, record := range c.timeline.samples[index] {
 		manager.PeakRSSMiB = max(manager.PeakRSSMiB, roundToThousandths(float64(record.Sample.PeakRSSKiB)/1024))

@@ -107,6 +107,9 @@ type Sample struct {
 	Counters []Counter `json:"counters,omitempty"`
 }
 
+// SentBytesCounter names the Counter of the message bytes that a manager has sent on all channels.
+const SentBytesCounter = "sent_bytes"
+
 // Counter is the value of one Prometheus counter.
 type Counter struct {
 	Name  string  `json:"name"`

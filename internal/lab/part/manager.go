@@ -196,7 +196,7 @@ func (m *managerPart) gatherCounters() []history.Counter {
 	if err != nil {
 		m.Logger.Warn("gathering metrics failed", "error", err)
 	}
-	counters := append(m.listLies(), history.Counter{Name: "sent_bytes", Value: float64(m.consensusBytes.Load() + m.otherBytes.Load())})
+	counters := append(m.listLies(), history.Counter{Name: history.SentBytesCounter, Value: float64(m.consensusBytes.Load() + m.otherBytes.Load())})
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			name := family.GetName()
