@@ -23,7 +23,8 @@ repeating them. When that guess is wrong, because an old node has entered the se
 covers snapshots, which lose the heights, and new epochs, which may repeat them.
 
 Branches hash their number of leaves, so the verifier itself decides that a network is too large to receive, or which subset of a large service is its own. A manager
-can choose neither.
+can choose neither. The first version dropped a network's addresses when it grew past the limit, and waited for new queries, which a client with a cached
+address never sends. The resolver now records every name that it has answered, and the worker keeps the last whole copy until those names have arrived.
 
 The interval of 0.5 s follows from the stop delay of 2 s: a faulty manager wastes one turn, and the next response must still arrive before the old task stops.
 

@@ -65,15 +65,26 @@ func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {
 	}
 }
 
-func TestNameOnALargeNetworkResolvesAtTheFirstQuery(t *testing.T) {
+func TestNetworkThatBecomesLargeKeepsAddressesAndResolvesNewNames(t *testing.T) {
 	f := newFixture(t, 1)
 	f.pushImage("web:1", "reached")
 	stack := "services:\n  target: {image: REGISTRY/web:1, healthcheck: {test: [CMD, /program, 'get=http://127.0.0.1']}}\n"
+	stack += "  known: {image: REGISTRY/web:1}\n"
+	f.writeFile("stack.yml", stack)
+	f.expectSuccess("stack deploy -c stack.yml large", "")
+	client := listContainerNetworks(engine, "large_target")[0]
+	cachedAddress := client.resolveName("known")[0] + ":80"
+	f.waitUntil("the first connection", func() bool { return canConnect(client.namespace, cachedAddress) })
 	for number := range directory.MaxSelectedNames / 2 {
 		stack += fmt.Sprintf("  idle%d: {image: REGISTRY/web:1, deploy: {replicas: 0}}\n", number)
 	}
 	f.writeFile("stack.yml", stack)
 	f.expectSuccess("stack deploy -c stack.yml large", "")
+	f.waitUntil("a new name", func() bool {
+		connection, err := dialInNamespace(client.namespace, cachedAddress, 10*time.Second)
+		require.NoError(t, err)
+		return connection.Close() == nil && client.resolveName("idle0") != nil
+	})
 	f.expectSuccess("service create --detach --name once --restart-condition none --network large_default REGISTRY/web:1 get=http://target", "")
 	f.waitForOutput("service logs --raw once", `^reached \d+`)
 }

@@ -57,6 +57,8 @@ type Router struct {
 	inputs
 	// version rises with each change of inputs.
 	version uint64
+	// receivedView is the argument of ApplyView.
+	receivedView discovery.View
 	// readySubnet is the subnet of the last successful Sync.
 	readySubnet Subnet
 }
@@ -174,14 +176,30 @@ func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View)
 		if view[routesSelection].GetHash() != r.view[routesSelection].GetHash() {
 			r.routesChanged.Notify()
 		}
-		r.workerKey, r.view = workerKey, view
+		r.workerKey, r.receivedView, r.view = workerKey, view, r.retainGrownNetworks(view)
 	})
+}
+
+// retainGrownNetworks returns view with the last whole copy of each network that has become large, until the names that
+// tasks have resolved there have arrived one by one.
+func (r *Router) retainGrownNetworks(view discovery.View) discovery.View {
+	retained := maps.Clone(view)
+	for selection, previous := range r.view {
+		isMissing := func(requested directory.Selection) bool {
+			_, found := view[requested]
+			return requested.Scope == selection.Scope && !found
+		}
+		if selection.IsTooLarge(view[selection]) && !selection.IsTooLarge(previous) && slices.ContainsFunc(r.files.ListRequests(), isMissing) {
+			retained[selection] = previous
+		}
+	}
+	return retained
 }
 
 // ListSelections implements discovery.Consumer. On a large network, it selects the names that tasks have asked for.
 func (r *Router) ListSelections() []directory.Selection {
 	r.mutex.Lock()
-	view, members := r.view, r.groupTasksByNetwork()
+	view, members := r.receivedView, r.groupTasksByNetwork()
 	r.mutex.Unlock()
 	selections := []directory.Selection{routesSelection, ingressSelection}
 	for _, network := range slices.Sorted(maps.Keys(members)) {
@@ -189,9 +207,10 @@ func (r *Router) ListSelections() []directory.Selection {
 	}
 	var existing, others []directory.Selection
 	for _, requested := range r.files.ListRequests() {
-		switch {
+		switch network := (directory.Selection{Scope: requested.Scope}); {
 		case members[requested.Scope] == nil:
 			r.files.RemoveRequest(requested)
+		case !network.IsTooLarge(view[network]):
 		case view[requested] != nil:
 			existing = append(existing, requested)
 		default:

@@ -54,7 +54,7 @@ type Addresses struct {
 }
 
 // Files is the directory that holds the table, the lock of the running resolver, and an empty file for each name that a
-// task has requested on a large network.
+// task has resolved, or has requested on a large network.
 type Files string
 
 func (f Files) getTablePath() string        { return filepath.Join(string(f), "names.json") }

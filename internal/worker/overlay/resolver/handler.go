@@ -131,6 +131,8 @@ func (h *handler) findName(client Client, name string) (_ Addresses, isCertain b
 			if network := table.Networks[scope]; network != nil {
 				addresses, isKnown := network.Names[name]
 				if len(addresses.Services) > 0 {
+					// The client may keep the address, so the agent must follow the name if the network becomes large.
+					_, _ = h.files.addRequest(directory.Selection{Scope: scope, Name: name})
 					return addresses, true
 				}
 				if !isKnown && !network.IsComplete {
