@@ -15,8 +15,9 @@ const (
 	maxBackoff = time.Second
 	// epochEndTimeout is how long a dialer that knows of a handover waits for a survivor's api.EpochEnd before it redials.
 	epochEndTimeout = 250 * time.Millisecond
-	// maxNewManagerDialDelay spreads the workers' handshakes with the new manager of a replacement.
-	maxNewManagerDialDelay = time.Second
+	// Workers that have kept three connections spread their handshakes with the new manager over this range.
+	minNewManagerDialDelay = 500 * time.Millisecond
+	maxNewManagerDialDelay = 2 * time.Second
 	// maxReboundLifetime bounds the use of an earlier epoch's TLS traffic keys.
 	maxReboundLifetime = 2 * time.Minute
 	// maxHandoverBytes is the largest encoded api.Handover. One with short names and addresses has about 900 bytes.

@@ -71,7 +71,7 @@ func maintainEpoch(ctx context.Context, dialers *[certificate.ManagerCount]diale
 			d := &dialers[index]
 			// The survivors suffice for a lease, and the new manager has its peers to connect to first.
 			if d.connection == nil && keptCount >= certificate.Quorum && d.config.Channel == transport.ChannelWorker &&
-				wait.Sleep(epochCtx, rand.N(maxNewManagerDialDelay)) != nil {
+				wait.Sleep(epochCtx, minNewManagerDialDelay+rand.N(maxNewManagerDialDelay-minNewManagerDialDelay)) != nil {
 				return
 			}
 			d.maintainStream(epochCtx, trust, endEpoch)
