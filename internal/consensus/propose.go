@@ -29,9 +29,6 @@ func (c *Core) proposeBlock() bool {
 	if !header.IsOpen {
 		header.RejoinNonce = c.selectRejoinNonce()
 	}
-	if !header.RejoinNonce.IsZero() {
-		c.recordRejoinTerm()
-	}
 	message := c.signer.SignProposal(header, payload, nil)
 	current.own.lastProposal, _ = decodeHeader(message.Header)
 	c.timers.nextProposalAt = c.now.Add(c.getBlockInterval(parent))
@@ -113,6 +110,7 @@ func (c *Core) mayShortenTerm() bool {
 	return c.rejoinTermsRenewedAt.Sub(c.now) <= (rejoinTermBurst-1)*rejoinTermInterval
 }
 
+// recordRejoinTerm counts a term of any leader that has ended with a nonce, so that all leaders share one limit.
 func (c *Core) recordRejoinTerm() {
 	if c.mayShortenTerm() {
 		c.rejoinTermsRenewedAt = getLatest(c.rejoinTermsRenewedAt, c.now).Add(rejoinTermInterval)

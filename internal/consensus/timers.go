@@ -53,6 +53,9 @@ func (c *Core) measureLocalDelay() {
 }
 
 func (c *Core) measureVote(current *round, target *block) {
+	if target.isLast && !target.header.RejoinNonce.IsZero() {
+		c.recordRejoinTerm()
+	}
 	if current.view != c.view {
 		return
 	}

@@ -45,9 +45,11 @@ func startFixture(t *testing.T, leaderOffset uint64) *fixture {
 		if index >= len(liars) {
 			return
 		}
-		var err error
-		if liars[index], err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory, Operators: operators}); err != nil {
-			t.Fatal(err)
+		if liars[index] == nil {
+			var err error
+			if liars[index], err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory, Operators: operators}); err != nil {
+				t.Fatal(err)
+			}
 		}
 		config.Network, config.Now = liars[index].Network(), liars[index].Now
 	}})
@@ -67,6 +69,25 @@ func (f *fixture) setBehavior(behavior liar.Behavior) {
 	f.t.Helper()
 	if err := f.liar.SetBehavior(behavior); err != nil {
 		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) isLiarLeader() bool {
+	return certificate.GetLeader(f.Managers[f.liarIndex].GetStatus().View) == f.liarIndex
+}
+
+// rotateLeader is for a liar that has lost its term, to a stall of the machine, before it could act. Restarts clear the
+// exclusions and end the current term. behavior resumes if the liar then leads.
+func (f *fixture) rotateLeader(behavior liar.Behavior) {
+	f.setBehavior(liar.Behavior{})
+	for _, member := range f.Managers {
+		member.Stop()
+	}
+	for _, member := range f.Managers {
+		member.Start()
+	}
+	if f.scaleAndRead(f.t.Context()); f.isLiarLeader() {
+		f.setBehavior(behavior)
 	}
 }
 
@@ -194,7 +215,7 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 		liar.Censor:           {liar.CensoredCommands},
 		liar.Equivocate:       {liar.ConflictingProposals, liar.ConflictingVotes},
 		liar.ViewChangeFlood:  {liar.UnjustifiedComplaints},
-		liar.FramePeers:       {liar.UnjustifiedComplaints, liar.WithheldBlocks},
+		liar.FramePeers:       {liar.WithheldBlocks, liar.UnjustifiedComplaints},
 		liar.WithholdBlock:    {liar.WithheldBlocks},
 		liar.ForgeCommands:    {liar.ForgedCommands},
 		liar.ForgeOrders:      {liar.ForgedOrders},
@@ -224,11 +245,15 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 			if counts := f.liar.GetCounts(); len(counts) != 0 {
 				t.Fatalf("the honest manager has counts %v, expected none", counts)
 			}
-			f.setBehavior(liar.Behavior{Name: name, Victim: f.AdminConfig.Key.Public()})
+			behavior := liar.Behavior{Name: name, Victim: f.AdminConfig.Key.Public()}
+			f.setBehavior(behavior)
 			if name == liar.ForgeStatus {
 				f.checkFalseEvidence()
 			}
 			f.runUntil(func() error {
+				if liar.NeedsLeadership(name) && !f.isLiarLeader() && f.checkActions(nil, expectedActions[name][0]) != nil {
+					f.rotateLeader(behavior)
+				}
 				if count := f.countEvidence(); name == liar.Equivocate && count == 0 {
 					return errors.New("no honest manager holds evidence")
 				}
