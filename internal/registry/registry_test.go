@@ -26,3 +26,23 @@ func TestCredentialsAreFoundOnlyForTheirOwnRegistry(t *testing.T) {
 		t.Errorf("invalid credentials give the error %v", err)
 	}
 }
+
+func FuzzFindCredentials(f *testing.F) {
+	f.Add([]byte(`{"auths": {"https://index.docker.io/v1/": {"auth": "aHViOmE6Yg=="}}}`), "nginx")
+	f.Add([]byte(`{"auths": {"registry.test:5000": {"username": "a", "password": "b", "identitytoken": "c"}}}`), "registry.test:5000/web:1")
+	f.Fuzz(func(t *testing.T, config []byte, imageName string) {
+		image, err := ParseImage(imageName)
+		if err != nil {
+			return
+		}
+		found, err := FindCredentials(config, image)
+		// Basic authentication cannot represent a colon in the user name, and Docker trims NUL from a password.
+		if err != nil || strings.Contains(found.Username, ":") || strings.Contains(found.Password, "\x00") {
+			return
+		}
+		again, err := FindCredentials(require.Value(EncodeCredentials(image, found)), image)
+		if again.Auth = found.Auth; err != nil || again != found {
+			t.Fatalf("%+v is stored as %+v, with the error %v", found, again, err)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"testing"
@@ -30,6 +31,21 @@ func FuzzOpenLedger(f *testing.F) {
 			if stored.ID != id || stored.Removed {
 				t.Fatalf("task %d has the entry %+v", id, stored)
 			}
+		}
+	})
+}
+
+func FuzzDecodeRecordedEntry(f *testing.F) {
+	f.Add(require.Value(json.Marshal(processRecord{Entry: entry{FormatVersion: entryVersion, ID: 1, Service: "web", Spec: []byte{1}}})))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		decoded, isValid := decodeRecordedEntry(bytes.NewReader(record))
+		if !isValid {
+			return
+		}
+		encoded := require.Value(json.Marshal(processRecord{Entry: decoded}))
+		again, isValid := decodeRecordedEntry(bytes.NewReader(encoded))
+		if !isValid || !bytes.Equal(require.Value(json.Marshal(processRecord{Entry: again})), encoded) {
+			t.Fatalf("%s decodes to %+v", encoded, again)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package process
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 
@@ -66,8 +67,14 @@ func readRecordedEntry(pid int) (_ entry, isValid bool) {
 	}
 	defer file.Close()
 	var stat unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &stat) != nil || int(stat.Uid) != os.Geteuid() || stat.Nlink != 0 {
+		return entry{}, false
+	}
+	return decodeRecordedEntry(file)
+}
+
+func decodeRecordedEntry(reader io.Reader) (_ entry, isValid bool) {
 	var record processRecord
-	isValid = unix.Fstat(int(file.Fd()), &stat) == nil && int(stat.Uid) == os.Geteuid() && stat.Nlink == 0 &&
-		json.NewDecoder(file).Decode(&record) == nil && record.Entry.FormatVersion == entryVersion
+	isValid = json.NewDecoder(reader).Decode(&record) == nil && record.Entry.FormatVersion == entryVersion
 	return record.Entry, isValid
 }

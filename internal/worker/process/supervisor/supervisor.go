@@ -131,13 +131,20 @@ func superviseCommand() int {
 	return status.ExitStatus()
 }
 
-func (s *supervisor) startCommand() error {
+func decodeCommand(reader io.Reader) (*Command, error) {
 	var input Input
-	if err := json.NewDecoder(io.NewSectionReader(os.Stdin, 0, math.MaxInt64)).Decode(&input); err != nil {
-		return fmt.Errorf("read the supervisor's input: %w", err)
+	if err := json.NewDecoder(reader).Decode(&input); err != nil {
+		return nil, fmt.Errorf("read the supervisor's input: %w", err)
 	}
-	if s.Command = input.Command; s.Command == nil {
-		return errors.New("the supervisor's input has no command")
+	if input.Command == nil {
+		return nil, errors.New("the supervisor's input has no command")
+	}
+	return input.Command, nil
+}
+
+func (s *supervisor) startCommand() (err error) {
+	if s.Command, err = decodeCommand(io.NewSectionReader(os.Stdin, 0, math.MaxInt64)); err != nil {
+		return err
 	}
 	s.log = &logWriter{path: s.LogPath}
 	if err := s.log.openFile(os.O_TRUNC); err != nil {
