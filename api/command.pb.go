@@ -2267,6 +2267,7 @@ type WorkerCondition struct {
 	MemoryMib     uint32   `protobuf:"varint,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	Address       string   `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	Runtime       *Runtime `protobuf:"varint,7,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	LacksEngine   bool     `protobuf:"varint,8,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2349,13 @@ func (x *WorkerCondition) GetRuntime() Runtime {
 		return *x.Runtime
 	}
 	return Runtime_RUNTIME_STAND_IN
+}
+
+func (x *WorkerCondition) GetLacksEngine() bool {
+	if x != nil {
+		return x.LacksEngine
+	}
+	return false
 }
 
 // TaskFact is everything that has happened to a task. Each flag, once set, stays set.
@@ -2668,7 +2676,7 @@ const file_command_proto_rawDesc = "" +
 	"\rheard_workers\x18\x05 \x03(\rR\fheardWorkers\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
-	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\x99\x02\n" +
+	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\xbc\x02\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
@@ -2680,7 +2688,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x05 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x122\n" +
-	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01B\n" +
+	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x12!\n" +
+	"\flacks_engine\x18\b \x01(\bR\vlacksEngineB\n" +
 	"\n" +
 	"\b_runtime\"\xc2\x01\n" +
 	"\bTaskFact\x12\x17\n" +

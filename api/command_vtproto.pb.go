@@ -928,6 +928,7 @@ func (m *WorkerCondition) CloneVT() *WorkerCondition {
 	r.CpuMillis = m.CpuMillis
 	r.MemoryMib = m.MemoryMib
 	r.Address = m.Address
+	r.LacksEngine = m.LacksEngine
 	if rhs := m.WorkerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2495,6 +2496,9 @@ func (this *WorkerCondition) EqualVT(that *WorkerCondition) bool {
 		return false
 	}
 	if p, q := this.Runtime, that.Runtime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LacksEngine != that.LacksEngine {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4682,6 +4686,16 @@ func (m *WorkerCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksEngine {
+		i--
+		if m.LacksEngine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Runtime != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Runtime))
 		i--
@@ -5816,6 +5830,9 @@ func (m *WorkerCondition) SizeVT() (n int) {
 	}
 	if m.Runtime != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Runtime))
+	}
+	if m.LacksEngine {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10837,6 +10854,26 @@ func (m *WorkerCondition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Runtime = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksEngine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksEngine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

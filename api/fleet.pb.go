@@ -197,6 +197,7 @@ type WorkerRecord struct {
 	DrainCause        *Cause `protobuf:"bytes,10,opt,name=drain_cause,json=drainCause,proto3" json:"drain_cause,omitempty"`
 	LacksLease        bool   `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
 	HasDuplicateAgent bool   `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
+	LacksEngine       bool   `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	// Where the search for the next task's address begins.
 	AddressCursor uint32 `protobuf:"varint,30,opt,name=address_cursor,json=addressCursor,proto3" json:"address_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -313,6 +314,13 @@ func (x *WorkerRecord) GetLacksLease() bool {
 func (x *WorkerRecord) GetHasDuplicateAgent() bool {
 	if x != nil {
 		return x.HasDuplicateAgent
+	}
+	return false
+}
+
+func (x *WorkerRecord) GetLacksEngine() bool {
+	if x != nil {
+		return x.LacksEngine
 	}
 	return false
 }
@@ -1024,10 +1032,10 @@ type RolloutRecord struct {
 	Replicas uint32 `protobuf:"varint,12,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// A task of one of the rollout's batches has become ready.
 	HasReadyTask bool `protobuf:"varint,13,opt,name=has_ready_task,json=hasReadyTask,proto3" json:"has_ready_task,omitempty"`
-	// The rollout follows a failed one, so its second batch waits for the monitor period.
-	MonitorsFirstBatch bool `protobuf:"varint,14,opt,name=monitors_first_batch,json=monitorsFirstBatch,proto3" json:"monitors_first_batch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How long the first batch must have been ready before the second begins.
+	FirstBatchMonitorMs int64 `protobuf:"varint,14,opt,name=first_batch_monitor_ms,json=firstBatchMonitorMs,proto3" json:"first_batch_monitor_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RolloutRecord) Reset() {
@@ -1151,11 +1159,11 @@ func (x *RolloutRecord) GetHasReadyTask() bool {
 	return false
 }
 
-func (x *RolloutRecord) GetMonitorsFirstBatch() bool {
+func (x *RolloutRecord) GetFirstBatchMonitorMs() int64 {
 	if x != nil {
-		return x.MonitorsFirstBatch
+		return x.FirstBatchMonitorMs
 	}
-	return false
+	return 0
 }
 
 // ScanRecord is the position of a scan that spans blocks.
@@ -1347,7 +1355,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
-	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\"\x8f\x04\n" +
+	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\"\xb2\x04\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1363,7 +1371,8 @@ const file_fleet_proto_rawDesc = "" +
 	"drainCause\x12\x1f\n" +
 	"\vlacks_lease\x18\x14 \x01(\bR\n" +
 	"lacksLease\x12.\n" +
-	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12%\n" +
+	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
+	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x12%\n" +
 	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
@@ -1435,7 +1444,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
-	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x81\x04\n" +
+	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x84\x04\n" +
 	"\rRolloutRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quorate.v1.RolloutStateR\x05state\x12\x14\n" +
@@ -1450,8 +1459,8 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\tR\amessage\x12+\n" +
 	"\x11placement_changed\x18\v \x01(\bR\x10placementChanged\x12\x1a\n" +
 	"\breplicas\x18\f \x01(\rR\breplicas\x12$\n" +
-	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\x120\n" +
-	"\x14monitors_first_batch\x18\x0e \x01(\bR\x12monitorsFirstBatch\"\xb6\x01\n" +
+	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\x123\n" +
+	"\x16first_batch_monitor_ms\x18\x0e \x01(\x03R\x13firstBatchMonitorMs\"\xb6\x01\n" +
 	"\n" +
 	"ScanRecord\x12'\n" +
 	"\x05cause\x18\x01 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x16\n" +

@@ -67,6 +67,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.DrainCause = m.DrainCause.CloneVT()
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
+	r.LacksEngine = m.LacksEngine
 	r.AddressCursor = m.AddressCursor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -270,7 +271,7 @@ func (m *RolloutRecord) CloneVT() *RolloutRecord {
 	r.PlacementChanged = m.PlacementChanged
 	r.Replicas = m.Replicas
 	r.HasReadyTask = m.HasReadyTask
-	r.MonitorsFirstBatch = m.MonitorsFirstBatch
+	r.FirstBatchMonitorMs = m.FirstBatchMonitorMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -449,6 +450,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if this.HasDuplicateAgent != that.HasDuplicateAgent {
+		return false
+	}
+	if this.LacksEngine != that.LacksEngine {
 		return false
 	}
 	if this.AddressCursor != that.AddressCursor {
@@ -793,7 +797,7 @@ func (this *RolloutRecord) EqualVT(that *RolloutRecord) bool {
 	if this.HasReadyTask != that.HasReadyTask {
 		return false
 	}
-	if this.MonitorsFirstBatch != that.MonitorsFirstBatch {
+	if this.FirstBatchMonitorMs != that.FirstBatchMonitorMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1074,6 +1078,18 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.LacksEngine {
+		i--
+		if m.LacksEngine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.HasDuplicateAgent {
 		i--
@@ -1817,13 +1833,8 @@ func (m *RolloutRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MonitorsFirstBatch {
-		i--
-		if m.MonitorsFirstBatch {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.FirstBatchMonitorMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBatchMonitorMs))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -2205,6 +2216,9 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	if m.HasDuplicateAgent {
 		n += 3
 	}
+	if m.LacksEngine {
+		n += 3
+	}
 	if m.AddressCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddressCursor))
 	}
@@ -2505,8 +2519,8 @@ func (m *RolloutRecord) SizeVT() (n int) {
 	if m.HasReadyTask {
 		n += 2
 	}
-	if m.MonitorsFirstBatch {
-		n += 2
+	if m.FirstBatchMonitorMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstBatchMonitorMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3214,6 +3228,26 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDuplicateAgent = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksEngine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksEngine = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AddressCursor", wireType)
@@ -5186,9 +5220,9 @@ func (m *RolloutRecord) UnmarshalVT(dAtA []byte) error {
 			m.HasReadyTask = bool(v != 0)
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MonitorsFirstBatch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBatchMonitorMs", wireType)
 			}
-			var v int
+			m.FirstBatchMonitorMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5198,12 +5232,11 @@ func (m *RolloutRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstBatchMonitorMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.MonitorsFirstBatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1554,8 +1554,10 @@ type WorkerInfo struct {
 	LacksLease bool `protobuf:"varint,20,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
 	// The managers have recently refused a second agent with the worker's key.
 	HasDuplicateAgent bool `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The worker's container engine does not respond, so it cannot start or stop tasks and gets no new ones.
+	LacksEngine   bool `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerInfo) Reset() {
@@ -1661,6 +1663,13 @@ func (x *WorkerInfo) GetLacksLease() bool {
 func (x *WorkerInfo) GetHasDuplicateAgent() bool {
 	if x != nil {
 		return x.HasDuplicateAgent
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetLacksEngine() bool {
+	if x != nil {
+		return x.LacksEngine
 	}
 	return false
 }
@@ -2151,7 +2160,7 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\tR\amessage\x12'\n" +
 	"\x05cause\x18\v \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
-	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xb1\x03\n" +
+	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xd4\x03\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -2166,7 +2175,8 @@ const file_query_proto_rawDesc = "" +
 	"\x0echange_counter\x18\t \x01(\x04R\rchangeCounter\x12\x1f\n" +
 	"\vlacks_lease\x18\x14 \x01(\bR\n" +
 	"lacksLease\x12.\n" +
-	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\"\xce\x01\n" +
+	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
+	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\"\xce\x01\n" +
 	"\n" +
 	"SecretInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +

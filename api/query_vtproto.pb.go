@@ -378,6 +378,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.ChangeCounter = m.ChangeCounter
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
+	r.LacksEngine = m.LacksEngine
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1163,6 +1164,9 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 		return false
 	}
 	if this.HasDuplicateAgent != that.HasDuplicateAgent {
+		return false
+	}
+	if this.LacksEngine != that.LacksEngine {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2418,6 +2422,18 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksEngine {
+		i--
+		if m.LacksEngine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.HasDuplicateAgent {
 		i--
 		if m.HasDuplicateAgent {
@@ -3307,6 +3323,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasDuplicateAgent {
+		n += 3
+	}
+	if m.LacksEngine {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6677,6 +6696,26 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDuplicateAgent = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksEngine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksEngine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

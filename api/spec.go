@@ -39,3 +39,6 @@ func (r Runtime) FormatName() string {
 func (t *TaskSpec) SelectsContainers(current *TaskSpec, containerWorkerCount uint64) bool {
 	return t.IsContainer() || t != nil && t.Runtime == nil && (containerWorkerCount > 0 || current.IsContainer())
 }
+
+// RunsCode reports whether the task runs code that the operator chose, unlike a sleeping stand-in.
+func (t *TaskSpec) RunsCode() bool { return t.IsContainer() || len(t.GetCommand()) > 0 }

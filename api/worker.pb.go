@@ -653,8 +653,10 @@ type Heartbeat struct {
 	AcceptsPush bool `protobuf:"varint,4,opt,name=accepts_push,json=acceptsPush,proto3" json:"accepts_push,omitempty"`
 	// Bit i is set if manager i has not confirmed the epoch within the lease duration. With two bits, there is no lease.
 	UnresponsiveManagers uint32 `protobuf:"varint,5,opt,name=unresponsive_managers,json=unresponsiveManagers,proto3" json:"unresponsive_managers,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The container engine does not respond.
+	LacksEngine   bool `protobuf:"varint,10,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -720,6 +722,13 @@ func (x *Heartbeat) GetUnresponsiveManagers() uint32 {
 		return x.UnresponsiveManagers
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetLacksEngine() bool {
+	if x != nil {
+		return x.LacksEngine
+	}
+	return false
 }
 
 // HeartbeatReply confirms that epoch is current.
@@ -1213,13 +1222,15 @@ const file_worker_proto_rawDesc = "" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
-	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\xb5\x01\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\xd8\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
 	"\x0ereply_delay_ms\x18\x03 \x01(\rR\freplyDelayMs\x12!\n" +
 	"\faccepts_push\x18\x04 \x01(\bR\vacceptsPush\x123\n" +
-	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\"\x80\x01\n" +
+	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\x12!\n" +
+	"\flacks_engine\x18\n" +
+	" \x01(\bR\vlacksEngine\"\x80\x01\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +

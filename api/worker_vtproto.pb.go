@@ -249,6 +249,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ReplyDelayMs = m.ReplyDelayMs
 	r.AcceptsPush = m.AcceptsPush
 	r.UnresponsiveManagers = m.UnresponsiveManagers
+	r.LacksEngine = m.LacksEngine
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -715,6 +716,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.UnresponsiveManagers != that.UnresponsiveManagers {
+		return false
+	}
+	if this.LacksEngine != that.LacksEngine {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1534,6 +1538,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksEngine {
+		i--
+		if m.LacksEngine {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.UnresponsiveManagers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnresponsiveManagers))
 		i--
@@ -2190,6 +2204,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.UnresponsiveManagers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnresponsiveManagers))
+	}
+	if m.LacksEngine {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4072,6 +4089,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksEngine", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksEngine = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -122,7 +122,7 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
 	isRebalancing := goal == goalRebalance && service.Rebalancing
 	current.done = current.remaining == 0 && !isRolling && !isRebalancing
-	if task := service.Spec.GetTask(); (task.IsContainer() || len(task.GetCommand()) > 0) && completedCount < desired {
+	if service.Spec.GetTask().RunsCode() && completedCount < desired {
 		current.stabilityPeriod = stabilityPeriod
 	}
 

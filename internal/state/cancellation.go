@@ -29,7 +29,10 @@ func (s *State) cancelCommand(request *request, commandID []byte) error {
 	if isAdministrator(request.signer.operator) {
 		scope = anySigner
 	}
-	if result, signer, found := s.sessions.findResultInBlock(commandID); found && (scope == anySigner || scope == signer) {
+	if result, signer, found := s.sessions.findResultInBlock(commandID); found {
+		if scope != anySigner && scope != signer {
+			return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "another key signed command %x, so only an administrator may cancel it", commandID)
+		}
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 			return nil
 		}

@@ -35,6 +35,8 @@ func TestCancellationOfAnAppliedCommandIsAConflict(t *testing.T) {
 	results := c.executeBlock(nil, command, c.openSession("root").buildCommand(buildCancelCommand(command.ID[:]))).Results
 	expectEqual(t, "code in the command's block", results[1].Code, codeConflict)
 	c.expectResult("root", codeConflict, "has already applied", buildCancelCommand(command.ID[:]))
+	c.applyOperations(buildAddOperator("bob", api.Role_ROLE_DEPLOYER, ""))
+	c.expectResult("bob", codeDenied, "another key signed", buildCancelCommand(command.ID[:]))
 }
 
 func TestCancellationsAreValidatedAndLimited(t *testing.T) {

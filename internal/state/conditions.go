@@ -14,6 +14,7 @@ func copyConditions(conditions []*api.WorkerCondition) (copies []*api.WorkerCond
 			copies = append(copies, &api.WorkerCondition{
 				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
 				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
+				LacksEngine: condition.LacksEngine,
 			})
 		}
 	}

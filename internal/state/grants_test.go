@@ -44,6 +44,7 @@ func TestEveryWayOutOfAContainerNeedsAGrant(t *testing.T) {
 		"bind:/etc":             withMount(&api.Mount{Type: bind, Source: "/srv/../etc/"}),
 		"bind:/srv/link":        withMount(&api.Mount{Type: bind, Source: "/srv/link"}),
 		"bind:/proc":            withMount(&api.Mount{Type: bind, Source: "/proc", ReadOnly: true, Propagation: "rshared"}),
+		"bind:/media":           withMount(&api.Mount{Type: bind, Source: "/media", ReadOnly: true, Propagation: "rslave"}),
 		"bind-read-only:/sys":   withMount(&api.Mount{Type: bind, Source: "/sys", ReadOnly: true}),
 		"external-volume:old":   withMount(&api.Mount{Source: "old", External: true}),
 		"volume-driver:local":   withMount(&api.Mount{Source: "root", VolumeOptions: []*api.Label{{Key: "device", Value: "/"}}}),

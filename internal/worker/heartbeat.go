@@ -22,6 +22,9 @@ func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *api.Heart
 	}
 	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), maxReportedReplyDelay)
 	heartbeat := &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
+	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
+		heartbeat.LacksEngine = lacksEngine.Load()
+	}
 	for index, confirmedAt := range a.guard.confirmedAt {
 		if getAge(confirmedAt, now) >= api.LeaseDuration {
 			heartbeat.UnresponsiveManagers |= 1 << index

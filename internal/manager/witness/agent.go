@@ -68,7 +68,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *api.AgentDescripti
 		return ErrDuplicateAgent
 	}
 	o.instanceID, o.boundAt = instanceID, now
-	o.condition = api.WorkerCondition{WorkerKey: o.key[:]}
+	o.condition = api.WorkerCondition{WorkerKey: o.key[:], LacksEngine: o.condition.LacksEngine}
 	if agent != nil {
 		o.condition.CpuMillis, o.condition.MemoryMib = agent.CpuMillis, agent.MemoryMib
 		o.condition.Address, o.condition.Runtime = agent.Address, agent.Runtime
@@ -88,6 +88,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 		o.leaseLostAt = now
 	}
 	o.heardAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
+	o.condition.LacksEngine = heartbeat.GetLacksEngine()
 	o.hasLateReply = time.Duration(heartbeat.GetReplyDelayMs())*time.Millisecond >= lateReplyDelay
 	return nil
 }

@@ -119,21 +119,24 @@ func TestCrashLoopShowsInCountsAndInFewEvents(t *testing.T) {
 }
 
 func TestWorkerWithoutALeaseBlocksNoScaleOrUpdate(t *testing.T) {
+	checkConditionBlocksNoScaleOrUpdate(t, &api.WorkerCondition{LacksLease: true})
+}
+
+func TestWorkerWithoutAnEngineBlocksNoScaleOrUpdate(t *testing.T) {
+	checkConditionBlocksNoScaleOrUpdate(t, &api.WorkerCondition{LacksEngine: true})
+}
+
+func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *api.WorkerCondition) {
 	for _, isGlobal := range []bool{false, true} {
 		for _, hasStarted := range []bool{false, true} {
 			s, service := newRegionalSimulation(t, 3), makeServiceSpec("web", "v1", 3)
 			if service.Global = isGlobal; isGlobal {
 				service.Replicas = nil
 			}
-			setLacksLease := func(lacksLease bool) {
-				s.runBlock(func(f *Fleet) {
-					f.SetWorkerCondition(&api.WorkerCondition{WorkerKey: f.GetWorkerSpec(0).GetKey(), LacksLease: lacksLease})
-				})
-			}
 			if s.deployService(service); hasStarted {
 				s.runUntilSettled()
 			}
-			setLacksLease(true)
+			s.setCondition(fault)
 			for _, image := range []string{"v1", "v2"} {
 				s.deployImage(service, image)
 				for range 10 {
@@ -144,9 +147,31 @@ func TestWorkerWithoutALeaseBlocksNoScaleOrUpdate(t *testing.T) {
 				s.require(info.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_UPDATING && info.GetStoppingTasks() == 0 &&
 					info.GetUpdatedTasks()+info.GetPendingTasks() == 3 && info.GetPendingTasks() <= uint32(countIf(isGlobal)), "service: %v", info)
 			}
-			setLacksLease(false)
+			s.setCondition(&api.WorkerCondition{})
 			s.runUntilSettled()
 			s.requireCounts(s.countImages(), map[string]int{"v2": 3})
 		}
 	}
+}
+
+func TestRemovedLabelStopsAReadyTaskOnlyAfterItsReplacementIsReady(t *testing.T) {
+	s, labels := newRegionalSimulation(t, 2), []*api.Label{{Key: "disk", Value: "ssd"}}
+	addLabel, removeLabel := &api.UpdateWorker{Name: "worker-0", AddLabels: labels}, &api.UpdateWorker{Name: "worker-0", RemoveLabels: []string{"disk"}}
+	s.updateWorker(addLabel)
+	service := makeServiceSpec("web", "v1", 4)
+	service.Placement = &api.Placement{Constraints: []string{"node.labels.disk==ssd"}}
+	s.deployService(service)
+	s.runUntilSettled()
+
+	s.requireChanges(append(s.updateWorker(removeLabel).TaskChanges, s.runUntilSettled()...), 0, 0, 0)
+	s.requireContains(s.getService("web").GetPendingReason(), "not satisfied on 2")
+	s.requireChanges(append(s.updateWorker(addLabel).TaskChanges, s.runUntilSettled()...), 0, 0, 0)
+
+	s.updateWorker(&api.UpdateWorker{Name: "worker-1", AddLabels: labels})
+	s.requireChanges(s.updateWorker(removeLabel).TaskChanges, 1, 0, byCommand)
+	s.runUntil(maxClockStepMs, func() bool {
+		s.require(s.getService("web").GetRunningTasks() == 4, "service: %v", s.getService("web"))
+		return s.isSettled()
+	})
+	s.requireCounts(s.countTasksBy("web", (*api.WorkerSpec).GetName), map[string]int{"worker-1": 4})
 }

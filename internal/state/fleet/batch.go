@@ -50,7 +50,7 @@ func (f *Fleet) fillBatches(s *service) {
 			if s.isBatchUnfinished() || f.clockMs < f.getRolloutWakeTime(s) {
 				return
 			}
-			r.batchRemaining, r.progressClockMs, r.monitorsFirstBatch = spec.GetBatchSize(s.getRolloutPolicy()), f.clockMs, false
+			r.batchRemaining, r.progressClockMs, r.firstBatchMonitorMs = spec.GetBatchSize(s.getRolloutPolicy()), f.clockMs, 0
 		}
 		if f.stopsReadyTask(s, s.getSlot(number)) && !f.canStopReadyTask(s, 0) {
 			r.cause = deferCause(r.cause)
@@ -266,7 +266,7 @@ func (f *Fleet) retireTask(s *service, current slot) slot {
 		f.stopTask(current.taskID, cause)
 		return *current.vacate(cause)
 	}
-	if f.workers.Get(getWorkerIndex(current.taskID)).lacksLease && (s.isGlobal() || !s.getRolloutPolicy().GetStartFirst()) {
+	if !f.workers.Get(getWorkerIndex(current.taskID)).canAct() && (s.isGlobal() || !s.getRolloutPolicy().GetStartFirst()) {
 		f.stopTask(current.taskID, cause)
 		current.exempt = true
 		return *current.vacate(cause)

@@ -63,7 +63,7 @@ func (f *Fleet) describeWorker(w *worker, servicePrefix string) *api.WorkerInfo 
 	return &api.WorkerInfo{
 		Spec: w.spec, Index: w.index, Availability: w.availability, Down: w.down,
 		ReservedCpuMillis: w.reserved.cpuMillis, ReservedMemoryMib: w.reserved.memoryMiB, LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent,
-		TaskCount: w.assignedCount, Message: f.explainWorker(w, servicePrefix), ChangeCounter: w.changeCounter,
+		TaskCount: w.assignedCount, Message: f.explainWorker(w, servicePrefix), ChangeCounter: w.changeCounter, LacksEngine: w.lacksEngine,
 	}
 }
 

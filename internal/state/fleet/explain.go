@@ -140,8 +140,7 @@ func (f *Fleet) explainWorker(w *worker, servicePrefix string) string {
 	case w.assignedCount == 0 || w.keepsTasks():
 		return w.explainCondition()
 	case w.awaitsEviction() && f.areEvictionsPaused():
-		return fmt.Sprintf("evictions are paused because %d of %d workers are down; drain the worker to replace its tasks",
-			f.totals.downWorkers, f.workers.Len())
+		return f.explainPausedEvictions() + "; drain the worker to replace its tasks"
 	case w.awaitsEviction() && f.awaitsRecovery(w):
 		return "waiting for the worker to return from a shared outage; drain it to replace its tasks"
 	case w.awaitsEviction() && f.clockMs < w.evictionClockMs:
@@ -163,4 +162,8 @@ func (f *Fleet) explainWorker(w *worker, servicePrefix string) string {
 	}
 	return fmt.Sprintf("tasks left to move: %d; replacement of %s.%d: %s", w.assignedCount, example.template.serviceName,
 		example.getPublicSlot(), f.explainSlot(f.findService(example.template.serviceID), example.slot))
+}
+
+func (f *Fleet) explainPausedEvictions() string {
+	return fmt.Sprintf("evictions are paused because %d of %d workers are down", f.totals.downWorkers, f.workers.Len())
 }

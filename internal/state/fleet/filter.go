@@ -76,10 +76,6 @@ func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) sh
 	isReplaced := func(t *task) bool {
 		return t.isStopping() && t.slot == slotNumber && t.template.serviceID == requested.serviceID
 	}
-	isReplica := func(t *task) bool {
-		return t.template.serviceID == requested.serviceID && !w.isHeldBesidePredecessor(t) &&
-			(!t.isStopping() || !isReplaced(t) && !f.isLevel1() && !w.hasWaitingSuccessor(t))
-	}
 	switch {
 	case w.free.cpuMillis < requested.demand.cpuMillis:
 		return shortageCPU
@@ -87,7 +83,7 @@ func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) sh
 		return shortageMemory
 	case slices.ContainsFunc(requested.ports, func(port string) bool { return w.usesPort(port, isReplaced) }):
 		return shortagePort
-	case limit != 0 && w.countTasks(isReplica) >= limit:
+	case limit != 0 && f.countReplicasOn(w, requested.serviceID, slotNumber) >= limit:
 		return shortageReplicaLimit
 	case len(w.tasks) >= MaxWorkerTasks || w.free.specKiB < requested.demand.specKiB:
 		return shortageTaskLimit
@@ -95,12 +91,32 @@ func (f *Fleet) findShortage(w *worker, r *parsedRevision, slotNumber uint32) sh
 	return shortageNone
 }
 
-// hasWaitingSuccessor reports whether the next task of the same slot on w is assigned, and waits for the exit of stopping.
-func (w *worker) hasWaitingSuccessor(stopping *task) bool {
-	position := slices.IndexFunc(w.tasks, func(t *task) bool {
-		return t.slot == stopping.slot && t.template.serviceID == stopping.template.serviceID && t.id > stopping.id
-	})
-	return position >= 0 && !w.tasks[position].started && !w.tasks[position].isStopping()
+// countReplicasOn counts the tasks of a service on w that may run at the same time, without the stopping ones of
+// replacedSlot. A held task counts once with its predecessor, and so does a task that waits for its predecessor's exit.
+func (f *Fleet) countReplicasOn(w *worker, serviceID uint64, replacedSlot uint32) (count uint32) {
+	hasStopping, hasHeld := false, false
+	for _, t := range w.tasks {
+		if t.template.serviceID == serviceID {
+			count, hasStopping, hasHeld = count+1, hasStopping || t.isStopping(), hasHeld || t.held
+		}
+	}
+	if !hasStopping && !hasHeld {
+		return count
+	}
+	hasUnheldContainer, hasWaitingSuccessor := map[uint32]bool{}, map[uint32]bool{}
+	for _, t := range w.tasks {
+		if hasHeld && t.template.serviceID == serviceID && !t.held && !t.isStopping() && t.template.spec.IsContainer() {
+			hasUnheldContainer[t.slot] = true
+		}
+	}
+	for _, t := range slices.Backward(w.tasks) {
+		if t.template.serviceID == serviceID {
+			count -= uint32(countIf(t.held && hasUnheldContainer[t.slot] ||
+				t.isStopping() && (t.slot == replacedSlot || f.isLevel1() || hasWaitingSuccessor[t.slot])))
+			hasWaitingSuccessor[t.slot] = !t.started && !t.isStopping()
+		}
+	}
+	return count
 }
 
 func (f *Fleet) hasRoom(w *worker, r *parsedRevision, slotNumber uint32) bool {
@@ -110,7 +126,7 @@ func (f *Fleet) hasRoom(w *worker, r *parsedRevision, slotNumber uint32) bool {
 // acceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still
 // updates and restarts the global tasks that it has, which have nowhere else to go.
 func (f *Fleet) acceptsInSlot(w *worker, r *parsedRevision, slotNumber uint32) bool {
-	return (w.isSchedulable() || r.template.global && !w.down && !w.lacksLease && !f.releasesGlobalSlots(w)) &&
+	return (w.isSchedulable() || r.template.global && !w.down && w.canAct() && !f.releasesGlobalSlots(w)) &&
 		r.placement.Admits(w.terms) && f.hasRoom(w, r, slotNumber)
 }
 

@@ -69,11 +69,6 @@ func (w *worker) getSharedDemand(t *task) resources {
 	return resources{cpuMillis: min(first.cpuMillis, second.cpuMillis), memoryMiB: min(first.memoryMiB, second.memoryMiB)}
 }
 
-// isHeldBesidePredecessor reports whether t is no replica of its own on w.
-func (w *worker) isHeldBesidePredecessor(t *task) bool {
-	return t.held && w.findInSlot(t, false) != nil
-}
-
 // copyWithoutTask returns a worker for checks of its capacity.
 func (w *worker) copyWithoutTask(id uint64) *worker {
 	position, _ := w.findTaskPosition(id)

@@ -63,7 +63,7 @@ func fitsNaively(w *worker, s *service, r *parsedRevision) bool {
 		}
 	}
 	limit := r.spec.GetPlacement().GetMaxReplicasPerWorker()
-	return !w.down && !w.lacksLease && w.availability == active && satisfiesConstraints(w.spec, r.spec) && len(w.tasks) < MaxWorkerTasks &&
+	return !w.down && !w.lacksLease && !w.lacksEngine && w.availability == active && satisfiesConstraints(w.spec, r.spec) && len(w.tasks) < MaxWorkerTasks &&
 		(cpu <= w.spec.GetCpuMillis() || requested.GetCpuMillis() == 0) && (memory <= w.spec.GetMemoryMib() || requested.GetMemoryMib() == 0) &&
 		(limit == 0 || replicas < limit)
 }
@@ -150,13 +150,15 @@ func (s *simulation) checkInvariants(parent *Fleet, effects Effects) {
 func (s *simulation) checkStart(id uint64) {
 	t, w := s.fleet.findTask(id), s.fleet.workers.Get(getWorkerIndex(id))
 	owner := s.fleet.findService(t.template.serviceID)
-	if owner == nil || t.revision != owner.config.revision {
+	if owner == nil {
 		return
 	}
 	hasReplicatedTask := slices.ContainsFunc(w.tasks, func(other *task) bool { return !other.template.global })
 	s.require(!w.down && (w.availability == active || owner.isGlobal() && (w.availability == pause || hasReplicatedTask)), "task %d started on unavailable %s", id, w.spec.GetName())
-	s.require(satisfiesConstraints(w.spec, owner.config.spec), "task %d started on %s against its constraints", id, w.spec.GetName())
-	limit := owner.config.spec.GetPlacement().GetMaxReplicasPerWorker()
+	s.require(!w.lacksLease && !w.lacksEngine, "task %d started on %s, which cannot act", id, w.spec.GetName())
+	ownSpec := owner.config.resolveRevision(t.revision).spec
+	s.require(satisfiesConstraints(w.spec, ownSpec), "task %d started on %s against its constraints", id, w.spec.GetName())
+	limit := ownSpec.GetPlacement().GetMaxReplicasPerWorker()
 	// A later task of the block may have an earlier revision, with another limit.
 	count := w.countTasks(func(other *task) bool {
 		return other.template.serviceID == owner.id && !other.isStopping() && !other.held && other.id <= id
@@ -216,11 +218,15 @@ func (s *simulation) checkService(previous, current *service) {
 	name, limit := current.getName(), spec.GetDisruptionBudget(current.config.spec, current.replicas)
 	s.require(moving == current.movingCount && updating == current.rollout.batch.total, "service %s miscounts its moving or updating slots", name)
 	s.require(moving <= max(limit, movedBefore), "service %s moves %d slots, its budget is %d", name, moving, limit)
+	for index := range current.slots.Ascend(0) {
+		if current.isGlobal() && (previous == nil || previous.getSlot(index+1) == nil) {
+			s.require(s.fleet.workers.Get(index).availability == active, "global service %s got a slot on the unavailable worker %d", name, index)
+		}
+	}
 	if s.fleet.HasWork() {
 		return
 	}
-	canaryCount := countIf(current.rollout.isActive() && !current.rollout.hasReadyTask && updating == 1)
-	s.require(current.isGlobal() && !current.removed || current.slots.Len() <= int(current.replicas)+canaryCount, "service %s has surplus slots", name)
+	s.require(current.isGlobal() && !current.removed || current.slots.Len() <= int(current.replicas)+countCanaries(current), "service %s has surplus slots", name)
 	requirePending := func(r *parsedRevision) {
 		s.require(selectNaively(s.fleet, current, r, false) == nil && current.getPendingCount() > 0, "service %s waits although a task fits", name)
 	}
@@ -241,4 +247,9 @@ func (s *simulation) checkService(previous, current *service) {
 			s.require(!fitsNaively(w, current, r), "global service %s has no task on %s", name, w.spec.GetName())
 		}
 	}
+}
+
+// countCanaries returns 1 if a service may have a slot beyond its replica count, and otherwise 0.
+func countCanaries(s *service) int {
+	return countIf(s.rollout.isActive() && !s.rollout.hasReadyTask && s.rollout.batch.total == 1 && s.replicas > 0 && s.slots.Len() > int(s.replicas))
 }

@@ -143,3 +143,6 @@ const (
 	rebalanceIntervalMs = 1000
 	rebalancePasses     = 3
 )
+
+// maxFirstBatchMonitorMs bounds the wait after the first batch of an update that follows no failed one.
+const maxFirstBatchMonitorMs = 5000

@@ -113,6 +113,9 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
 	case "condition":
 		stated := drawWorkerSpec(t, number)
 		condition := &api.WorkerCondition{WorkerKey: stated.Key, CpuMillis: stated.CpuMillis, LacksLease: rapid.Bool().Draw(t, "lacks lease")}
+		if number%2 == 1 {
+			condition.LacksLease, condition.LacksEngine = false, condition.LacksLease
+		}
 		return func(f *Fleet) { f.SetWorkerCondition(condition) }
 	case "down":
 		return func(f *Fleet) { f.SetWorkerDown(uint32(number)) }
@@ -205,7 +208,7 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 func (s *simulation) checkConverged(current *service) {
 	info := s.getService(current.getName())
 	s.require((info.GetPendingTasks() > 0) == (info.GetPendingReason() != ""), "pending tasks and reason disagree: %v", info)
-	canaryCount := uint32(countIf(current.rollout.isActive() && current.slots.Len() > int(info.GetDesiredTasks())))
+	canaryCount := uint32(countCanaries(current))
 	s.require(current.phaseCounts[phaseSteady]+current.phaseCounts[phaseDisplaced]+current.phaseCounts[phaseFinished]+info.GetPendingTasks() ==
 		info.GetDesiredTasks()+canaryCount, "slots by phase %v do not add up: %v", current.phaseCounts, info)
 	if info.GetPendingTasks() > 0 || current.rollout.isPaused() || current.phaseCounts[phaseFinished] > 0 {

@@ -27,7 +27,7 @@ func makeWorkerRecord(w *worker) *api.WorkerRecord {
 	return &api.WorkerRecord{
 		Index: w.index, Spec: w.spec, Availability: w.availability, Down: w.down, Evicted: w.evicted, DrainCause: w.drainCause,
 		ChangeCounter: w.changeCounter, ReviewCause: w.reviewCause, Relabeled: w.relabeled, EvictionClockMs: w.evictionClockMs,
-		LacksLease: w.lacksLease, HasDuplicateAgent: w.hasDuplicateAgent, AddressCursor: w.addressCursor,
+		LacksLease: w.lacksLease, LacksEngine: w.lacksEngine, HasDuplicateAgent: w.hasDuplicateAgent, AddressCursor: w.addressCursor,
 	}
 }
 
@@ -35,7 +35,7 @@ func parseWorkerRecord(record *api.WorkerRecord) workerStatus {
 	return workerStatus{
 		spec: record.GetSpec(), availability: record.GetAvailability(), down: record.GetDown(), evicted: record.GetEvicted(), drainCause: record.GetDrainCause(),
 		reviewCause: record.GetReviewCause(), relabeled: record.GetRelabeled(), evictionClockMs: record.GetEvictionClockMs(),
-		lacksLease: record.GetLacksLease(), hasDuplicateAgent: record.GetHasDuplicateAgent(),
+		lacksLease: record.GetLacksLease(), lacksEngine: record.GetLacksEngine(), hasDuplicateAgent: record.GetHasDuplicateAgent(),
 	}
 }
 
@@ -118,7 +118,7 @@ func (records *serviceRecords) fill(s *service) *api.ServiceRecord {
 		Number: r.number, State: r.state, Stage: uint32(r.stage), Cursor: r.cursor, BatchRemaining: r.batchRemaining,
 		Failures: r.failures, ProgressClockMs: r.progressClockMs, ReplacedTasks: r.replacedTasks, Cause: r.cause,
 		Message: r.message, PlacementChanged: r.placementChanged, Replicas: r.replicas, HasReadyTask: r.hasReadyTask,
-		MonitorsFirstBatch: r.monitorsFirstBatch,
+		FirstBatchMonitorMs: r.firstBatchMonitorMs,
 	}
 	records.scan = api.ScanRecord{
 		Cause: s.scan.cause, Cursor: s.scan.cursor, RemainingPasses: s.scan.remainingPasses, Moved: s.scan.moved,
@@ -150,7 +150,7 @@ func (f *Fleet) loadServiceRecord(s *service, record *api.ServiceRecord) {
 		number: r.GetNumber(), state: r.GetState(), stage: rolloutStage(r.GetStage()), cursor: r.GetCursor(),
 		batchRemaining: r.GetBatchRemaining(), failures: r.GetFailures(), progressClockMs: r.GetProgressClockMs(),
 		replacedTasks: r.GetReplacedTasks(), cause: r.GetCause(), message: r.GetMessage(), placementChanged: r.GetPlacementChanged(),
-		replicas: r.GetReplicas(), hasReadyTask: r.GetHasReadyTask(), monitorsFirstBatch: r.GetMonitorsFirstBatch(),
+		replicas: r.GetReplicas(), hasReadyTask: r.GetHasReadyTask(), firstBatchMonitorMs: r.GetFirstBatchMonitorMs(),
 	}
 	s.scan = scan{
 		cause: position.GetCause(), cursor: position.GetCursor(), remainingPasses: position.GetRemainingPasses(),

@@ -71,7 +71,7 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 			if w.isGivenUp() {
 				f.releaseAwaitingSlot(t)
 			}
-		case w.lacksLease && !t.started:
+		case !w.canAct() && !t.started:
 			f.expelTask(t, cause)
 		case t.template.global:
 		case w.relabeled && !s.config.placement.Admits(w.terms):
@@ -100,7 +100,7 @@ func (f *Fleet) updateLostFlag(w *worker, t *task) *task {
 		return t
 	}
 	t = f.findTask(t.id)
-	if lost := w.down || w.lacksLease && t.isStopping(); t.lost != lost {
+	if lost := w.down || !w.canAct() && t.isStopping(); t.lost != lost {
 		t = f.setLostFlag(t, lost)
 		f.wakeRollout(f.editServiceOf(t))
 	}
@@ -118,14 +118,24 @@ func (f *Fleet) setLostFlag(t *task, lost bool) *task {
 }
 
 // reviewExcludedTask reviews a task on a worker that the current constraints no longer admit. If those of the task's
-// own revision still do, replacing it is left to the rollout.
+// own revision still do, replacing it is left to the rollout. Otherwise a serving task moves as in a drain.
 func (f *Fleet) reviewExcludedTask(w *worker, t *task, cause *api.Cause) {
-	if s := f.editServiceOf(t); s.config.resolveRevision(t.revision).placement.Admits(w.terms) {
+	switch s := f.editServiceOf(t); {
+	case s.config.resolveRevision(t.revision).placement.Admits(w.terms):
 		f.revisitSlot(s, t.slot, cause)
 		f.reviewTask(w, t, cause)
-	} else {
+	case t.isServing() && f.isExcluded(w, t):
+		f.reviewTask(w, t, cause)
+	default:
 		f.expelTask(t, cause)
 	}
+}
+
+// isExcluded reports whether the replicated task t must move because neither the constraints of its own revision nor the
+// current ones admit its worker w.
+func (f *Fleet) isExcluded(w *worker, t *task) bool {
+	c := f.findService(t.template.serviceID).config
+	return !f.isLevel1() && !t.template.global && !c.placement.Admits(w.terms) && !c.resolveRevision(t.revision).placement.Admits(w.terms)
 }
 
 // reviewTask reviews an assigned task of a replicated service.
@@ -135,9 +145,9 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 	}
 	s := f.findService(t.template.serviceID)
 	current := s.getSlot(t.slot)
-	next, reinstates := *current, false
+	next, reinstates, mustMove := *current, false, w.isDraining() || f.isExcluded(w, t)
 	switch isCurrent := current.taskID == t.id; {
-	case isCurrent && (w.evicted || w.isDraining()) && (current.predecessorID != 0 || f.canMoveAtOnce(s, w, t)):
+	case isCurrent && (w.evicted || mustMove) && (current.predecessorID != 0 || f.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
 		f.stopTask(t.id, cause)
@@ -147,9 +157,9 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.demote(cause)
 		next.exempt = true
-	case isCurrent && w.isDraining() && current.phase != phaseDisplaced:
+	case isCurrent && mustMove && current.phase != phaseDisplaced:
 		next.phase, next.cause = phaseDisplaced, cause
-	case isCurrent && !w.isDraining() && current.phase == phaseDisplaced:
+	case isCurrent && !mustMove && current.phase == phaseDisplaced:
 		next = *current.settle()
 	case !isCurrent && w.evicted && current.phase == phaseFinished:
 		next = *current.vacate(cause)

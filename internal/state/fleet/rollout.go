@@ -43,8 +43,8 @@ type rollout struct {
 	placementChanged bool
 	// hasReadyTask is set once a task of a batch has become ready, or has run to completion.
 	hasReadyTask bool
-	// monitorsFirstBatch is set during the first batch of an update that follows a failed one.
-	monitorsFirstBatch bool
+	// firstBatchMonitorMs is how long the first batch must have been ready before the second begins. It is 0 afterwards.
+	firstBatchMonitorMs int64
 
 	// batch is derived from the slots.
 	batch batchTally
@@ -103,10 +103,17 @@ func (f *Fleet) startRollout(s *service, previous *api.ServiceSpec, state api.Ro
 	if r.batchRemaining = spec.GetBatchSize(s.getRolloutPolicy()); f.isLevel1() {
 		return
 	}
-	// A task that crashes soon after its start is ready for a moment, which must not let each retry take another batch.
-	r.replicas, r.monitorsFirstBatch = s.replicas, followsFailure && !r.isRollingBack()
-	if r.monitorsFirstBatch && !replacesTasks(previous, s.config.spec) {
-		r.batchRemaining, r.replacedTasks = 0, true
+	r.replicas = s.replicas
+	// A task that crashes soon after its start is ready for a moment, which must not let the update take further batches.
+	monitorMs, task, isNew := spec.GetMonitorMs(s.getRolloutPolicy()), s.config.spec.GetTask(), replacesTasks(previous, s.config.spec)
+	switch {
+	case r.isRollingBack():
+	case followsFailure:
+		if r.firstBatchMonitorMs = monitorMs; !isNew {
+			r.batchRemaining, r.replacedTasks = 0, true
+		}
+	case isNew && task.RunsCode():
+		r.firstBatchMonitorMs = min(monitorMs, maxFirstBatchMonitorMs)
 	}
 }
 
@@ -176,10 +183,8 @@ func (f *Fleet) getRolloutWakeTime(s *service) int64 {
 		return r.progressClockMs + getLevel1WaitMs(s)
 	case s.awaitsReadiness():
 		return r.progressClockMs + spec.GetProgressDeadlineMs(policy)
-	case r.stage != stageMonitoring && r.monitorsFirstBatch:
-		return r.progressClockMs + max(int64(policy.GetDelayMs()), spec.GetMonitorMs(policy))
 	case r.stage != stageMonitoring:
-		return r.progressClockMs + int64(policy.GetDelayMs())
+		return r.progressClockMs + max(int64(policy.GetDelayMs()), r.firstBatchMonitorMs)
 	case r.replacedTasks:
 		return r.progressClockMs + spec.GetMonitorMs(policy)
 	default:
@@ -206,18 +211,24 @@ func (f *Fleet) isMonitored(s *service, t *task, sl *slot) bool {
 func (f *Fleet) countRolloutFailure(s *service, description string) {
 	s.rollout.failures++
 	if !spec.ToleratesFailures(s.getRolloutPolicy(), s.rollout.failures, s.getDesiredCount()) {
-		f.failRollout(s, description)
+		f.failRollout(s, description, s.config.fallback)
 	}
 }
 
 func (f *Fleet) failStalledRollout(s *service) {
 	deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.getRolloutPolicy()))
-	f.failRollout(s, fmt.Sprintf("no progress for %s: %s", deadline, f.explainStalledRollout(s)))
+	reason := fmt.Sprintf("no progress for %s: %s", deadline, f.explainStalledRollout(s))
+	if s.tasks.lost > 0 && f.areEvictionsPaused() && !f.isLevel1() {
+		// A rollback would wait for the same workers.
+		f.failRollout(s, reason+"; "+f.explainPausedEvictions(), nil)
+		return
+	}
+	f.failRollout(s, reason, s.config.fallback)
 }
 
-// failRollout pauses the rollout, and then rolls the service back if its policy says so and a revision has succeeded.
-func (f *Fleet) failRollout(s *service, reason string) {
-	r, fallback := &s.rollout, s.config.fallback
+// failRollout pauses the rollout, and then rolls the service back to fallback, if that is set and its policy says so.
+func (f *Fleet) failRollout(s *service, reason string, fallback *api.Revision) {
+	r := &s.rollout
 	if r.isRollingBack() {
 		r.state, r.message = api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED, "rollback paused: "+reason
 		f.emitEvent("rollout.paused", s.getName(), r.message)

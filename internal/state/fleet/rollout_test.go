@@ -225,3 +225,39 @@ func TestNewSecretVersionRollsItsConsumers(t *testing.T) {
 		s.require(!found, "a removed service keeps its secret from being removed")
 	})
 }
+
+func TestRevisionThatCrashesSoonAfterItIsReadyReachesOneBatch(t *testing.T) {
+	s, service := newRolloutSimulation(t, 8, nil)
+	service.Task.Command = []string{"serve"}
+	started := s.deployImage(service, "v2")[1]
+	for range 49 {
+		s.runStep(100)
+	}
+	s.applyFacts(&api.TaskFact{TaskId: started.TaskID, Exited: true, ExitCode: 1})
+	s.requireCounts(s.countImages(), map[string]int{"v1": 7})
+	s.requireContains(s.getService("web").GetRolloutMessage(), "update paused")
+}
+
+func TestLongMonitorPeriodDelaysOnlyTheSecondBatchAndOnlyUpToTheLimit(t *testing.T) {
+	s, service := newRolloutSimulation(t, 3, &api.UpdatePolicy{MonitorMs: new(uint32(60_000))})
+	service.Task.Command = []string{"serve"}
+	s.deployImage(service, "v2")
+	s.runStep(0)
+	s.requireChanges(s.advanceClock(maxFirstBatchMonitorMs-1), 0, 0, 0)
+	s.requireChanges(s.advanceClock(1), 1, 1, continuation)
+	s.requireChanges(s.runStep(0).TaskChanges, 1, 1, continuation)
+}
+
+func TestUpdateThatAnOutageStallsSaysSoAndIsNotRolledBack(t *testing.T) {
+	s, service := newRolloutSimulation(t, 4, &api.UpdatePolicy{ProgressDeadlineMs: 3000, FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK})
+	s.deployImage(service, "v2")
+	s.runStep(0)
+	s.setWorkersDown(true, 1, 2, 3)
+	s.advanceClock(10_000)
+	s.requireContains(s.getService("web").GetRolloutMessage(), "update paused")
+	s.requireContains(s.getService("web").GetRolloutMessage(), "evictions are paused because 3 of 4 workers are down")
+	s.setWorkersDown(false, 1, 2, 3)
+	s.deployImage(service, "v2")
+	s.runUntilSettled()
+	s.requireCounts(s.countImages(), map[string]int{"v2": 4})
+}

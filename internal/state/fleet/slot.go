@@ -71,7 +71,11 @@ func (sl slot) demote(cause *api.Cause) *slot {
 
 // canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
 func (f *Fleet) canReinstate(sl *slot) bool {
-	return sl.taskID == 0 && sl.predecessorID != 0 && sl.phase != phaseAwaitingExit && f.mayKeepTasks(f.workers.Get(getWorkerIndex(sl.predecessorID)))
+	if sl.taskID != 0 || sl.predecessorID == 0 || sl.phase == phaseAwaitingExit {
+		return false
+	}
+	w := f.workers.Get(getWorkerIndex(sl.predecessorID))
+	return f.mayKeepTasks(w) && !f.isExcluded(w, f.findTask(sl.predecessorID))
 }
 
 // reinstate returns the slot with its predecessor as its task again.

@@ -151,7 +151,7 @@ func (f *Fleet) stopTask(id uint64, cause *api.Cause) {
 	f.markAssignmentChanged(w)
 	next := *t
 	next.removedAt, next.cause, next.updatedAtMs = w.changeCounter, cause, f.timeMs
-	next.lost = t.lost || w.lacksLease
+	next.lost = t.lost || !w.canAct()
 	f.writeTask(t, &next)
 	f.recordChange(t, false, cause)
 }

@@ -51,7 +51,7 @@ type workerStatus struct {
 	// relabeled is set if the worker was added, or its spec has changed, since the last review.
 	relabeled bool
 	// These are the flags of the last confirmed api.WorkerCondition.
-	lacksLease, hasDuplicateAgent bool
+	lacksLease, lacksEngine, hasDuplicateAgent bool
 }
 
 // loadChunk holds what the scheduler compares, for the workers of one bitmap word. It is derived.
@@ -67,15 +67,18 @@ func (w *workerStatus) isDraining() bool {
 	return w.availability == api.Availability_AVAILABILITY_DRAIN
 }
 
+// canAct reports whether the worker, while it is up, can start and stop tasks.
+func (w *workerStatus) canAct() bool { return !w.lacksLease && !w.lacksEngine }
+
 func (w *workerStatus) isSchedulable() bool {
-	return w.spec != nil && !w.down && !w.lacksLease && w.availability == api.Availability_AVAILABILITY_ACTIVE
+	return w.spec != nil && !w.down && w.canAct() && w.availability == api.Availability_AVAILABILITY_ACTIVE
 }
 
 // keepsTasks reports whether tasks that are on the worker may stay there.
 func (w *workerStatus) keepsTasks() bool { return !w.down && !w.isDraining() }
 
 // isGivenUp reports whether no slot waits any longer for the worker to start or stop a task.
-func (w *workerStatus) isGivenUp() bool { return w.evicted || w.lacksLease }
+func (w *workerStatus) isGivenUp() bool { return w.evicted || !w.canAct() }
 
 func (w *workerStatus) awaitsEviction() bool { return w.down && !w.evicted }
 

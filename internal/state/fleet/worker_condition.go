@@ -10,7 +10,7 @@ import (
 
 // applyCondition returns w after condition. It ignores a capacity and address that would make the spec invalid.
 func (w workerStatus) applyCondition(condition *api.WorkerCondition) workerStatus {
-	w.lacksLease, w.hasDuplicateAgent = condition.GetLacksLease(), condition.GetHasDuplicateAgent()
+	w.lacksLease, w.lacksEngine, w.hasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()
 	current := w.spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
 	address, runtime := cmp.Or(condition.GetAddress(), current.GetAddress()), current.GetRuntime()
@@ -51,6 +51,9 @@ func (f *Fleet) SetWorkerCondition(condition *api.WorkerCondition) {
 	if next.lacksLease && !w.lacksLease {
 		f.emitEvent("worker.lease-lost", name, missingLeaseMessage)
 	}
+	if next.lacksEngine && !w.lacksEngine {
+		f.emitEvent("worker.engine-lost", name, missingEngineMessage)
+	}
 	if next.hasDuplicateAgent && !w.hasDuplicateAgent {
 		f.emitEvent("worker.duplicate-agent", name, duplicateAgentMessage)
 	}
@@ -71,6 +74,7 @@ func (w *worker) reserveResources(demand resources, count int) {
 
 const (
 	missingLeaseMessage   = "the agent reaches fewer than three managers, so it starts and stops no task"
+	missingEngineMessage  = "the container engine does not respond, so the agent starts and stops no task"
 	duplicateAgentMessage = "the managers have refused a second agent with this worker's key: its data directory was copied"
 )
 
@@ -81,6 +85,8 @@ func (w *worker) explainCondition() string {
 		return duplicateAgentMessage
 	case w.lacksLease:
 		return missingLeaseMessage
+	case w.lacksEngine:
+		return missingEngineMessage
 	case !w.getCapacity().covers(w.reserved):
 		return "the tasks reserve more CPU or memory than the worker now has"
 	}

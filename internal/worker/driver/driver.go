@@ -3,6 +3,7 @@ package driver
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -40,6 +41,8 @@ type Traits struct {
 	Runtime api.Runtime
 	// IsImmediate is set if Start never blocks and needs no Prepare. The agent then calls it without a goroutine.
 	IsImmediate bool
+	// LacksEngine, unless nil, is true while the driver can start and stop no task because its engine does not respond.
+	LacksEngine *atomic.Bool
 }
 
 // Identity is a task's entry in an assignment.

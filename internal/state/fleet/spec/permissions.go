@@ -105,8 +105,8 @@ func ListMissingPermissions(container *api.ContainerSpec, granted []string) (mis
 	}
 	for _, mount := range container.GetMounts() {
 		isBind, source := mount.GetType() == api.MountType_MOUNT_TYPE_BIND, path.Clean(mount.GetSource())
-		// Shared propagation lets mounts inside the container appear on the host.
-		isReadOnly := mount.GetReadOnly() && !strings.HasSuffix(mount.GetPropagation(), "shared")
+		// Propagation lets later mounts of the host appear in the container, writable, and if shared also the reverse.
+		isReadOnly := mount.GetReadOnly() && strings.HasSuffix(cmp.Or(mount.GetPropagation(), "private"), "private")
 		requireAny(isBind && isReadOnly, permissionBindReadOnly+source, permissionBind+source)
 		requireAny(isBind && !isReadOnly, permissionBind+source)
 		requireAny(mount.GetExternal(), permissionExternalVolume+mount.GetSource())
