@@ -52,6 +52,8 @@ type tactic struct {
 	corrupt float64
 	// hidesCommits keeps every commit certificate back, and feignsAbsence claims that its manager is not voting.
 	hidesCommits, feignsAbsence bool
+	// skipsAll responds to every honest vote with skip votes, which ends views as fast as the protocol allows.
+	skipsAll bool
 	// probeInterval is the mean time between unsolicited messages, or 0 for none.
 	probeInterval time.Duration
 }
@@ -85,7 +87,7 @@ func (a *adversary) drawTactic() {
 		complain: drawElement(w, 0, 0.5, 1, 1), delay: drawElement(w, 0, 0.2, 0.5), fork: drawElement(w, 0.3, 1, 1),
 		skipEarly: drawElement(w, 0, 0, 0.3, 1), close: drawElement(w, 0, 0.5, 1), certify: drawElement(w, 0, 0.4, 1),
 		crash: drawElement(w, 0, 0, 0.02, 0.1), corrupt: drawElement(w, 0, 0, 0.05, 0.25),
-		hidesCommits: w.drawChance(0.4), feignsAbsence: w.drawChance(0.1),
+		hidesCommits: w.drawChance(0.4), feignsAbsence: w.drawChance(0.1), skipsAll: w.drawChance(0.05),
 		probeInterval: drawElement(w, 0, 0, 20*time.Millisecond, 100*time.Millisecond),
 	}
 	if a.tactic.hidesCommits {

@@ -37,7 +37,10 @@ func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) 
 	isPeerDown := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running == nil })
 	if header.IsOpen && (w.drawChance(0.003) || isPeerDown && w.drawChance(0.1)) {
 		w.counts["adversary: chain beyond the window"]++
-		a.sendBranch(consensus.AllManagers, 0, a.extendBranch(nil, consensus.WindowBlocks+4, header, proposal))
+		// Neither its own votes nor, while it controls the network, the honest ones may commit a part of the chain.
+		const all = consensus.AllManagers
+		*a.getPlan(header.View) = viewPlan{isForked: true, delay: 500 * time.Millisecond, delayedTo: [...]consensus.PeerSet{all, all, all, all}}
+		a.sendBranch(all, 0, a.extendBranch(nil, consensus.WindowBlocks+4, header, proposal))
 		return
 	}
 	for range drawElement(w, 1, 2, 2, 2, 3) {

@@ -33,7 +33,7 @@ func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
 	t.Parallel()
 	runAtBothLevels(t, map[string]*tactic{
 		"varying tactics":               nil,
-		"views end without a commit":    {complain: 1, close: 1, skipEarly: 1, hidesCommits: true},
+		"views end without a commit":    {complain: 1, skipsAll: true, hidesCommits: true},
 		"a second manager seems absent": {complain: 1, close: 1, fork: 1, hidesCommits: true, feignsAbsence: true},
 		"false pings":                   {complain: 1, close: 1, fork: 1, hidesCommits: true, probeInterval: 200 * time.Millisecond},
 		"forks and hidden locks":        {complain: 1, close: 1, certify: 1, fork: 1, serve: 0.5, hidesCommits: true},

@@ -18,6 +18,9 @@ func (a *adversary) reactToVote(honest *api.Vote) {
 			a.sendComplaints(later)
 		}
 	}
+	for later := view; later <= view+consensus.MaxEarlySkips && !plan.hasSeenVote && a.tactic.skipsAll; later++ {
+		a.sendEach(consensus.AllManagers, 0, func() *api.PeerMessage { return &api.PeerMessage{Vote: a.signer.SignSkipVote(later)} })
+	}
 	plan.hasSeenVote = true
 	if len(honest.Checkpoint) != 0 {
 		named := a.recordBlock(&api.Block{Header: honest.Header})

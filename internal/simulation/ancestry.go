@@ -9,8 +9,10 @@ import (
 // before two blocks are final at one height.
 func (c *checker) checkAncestry(sender *process, voted *archivedBlock) {
 	w := c.world
-	if voted.Height > sender.committed.Height+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) {
-		w.reportViolation("%s voted at height %d, beyond the window above its commit at height %d", sender.machine, voted.Height, sender.committed.Height)
+	// A manager that has lost its data resends the votes of its journal, so its highest commit ever counts.
+	committedHeight := sender.machine.highestCommittedHeight
+	if voted.Height > committedHeight+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) {
+		w.reportViolation("%s voted at height %d, beyond the window above its commit at height %d", sender.machine, voted.Height, committedHeight)
 	}
 	checkPair := func(later, certified *archivedBlock) {
 		if later.Epoch == certified.Epoch && later.View > certified.View && w.archive.bypassesBlock(later, certified) {

@@ -27,9 +27,10 @@ type machine struct {
 	// journal, which sets hasLostJournal, or of a correct execution.
 	isDegraded, isFailed, hasLostJournal bool
 	// restartDelay follows a disk failure.
-	restartDelay time.Duration
-	hasRestarted bool
-	statistics   consensus.Statistics
+	restartDelay           time.Duration
+	hasRestarted           bool
+	highestCommittedHeight uint64
+	statistics             consensus.Statistics
 }
 
 // process is one run of a manager. It is its node's Environment, and wraps its Application for the checker.
@@ -238,6 +239,7 @@ func (p *process) Commit(blocks []consensus.Committed) {
 		verified = blocks[index].Proof
 		p.committed, p.committedState = blocks[index].Checkpoint, blocks[index].Execution.State
 	}
+	p.machine.highestCommittedHeight = max(p.machine.highestCommittedHeight, p.committed.Height)
 	p.Application.Commit(blocks)
 }
 
@@ -248,5 +250,6 @@ func (p *process) Install(state consensus.State, commit *api.CommitCertificate, 
 	}
 	p.machine.world.checker.checkInstalled(p, checkpoint)
 	p.committed, p.committedState, p.isCorrupted = checkpoint, state, false
+	p.machine.highestCommittedHeight = max(p.machine.highestCommittedHeight, checkpoint.Height)
 	p.Application.Install(state, commit, checkpoint)
 }

@@ -150,6 +150,25 @@ func TestStalledSessionIsForwardedOncePerDelay(t *testing.T) {
 	}
 }
 
+func TestForwardingBacksOffUntilAnyCommandCommits(t *testing.T) {
+	pool, chain := newPool(t)
+	now, forwardCount := time.Now(), 0
+	pool.Add(signCommands(chain, 0, 1), nil, now)
+	for range 1000 {
+		now = now.Add(forwardDelay)
+		forwardCount += len(pool.ListStalled(now))
+	}
+	if forwardCount != 10 {
+		t.Errorf("forwarded the command %d times in 1,000 delays, expected 10", forwardCount)
+	}
+	block := signCommands(chain, 1, 1)
+	effects := chain.Execute(state.Block{Commands: block})
+	pool.Commit(Block{State: chain.State, Commands: block, Effects: effects, Proof: &api.CheckpointProof{}}, now)
+	if count := len(pool.ListStalled(now)); count != 1 {
+		t.Errorf("forwarded %d commands after another session's commit, expected 1", count)
+	}
+}
+
 func TestSlowBlocksDoNotCauseForwarding(t *testing.T) {
 	const blockInterval = 2 * forwardDelay
 	pool, chain := newPool(t)

@@ -84,6 +84,7 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 
 // ListStalled returns executable commands of sessions that have made no progress for the forwarding delay, which
 // the other managers may never have received. It returns a session at most once in that time, and no large command.
+// While no command commits at all, that time doubles with each repetition, so an outage costs bytes in proportion to its backlog.
 func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -92,7 +93,7 @@ func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 	byteCount := 0
 	for _, signer := range p.backlogs {
 		for key, pending := range signer.sessions {
-			if now.Sub(pending.progressAt) < delay || now.Sub(pending.forwardedAt) < delay {
+			if now.Sub(pending.progressAt) < delay || now.Sub(pending.forwardedAt) < max(delay, pending.forwardedAt.Sub(p.progressAt)) {
 				continue
 			}
 			for next := p.findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
