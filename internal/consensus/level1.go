@@ -35,7 +35,13 @@ func (c *Core) getSettlementTime() (at time.Time, isUnsettled bool) {
 	for index := range c.newestSigned {
 		isUnsettled = isUnsettled || !c.root.Reaches(c.newestSigned[index].blockVotePosition)
 	}
-	return c.timers.enteredAt.Add(settlementDelay), isUnsettled
+	delay := settlementDelay
+	// While an honest manager is down, the faulty one's skip votes lock each block without a timeout. The leader therefore
+	// slows the growth of the uncommitted chain, within the timeout of its followers.
+	if c.getLeader() == c.self && c.base.Height > c.root.Height+sequentialWindowBlocks {
+		delay = max(delay, c.GetTimeout()/2)
+	}
+	return c.timers.enteredAt.Add(delay), isUnsettled
 }
 
 // isUnknownToLevel1 reports whether that release would refuse three closing votes as a certificate. It accepts three

@@ -35,7 +35,7 @@ func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) 
 	w.counts["adversary: tree of proposals"]++
 	a.branches = nil
 	isPeerDown := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running == nil })
-	if header.IsOpen && (w.drawChance(0.003) || isPeerDown && w.drawChance(0.1)) {
+	if header.IsOpen && (w.drawChance(0.02) || isPeerDown && w.drawChance(0.2)) {
 		w.counts["adversary: chain beyond the window"]++
 		// Neither its own votes nor, while it controls the network, the honest ones may commit a part of the chain.
 		const all = consensus.AllManagers

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/replica/node"
 )
 
 // runSchedule runs the kind of schedule that seed selects. Most are short, because honest managers exclude a leader after
@@ -58,6 +59,7 @@ func (s *schedule) crashSigner(target *machine) {
 
 func (w *world) runOutageSchedule(duration time.Duration) {
 	w.newSchedule(duration)
+	w.tuning.MaxTimeout = node.DefaultTuning.MaxTimeout
 	w.addAdversary(w.random.IntN(certificate.ManagerCount)).varyTactic(drawElement(w, 3*time.Second, duration/10, duration))
 	w.runOutage(w.drawHonestMember(), duration)
 }

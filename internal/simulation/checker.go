@@ -104,7 +104,7 @@ func (c *checker) checkCommitted(p *process, block *consensus.Committed, verifie
 	}
 	c.recordFinal(checkpoint)
 	if c.world.checksResources {
-		c.world.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors)
+		c.world.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors+int(c.world.elapsed/sequentialBlockInterval))
 	}
 	if ancestors := block.Proof.Ancestors; len(ancestors) > 0 && len(verified.GetAncestors()) == len(ancestors)+1 &&
 		&ancestors[0] == &verified.Ancestors[1] && block.Proof.Certificate == verified.Certificate && bytes.Equal(ancestors[0], checkpoint.Encode()) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"reflect"
+	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -16,7 +17,11 @@ const (
 	// A manager may send each peer sentBurstBytes at once, and sentBytesPerSecond after that.
 	sentBurstBytes     = 8 << 20
 	sentBytesPerSecond = 1 << 20
-	maxProofAncestors  = 1024
+	// At feature level 1, the adversary can add a block to the uncommitted chain in each sequentialBlockInterval of an
+	// outage. Each raises maxProofAncestors by one, and the bounds on memory and disk by sequentialBlockBytes.
+	maxProofAncestors       = 1024
+	sequentialBlockInterval = 2 * time.Second
+	sequentialBlockBytes    = 12 << 10
 	// These bound one Step, or the handling of one message. A message pays for one more signature with each
 	// messageBytesPerSignature of its size.
 	maxExecutionsPerCall     = 1
@@ -68,8 +73,12 @@ func (p *process) Execute(parent consensus.State, managers *certificate.Managers
 func (w *world) checkStoredBytes() {
 	for _, m := range w.machines {
 		if m.isHonest() && m.running != nil {
-			w.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes)
-			w.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+diskBytesPerBlock*int(w.checker.highest.Height))
+			chainBytes := 0
+			if state := m.running.committedState; state != nil && !m.running.AllowsPipelining(state) {
+				chainBytes = sequentialBlockBytes * int(w.elapsed/sequentialBlockInterval)
+			}
+			w.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes+chainBytes)
+			w.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+chainBytes+diskBytesPerBlock*int(w.checker.highest.Height))
 		}
 	}
 }
