@@ -83,8 +83,9 @@ func (f *fixture) rotateLeader(behavior liar.Behavior) {
 	for _, member := range f.Managers {
 		member.Stop()
 	}
-	for _, member := range f.Managers {
-		member.Start()
+	// The views of the manager that connects last are skipped, so the order varies.
+	for offset := range f.Managers {
+		f.Managers[(f.roundCount+offset)%len(f.Managers)].Start()
 	}
 	if f.scaleAndRead(f.t.Context()); f.isLiarLeader() {
 		f.setBehavior(behavior)
