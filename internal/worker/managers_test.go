@@ -163,7 +163,7 @@ func (c *fakeCluster) expectStarts(taskIDs ...uint64) {
 	c.driver.mutex.Lock()
 	defer c.driver.mutex.Unlock()
 	if !slices.Equal(c.driver.starts, taskIDs) {
-		c.t.Fatalf("the agent started tasks %v, expected %v", c.driver.starts, taskIDs)
+		c.t.Fatalf("the agent started tasks %v, expected %v (readiness: %v)", c.driver.starts, taskIDs, c.agent.CheckReady())
 	}
 }
 
