@@ -25,14 +25,15 @@ func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Q
 		go func() { replies <- c.requestReadHeight(ctx, current, index, startedAt) }()
 	}
 	pinnedPages, certifiedPage := make(chan page, certificate.ManagerCount), make(chan answer[page], 1)
-	certifiedRead := time.AfterFunc(min(certifiedReadDelay, c.readyTimeout/2), func() {
+	readCertifiedPage := func() {
 		value, err := c.readPage(ctx, current, query, 0)
 		certifiedPage <- answer[page]{value: value, err: err}
-	})
+	}
+	certifiedRead := time.AfterFunc(min(certifiedReadDelay, c.readyTimeout/2), readCertifiedPage)
 	defer certifiedRead.Stop()
 	startCertifiedRead := func() {
 		if certifiedRead.Stop() {
-			certifiedRead.Reset(0)
+			go readCertifiedPage()
 		}
 	}
 	// That read also explains a failure.

@@ -52,3 +52,29 @@ func TestOneManagerCannotReportAChange(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchSendsAnAgreedResultAtOnceAndThenThatOfTheHigherHeight(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.update(func() {
+			f.appendState()
+			f.appendState()
+		})
+		f.setFilter(dropAllButReadiness, 2, 3)
+		// The true result is the height. Manager 0 claims that of height 2 for height 3.
+		for index, changedHeight := range []uint64{3, 2} {
+			f.setFilter(filterReads(func(request *api.ClientRequest, response *api.ClientResponse) {
+				count := request.Read.PinnedHeight
+				if request.Read.WaitForChange {
+					count, response.Read.Certificate = 2, f.epoch.Certify(certificate.Checkpoint{Height: changedHeight}, 1, 2, 3)
+				}
+				setResult(request, response, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED, Cluster: &api.ClusterInfo{CommandCount: count}})
+			}), index)
+		}
+		updates := f.dial().Watch(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}, 1)
+		for expected := uint64(1); expected <= 3; expected++ {
+			if update := <-updates; update.Result.GetCluster().GetCommandCount() != expected {
+				t.Fatalf("the update is %v, expected the result of height %d", update, expected)
+			}
+		}
+	})
+}

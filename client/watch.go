@@ -30,20 +30,23 @@ func (c *Client) Watch(ctx context.Context, query *api.Query, minHeight uint64) 
 	go func() {
 		defer close(updates)
 		var previous, next Update
-		next.Result, next.Height, next.Err = c.readAtOrAfter(ctx, query, minHeight)
-		for ctx.Err() == nil && c.ctx.Err() == nil {
-			if !next.Result.EqualVT(previous.Result) || fmt.Sprint(next.Err) != fmt.Sprint(previous.Err) {
-				previous = Update{Result: next.Result.CloneVT(), Err: next.Err}
+		sendUpdate := func(update Update) {
+			if !update.Result.EqualVT(previous.Result) || fmt.Sprint(update.Err) != fmt.Sprint(previous.Err) {
+				previous = Update{Result: update.Result.CloneVT(), Err: update.Err}
 				select {
-				case updates <- next:
+				case updates <- update:
 				case <-ctx.Done():
 				case <-c.ctx.Done():
 				}
 			}
+		}
+		next.Result, next.Height, next.Err = c.readAtOrAfter(ctx, query, minHeight)
+		for ctx.Err() == nil && c.ctx.Err() == nil {
+			sendUpdate(next)
 			if next.Height == 0 && wait.Sleep(ctx, maxRetryDelay) != nil {
 				return
 			}
-			next.Result, next.Height, next.Err = c.WaitForChange(ctx, query, next.Height)
+			next.Result, next.Height, next.Err = c.readChange(ctx, query, next.Height, sendUpdate)
 		}
 	}()
 	return updates
@@ -62,18 +65,28 @@ func (c *Client) readAtOrAfter(ctx context.Context, query *api.Query, height uin
 // an earlier read has returned. It returns the result of Read, changed or not, if two managers report no change within
 // api.ChangeWaitTimeout, if they no longer hold height, or if height is 0. So no manager can hide a change for long.
 func (c *Client) WaitForChange(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
+	return c.readChange(ctx, query, height, func(Update) {})
+}
+
+// readChange is WaitForChange. If two managers return one result for different heights, it holds at the honest one's.
+// sendEarlyUpdate then gets it, one round trip before the result at the higher of them is known.
+func (c *Client) readChange(ctx context.Context, query *api.Query, height uint64, sendEarlyUpdate func(Update)) (*api.QueryResult, uint64, error) {
 	if height == 0 {
 		return c.Read(ctx, query)
 	}
 	return c.readFrom(ctx, query, func(ctx context.Context, current *epoch, query *api.Query) (page, error) {
 		first, second, isChanged := c.collectChanges(ctx, current, query, height)
 		changedHeight := max(first.height, second.height)
-		switch {
+		switch isAgreed := first.withBody && first.digest == second.digest && !hasNextPage(first.body); {
 		case !isChanged:
 			return c.readFreshPage(ctx, current, query)
-		case first.withBody && first.digest == second.digest && first.height == second.height && !hasNextPage(first.body):
+		case isAgreed && first.height == second.height:
 			// The next wait compares with the state at the returned height, so equal digests alone would not do.
 			return page{body: first.body, height: changedHeight}, nil
+		case isAgreed:
+			if result := (&api.QueryResult{}); result.UnmarshalVT(first.body) == nil && result.Code == api.ResultCode_RESULT_CODE_APPLIED {
+				sendEarlyUpdate(Update{Result: result, Height: changedHeight})
+			}
 		}
 		return c.readPage(ctx, current, query, changedHeight)
 	})
