@@ -53,3 +53,6 @@ only while a link loses packets.
 
 The test kernel has no netem, so a process forwards packets between TUN devices, with a reading and a delivering thread for each host, a heap and a timerfd. Jitter keeps the order of each flow, not of each pair of hosts, where
 it would turn into a constant delay under load. CUBIC is set on the route, which applies to one namespace only. `--parts` lets the other release prepare the cluster, so that its keys and logs have its own formats.
+
+We suspected the user-space delay of much of the gap between the lab and the latency model. It adds 0.4 to 0.55 ms to a round trip, loopback included, so about 1 ms to the four hops of a command. Waking early would remove part of that, but could
+make a link faster than its nominal delay, and spinning would count as the managers' CPU time. It is unchanged.

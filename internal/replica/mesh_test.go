@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/internal/transport"
+)
+
+func TestRouteSendsOnItsDialedStreamUnlessThePeerSeemsToHaveRestarted(t *testing.T) {
+	for name, test := range map[string]struct {
+		dialedAge, acceptedAge time.Duration
+		expectsDialed          bool
+	}{
+		"both dial at once":              {time.Second, 0, true},
+		"the peer dials again":           {time.Hour, 0, false},
+		"the dialed stream has survived": {time.Hour, 2 * deadStreamTimeout, true},
+	} {
+		target := &route{channel: transport.ChannelPeer, streams: []*openStream{
+			{isDialed: true, openedAt: time.Now().Add(-test.dialedAge)}, {openedAt: time.Now().Add(-test.acceptedAge)},
+		}}
+		if isDialed := target.chooseStream().isDialed; isDialed != test.expectsDialed {
+			t.Errorf("%s: the chosen stream has isDialed %t, expected %t", name, isDialed, test.expectsDialed)
+		}
+	}
+}
