@@ -30,6 +30,8 @@ type block struct {
 	// source is the peer whose budget holds the block until it is valid.
 	source      int
 	isJournaled bool
+	// isUncertified is set until the block is valid, unless it has arrived as a final one.
+	isUncertified bool
 	// commit is set when the block commits through a certificate of its own.
 	commit *api.CommitCertificate
 
@@ -68,31 +70,45 @@ func newRootBlock(managers *certificate.Managers, root Root) *block {
 	return next
 }
 
-// storeBlock keeps added within the budget of its source. A block that isNeeded displaces
-// the source's others, except its own descendants.
-func (c *Core) storeBlock(added *block, isNeeded bool) {
+// storeBlock keeps added within the budget of its source. A requested block displaces the source's others, except its
+// own descendants.
+func (c *Core) storeBlock(added *block, need demand) {
+	isNeeded, count := need != demandNone, &c.uncertifiedCounts[added.source]
+	exceedsCount := func() bool { return need != demandFinal && *count+c.root.View >= maxUncertifiedBlocksPerPeer+c.horizon }
 	cost, used := len(added.payload)+blockOverheadBytes, &c.pendingBytes[added.source]
 	if added.source != FromLog {
-		if isNeeded && *used+cost > maxPendingBytesPerPeer {
+		if exceedsBytes := *used+cost > maxPendingBytesPerPeer; isNeeded && (exceedsBytes || exceedsCount()) {
 			descendants := c.findDescendants(added)
 			for _, other := range c.blocks {
-				if other.source == added.source && !other.isValid() && !descendants[other.hash] {
+				if other.source == added.source && !other.isValid() && !descendants[other.hash] && (exceedsBytes || other.isUncertified) {
 					c.discardBlock(other)
 				}
 			}
 		}
-		if *used+cost > maxPendingBytesPerPeer || !isNeeded && *used+cost > maxUnrequestedBytesPerPeer {
+		if exceedsCount() || *used+cost > maxPendingBytesPerPeer || !isNeeded && *used+cost > maxUnrequestedBytesPerPeer {
 			return
 		}
 	}
 	*used += cost
+	if added.isUncertified = need != demandFinal; added.isUncertified {
+		*count++
+	}
 	added.isLast, c.blocks[added.hash] = !added.header.IsOpen, added
+}
+
+// releaseBudget removes target, which is about to become valid or to be discarded, from the budget of its source.
+func (c *Core) releaseBudget(target *block) {
+	c.pendingBytes[target.source] -= len(target.payload) + blockOverheadBytes
+	if target.isUncertified {
+		c.uncertifiedCounts[target.source]--
+		target.isUncertified = false
+	}
 }
 
 // findDescendants returns the hashes of ancestor and of the held blocks that extend it.
 func (c *Core) findDescendants(ancestor *block) map[certificate.Hash]bool {
 	descendants := map[certificate.Hash]bool{ancestor.hash: true}
-	for _, candidate := range c.listUncommittedBlocks() {
+	for _, candidate := range c.listUncommittedBlocks(func(held *block) bool { return !held.isValid() }) {
 		if descendants[candidate.header.ParentHash] {
 			descendants[candidate.hash] = true
 		}
@@ -106,16 +122,16 @@ func (c *Core) discardBlock(obsolete *block) {
 		return
 	}
 	if !obsolete.isValid() {
-		c.pendingBytes[obsolete.source] -= len(obsolete.payload) + blockOverheadBytes
+		c.releaseBudget(obsolete)
 	}
 	delete(c.blocks, obsolete.hash)
 }
 
-// listUncommittedBlocks returns the held blocks above the root, parents before their children.
-func (c *Core) listUncommittedBlocks() []*block {
+// listUncommittedBlocks returns the held blocks above the root that satisfy isSelected, parents before their children.
+func (c *Core) listUncommittedBlocks(isSelected func(*block) bool) []*block {
 	uncommitted := make([]*block, 0, len(c.blocks))
 	for _, candidate := range c.blocks {
-		if !c.root.Reaches(candidate.Position) {
+		if !c.root.Reaches(candidate.Position) && isSelected(candidate) {
 			uncommitted = append(uncommitted, candidate)
 		}
 	}

@@ -105,10 +105,11 @@ func (c *Core) replaceRoot(chain []*block) {
 			candidate.execution = Execution{}
 		}
 	}
-	for _, candidate := range c.listUncommittedBlocks() {
+	isAffected := func(held *block) bool { return held.isValid() || held.header.ParentView < c.root.View }
+	for _, candidate := range c.listUncommittedBlocks(isAffected) {
 		if parent := c.blocks[candidate.header.ParentHash]; candidate.isValid() && parent.isValid() {
 			candidate.uncommittedBytes = parent.uncommittedBytes + len(candidate.payload)
-		} else if candidate.isValid() || candidate.header.ParentView < c.root.View {
+		} else {
 			c.discardBlock(candidate)
 		}
 	}

@@ -50,6 +50,9 @@ func (c *Core) selectSuccessor() {
 	leader, successor := c.getLeader(), leadership.NoPeer
 	if leader == c.self {
 		successor = c.policy.GetOwnSuccessor(c.now)
+	} else if current := c.addRound(c.view); current.lastHeader.signed != nil || current.hasEnoughComplaints() || c.highestCommit.View > c.view {
+		// Other managers may be in the next view already, where a complaint deposes its leader.
+		return
 	}
 	for view := c.view + 1; view < c.view+MaxEarlySkips && certificate.GetLeader(view) != successor; view++ {
 		if later := c.findRound(view); successor == leadership.NoPeer && (later == nil || later.complaints[leader] == nil) {
@@ -57,6 +60,14 @@ func (c *Core) selectSuccessor() {
 		}
 		c.skipEarly(view)
 	}
+}
+
+// isLateSuccessorChoice reports whether the complaints about the current view may be the previous leader's choice of a
+// successor, seconded by a manager that had not yet seen the previous view end. They then do not count against the leader.
+func (c *Core) isLateSuccessorChoice(current *round) bool {
+	previous := certificate.GetLeader(c.timers.previousView)
+	return previous != c.getLeader() && current.complaints[previous] != nil && current.complaints[c.self] == nil &&
+		c.now.Sub(c.timers.enteredAt) <= c.policy.GetLongestResponseTime(previous)
 }
 
 func (c *Core) skipEarly(view uint64) {

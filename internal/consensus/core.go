@@ -51,6 +51,8 @@ type Core struct {
 	recent       []*block
 	recentBytes  int
 	pendingBytes [FromLog + 1]int
+	// uncertifiedCounts holds the number of blocks with isUncertified for each source.
+	uncertifiedCounts [FromLog + 1]uint64
 	// plan is the chain that is being executed.
 	plan executionPlan
 	// commits holds the certificates above root, in order. highestCommit is the highest one, applied or not.

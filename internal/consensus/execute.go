@@ -65,7 +65,7 @@ func (c *Core) planExecution() executionPlan {
 func (c *Core) collectChain(target reference, holders PeerSet, isFinal bool) []*block {
 	var chain []*block
 	next := c.blocks[target.hash]
-	for ; !next.isValid(); next = c.blocks[target.hash] {
+	for windowedCount := 0; !next.isValid(); next = c.blocks[target.hash] {
 		if next == nil && !c.root.Reaches(target.Position) {
 			c.needBlock(target, holders, isFinal)
 			return nil
@@ -74,6 +74,13 @@ func (c *Core) collectChain(target reference, holders PeerSet, isFinal bool) []*
 			if isFinal {
 				c.output.Failure = fmt.Errorf("%w: the final block at height %d is invalid here, or does not extend the committed one", ErrDiverged, target.Height)
 			}
+			return nil
+		}
+		if !next.header.IsFirst() {
+			windowedCount++
+		}
+		if !isFinal && windowedCount > maxSlotsAhead {
+			// The chain exceeds the window, whatever its remaining ancestors are.
 			return nil
 		}
 		chain, holders, target = append(chain, next), holders|SelectPeer(next.source), next.getParent()
@@ -103,12 +110,12 @@ func (c *Core) executeBlock(target *block) {
 		c.output.Failure = err
 		return
 	}
-	c.pendingBytes[target.source] -= len(target.payload)
 	if err != nil {
+		c.pendingBytes[target.source] -= len(target.payload)
 		c.rejectBlock(target, err)
 		return
 	}
-	c.pendingBytes[target.source] -= blockOverheadBytes
+	c.releaseBudget(target)
 	target.status, target.execution, target.uncommittedBytes = blockValid, execution, parent.uncommittedBytes+len(target.payload)
 	target.checkpoint = certificate.Checkpoint{
 		ClusterID: c.managers.ClusterID(), Epoch: c.managers.Epoch(), View: target.View, Height: target.Height,

@@ -95,10 +95,8 @@ func (o *ownSignatures) listVotes() []*api.Vote {
 // that are not confirmed yet.
 func (c *Core) Summarize() ([]*api.Block, *api.SigningRecord) {
 	var blocks []*api.Block
-	for _, uncommitted := range c.listUncommittedBlocks() {
-		if uncommitted.isJournaled || uncommitted.isValid() {
-			blocks = append(blocks, c.buildBlockMessage(uncommitted))
-		}
+	for _, uncommitted := range c.listUncommittedBlocks(func(held *block) bool { return held.isJournaled || held.isValid() }) {
+		blocks = append(blocks, c.buildBlockMessage(uncommitted))
 	}
 	for _, waiting := range c.journal.unsynced {
 		if waiting.proposal != nil {

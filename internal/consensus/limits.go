@@ -23,6 +23,9 @@ const (
 	blockOverheadBytes     = 1 << 10
 	// maxUnrequestedBytesPerPeer is the part of that which blocks that nobody has asked for may fill.
 	maxUnrequestedBytesPerPeer = windowBytes + maxSlotsAhead*blockOverheadBytes
+	// maxUncertifiedBlocksPerPeer limits the number of those blocks that no commit certificate is known to cover. Each
+	// justified view since the last commit adds one, for its first block.
+	maxUncertifiedBlocksPerPeer = maxHeightsAhead + 2*maxSlotsAhead
 	// maxHeightsAhead is the lag past which a Core ignores proposals and votes, and only catches up.
 	maxHeightsAhead = 1024
 	// maxWaitingCommits limits the certificates that wait for their blocks. The lowest ones and the highest stay.

@@ -283,13 +283,15 @@ func (c *Core) receiveBlock(from int, message *api.Block, need demand) error {
 	}
 	isJustified := need == demandFinal || !header.IsFirst() || added.parentLock != nil || from == FromLog
 	isAnnouncement := len(message.Payload) == 0 && header.PayloadSize != 0
-	if !isJustified || isAnnouncement || need == demandNone && !isFirstInSlot {
+	// A faulty leader can name a block of any view as a parent, and only a commit past that view would discard it.
+	isTooFarAhead := need == demandJustified && from != FromLog && header.View > c.horizon+maxViewsAhead
+	if !isJustified || isAnnouncement || isTooFarAhead || need == demandNone && !isFirstInSlot {
 		return nil
 	}
 	if uint64(len(message.Payload)) != header.PayloadSize || from != FromLog && certificate.HashPayload(message.Payload) != header.PayloadHash {
 		return fmt.Errorf("payload does not match the header of view %d", header.View)
 	}
-	c.storeBlock(added, need != demandNone)
+	c.storeBlock(added, need)
 	return nil
 }
 

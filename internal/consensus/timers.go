@@ -13,6 +13,8 @@ import (
 type viewTimers struct {
 	// termStartedAt is the time of the view's first commit.
 	enteredAt, firstVotedAt, termStartedAt time.Time
+	// previousView is the view from which the manager has entered this one.
+	previousView uint64
 	// nextProposalAt paces the leader.
 	nextProposalAt time.Time
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote

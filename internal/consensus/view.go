@@ -50,7 +50,7 @@ func (c *Core) leaveViewsBefore(view uint64) {
 			}
 		}
 	}
-	c.view, c.horizon, c.mustAnnounce, c.timers = view, max(c.horizon, view), true, viewTimers{}
+	c.view, c.horizon, c.mustAnnounce, c.timers = view, max(c.horizon, view), true, viewTimers{previousView: c.view}
 	c.statistics.Views++
 }
 

@@ -109,7 +109,7 @@ func (c *Core) closeView(current *round) {
 	} else {
 		current.own.closingVote = c.signer.SignSkipVote(current.view)
 	}
-	current.isSkippedEarly = current.isSkippedEarly || current.view > c.view
+	current.isSkippedEarly = current.isSkippedEarly || current.view > c.view || current.view == c.view && c.isLateSuccessorChoice(current)
 	c.journal.history.LastSkipVoteView = max(c.journal.history.LastSkipVoteView, current.view)
 	c.journalChain(c.base)
 	record := c.addSigningRecord()

@@ -35,6 +35,17 @@ func (p *Policy) getProcessingMargin(leader int) time.Duration {
 	return deadlineMargin + 3*p.meanLocalCost + p.peers[leader].jitterOfOthers*3/2
 }
 
+// GetLongestResponseTime returns within how long every other manager than omitted responds to a message.
+func (p *Policy) GetLongestResponseTime(omitted int) time.Duration {
+	var longest time.Duration
+	for index := range p.peers {
+		if index != omitted {
+			longest = max(longest, p.getLeaderRoundTrip(index))
+		}
+	}
+	return longest + p.getProcessingMargin(omitted)
+}
+
 // getRoundTripLimit returns the longest round trip of a leader: not much more than the other three would need without it.
 func (r *peerRecord) getRoundTripLimit() time.Duration {
 	return max(unknownRoundTrip, r.triangleOfOthers*3/2)
