@@ -33,6 +33,10 @@ func (a *app) newCancelCommand(parseID cobra.PositionalArgs, commandID *certific
 			if err != nil && !errors.Is(err, client.ErrUnknown) {
 				printLine(a.stderr, "Warning: the command can no longer apply, but the check that it has not applied earlier failed: %v", err)
 			}
+			// Only an administrator may list the operators.
+			if _, listErr := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS, Limit: 1}); result == nil && listErr != nil {
+				printLine(a.stderr, "Warning: the cluster does not know this command's signer. Without the role admin, it is canceled only if your own key signed it.")
+			}
 			return a.printOutcome(outcome, commandID.String())
 		}),
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// registrySecretSuffix follows a service's name in that of the secret of --with-registry-auth.
 	registrySecretSuffix = "-registry-auth"
+	// owningServiceLabel tells that secret from one that an operator has created under the same name.
+	owningServiceLabel = "quorate.service"
 	// maxConcurrentResolutions bounds a stack's requests to registries.
 	maxConcurrentResolutions = 8
 )
@@ -109,6 +111,24 @@ func (s *session) applyImageOptionsToStack(ctx context.Context, options *imageOp
 		}
 	}
 	return nil
+}
+
+// removeRegistrySecrets removes the secrets that --with-registry-auth wrote for services that have been removed. It warns
+// of each that remains, as one does while a task uses it.
+func (s *session) removeRegistrySecrets(ctx context.Context, serviceNames []string) {
+	result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
+	if err != nil {
+		printLine(s.stderr, "Warning: any secret SERVICE%s remains: %v", registrySecretSuffix, err)
+	}
+	for _, secret := range result.GetSecrets() {
+		serviceName, hasSuffix := strings.CutSuffix(secret.Name, registrySecretSuffix)
+		isOwned := slices.ContainsFunc(secret.Labels, (&api.Label{Key: owningServiceLabel, Value: serviceName}).EqualVT)
+		if hasSuffix && isOwned && slices.Contains(serviceNames, serviceName) {
+			if _, err := s.execute(ctx, newRemoveSecretOperation(secret.Name)); err != nil {
+				printLine(s.stderr, "Warning: the registry credentials remain until `quorate secret rm %s`: %v", secret.Name, err)
+			}
+		}
+	}
 }
 
 // removeDigest returns an image as Docker's tables show it.

@@ -116,7 +116,8 @@ func (s *session) adaptSpec(
 	if len(written) == 0 {
 		return nil, err
 	}
-	write, err := s.client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, compose.ListOwnerLabels(spec.Stack))
+	labels := append(compose.ListOwnerLabels(spec.Stack), &api.Label{Key: owningServiceLabel, Value: spec.Name})
+	write, err := s.client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, labels)
 	return []*api.Operation{write}, err
 }
 
@@ -284,7 +285,11 @@ func (a *app) newServiceRemoveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.waitAndPrint(ctx, wait, outcome, names, s.observeRemoval)
+		err = s.waitForGoals(ctx, wait, outcome, mapItems(names, s.observeRemoval)...)
+		if s.removeRegistrySecrets(ctx, names); err != nil {
+			return err
+		}
+		return s.printOutcome(outcome, names...)
 	})
 	return command
 }

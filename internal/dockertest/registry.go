@@ -1,7 +1,9 @@
 package dockertest
 
 import (
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -27,6 +29,8 @@ type Registry struct {
 	Address string
 	// Credentials, if set, are required of every request.
 	Credentials atomic.Pointer[authn.Basic]
+	// UsesTokens makes clients exchange Credentials for a bearer token.
+	UsesTokens atomic.Bool
 	// BeforeRequest, if set, is called with every request, and may block it.
 	BeforeRequest atomic.Pointer[func(*http.Request)]
 
@@ -40,23 +44,48 @@ func StartRegistry(t testing.TB) *Registry {
 	return r
 }
 
+// StartTLSRegistry is StartRegistry with HTTPS. It also returns the registry's self-signed certificate, in PEM.
+func StartTLSRegistry(t testing.TB) (*Registry, []byte) {
+	r := newRegistry(httptest.NewTLSServer)
+	t.Cleanup(r.Close)
+	return r, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: r.server.Certificate().Raw})
+}
+
 // NewRegistry starts an empty registry.
-func NewRegistry() *Registry {
+func NewRegistry() *Registry { return newRegistry(httptest.NewServer) }
+
+func newRegistry(startServer func(http.Handler) *httptest.Server) *Registry {
 	r, handler := &Registry{}, registry.New(registry.Logger(log.New(io.Discard, "", 0)))
-	r.server = httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	r.server = startServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if hook := r.BeforeRequest.Load(); hook != nil {
 			(*hook)(request)
 		}
-		username, password, _ := request.BasicAuth()
-		if expected := r.Credentials.Load(); expected != nil && *expected != (authn.Basic{Username: username, Password: password}) {
-			response.Header().Set("WWW-Authenticate", `Basic realm="test"`)
-			http.Error(response, `{"errors":[{"code":"UNAUTHORIZED","message":"authentication required"}]}`, http.StatusUnauthorized)
-			return
+		if r.authorizeRequest(response, request) {
+			handler.ServeHTTP(response, request)
 		}
-		handler.ServeHTTP(response, request)
 	}))
 	r.Address = r.server.Listener.Addr().String()
 	return r
+}
+
+// authorizeRequest responds to request itself if it returns false.
+func (r *Registry) authorizeRequest(response http.ResponseWriter, request *http.Request) bool {
+	const token, tokenPath = "test-token", "/token"
+	expected, usesTokens := r.Credentials.Load(), r.UsesTokens.Load()
+	username, password, _ := request.BasicAuth()
+	hasPassword, challenge := expected != nil && *expected == authn.Basic{Username: username, Password: password}, `Basic realm="test"`
+	switch {
+	case expected == nil, !usesTokens && hasPassword, usesTokens && request.Header.Get("Authorization") == "Bearer "+token:
+		return true
+	case hasPassword && request.URL.Path == tokenPath:
+		_, _ = fmt.Fprintf(response, `{"token": %q}`, token)
+		return false
+	case usesTokens:
+		challenge = fmt.Sprintf(`Bearer realm=%q,service="test"`, r.server.URL+tokenPath)
+	}
+	response.Header().Set("WWW-Authenticate", challenge)
+	http.Error(response, `{"errors":[{"code":"UNAUTHORIZED","message":"authentication required"}]}`, http.StatusUnauthorized)
+	return false
 }
 
 // ListenInNamespace makes the registry reachable at the same address in the network namespace at path, whose loopback
@@ -97,8 +126,14 @@ func (r *Registry) Close() {
 	r.server.Close()
 }
 
+// Manifest is an image or an index.
+type Manifest interface {
+	remote.Taggable
+	Digest() (v1.Hash, error)
+}
+
 // PushImage stores image under a name such as web:1, and returns its full name followed by its digest.
-func (r *Registry) PushImage(nameAndTag string, image v1.Image) (string, error) {
+func (r *Registry) PushImage(nameAndTag string, image Manifest) (string, error) {
 	tag, tagErr := name.NewTag(r.Address + "/" + nameAndTag)
 	digest, digestErr := image.Digest()
 	if err := errors.Join(tagErr, digestErr); err != nil {
@@ -108,5 +143,5 @@ func (r *Registry) PushImage(nameAndTag string, image v1.Image) (string, error) 
 	if required := r.Credentials.Load(); required != nil {
 		credentials = required
 	}
-	return tag.String() + "@" + digest.String(), remote.Write(tag, image, remote.WithAuth(credentials))
+	return tag.String() + "@" + digest.String(), remote.Push(tag, image, remote.WithAuth(credentials), remote.WithTransport(r.server.Client().Transport))
 }

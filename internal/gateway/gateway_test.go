@@ -131,6 +131,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	expectMember(t, "3", c.send("GET", "/v1/cluster", "", 200), "cluster", "fleet", "running_tasks")
 	expectMember(t, "web", c.send("GET", "/v1/services", "", 200), "services", 0, "spec", "name")
 	expectMember(t, "[]", c.send("GET", "/v1/services?stack=other", "", 200), "services")
+	expectMember(t, `stack "other" does not exist`, c.send("GET", "/v1/endpoints?stack=other", "", 200), "warning")
 	expectMember(t, "running", c.send("GET", "/v1/tasks?service=web&limit=1", "", 200), "tasks", 0, "state")
 	expectMember(t, "worker2", c.send("GET", "/v1/workers?worker=worker2", "", 200), "workers", 0, "spec", "name")
 	expectMember(t, "service.scale", c.send("GET", "/v1/events?command_id="+getMember(scaled, "command_id"), "", 200), "events", 0, "action")

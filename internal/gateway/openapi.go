@@ -92,7 +92,7 @@ func describeObject(properties apijson.Object, required ...string) apijson.Objec
 }
 
 func describeReadResponse(member string, schema apijson.Object) apijson.Object {
-	return describeObject(apijson.Object{"height": integerSchema, member: schema}, "height", member)
+	return describeObject(apijson.Object{"height": integerSchema, member: schema, "warning": stringSchema}, "height", member)
 }
 
 func describeTargetGroups(apijson.Schemas) apijson.Object {

@@ -66,13 +66,24 @@ func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, op
 			return describeReadResponse(string(member), schemas.DescribeField(field))
 		},
 		handle: func(ctx context.Context, request *http.Request) (any, error) {
-			result, height, err := g.read(ctx, request, parameters, &api.Query{Kind: kind})
+			query := &api.Query{Kind: kind}
+			result, height, err := g.read(ctx, request, parameters, query)
 			if err != nil {
 				return nil, err
 			}
-			return apijson.Object{"height": height, string(member): apijson.Field{Message: result, Descriptor: field}}, nil
+			document := apijson.Object{"height": height, string(member): apijson.Field{Message: result, Descriptor: field}}
+			// This is no error, because a watcher of a stack's endpoints must see them become empty at its removal.
+			if query.Stack != "" && !result.ProtoReflect().Has(field) && g.isStackAbsent(ctx, query.Stack) {
+				document["warning"] = fmt.Sprintf("stack %.64q does not exist", query.Stack)
+			}
+			return document, nil
 		},
 	}
+}
+
+func (g *gateway) isStackAbsent(ctx context.Context, stack string) bool {
+	result, _, err := g.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: stack, Limit: 1})
+	return err == nil && len(result.Services) == 0
 }
 
 // read completes query from the parameters of request, and runs it.

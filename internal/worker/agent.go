@@ -180,6 +180,10 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.background.Wait()
 	a.mutex.Lock()
 	a.discardFetches(nil)
+	if errors.Is(context.Cause(ctx), ErrDuplicateAgent) && len(a.tasks) > 0 {
+		a.config.Logger.Error("no certificate allows this agent to stop its tasks, so they keep running until this machine "+
+			"joins under another name, or an agent with --stop-tasks-on-exit has run", "task_count", len(a.tasks))
+	}
 	a.mutex.Unlock()
 	a.saveMark()
 	if cause := context.Cause(ctx); errors.Is(cause, ErrRemoved) || errors.Is(cause, ErrDuplicateAgent) {

@@ -41,6 +41,9 @@ func TestMain(m *testing.M) {
 	}))
 }
 
+// certificateFileName is the file in the operator's directory with further certificate authorities.
+const certificateFileName = "authorities.pem"
+
 // fixture is a development cluster with the docker driver, a registry, and an operator's directory.
 type fixture struct {
 	*devcluster.Cluster
@@ -84,6 +87,7 @@ func (f *fixture) insertRegistry(text string) string {
 func (f *fixture) runCommand(arguments string) (output string, err error) {
 	command := exec.CommandContext(f.t.Context(), executablePath, strings.Fields(f.insertRegistry(arguments))...)
 	command.Dir, command.Env = f.directory, append(os.Environ(), "QUORATE_CONFIG="+f.configPath, "REGISTRY="+f.registry.Address, "DOCKER_CONFIG="+f.directory)
+	command.Env = append(command.Env, "SSL_CERT_FILE="+filepath.Join(f.directory, certificateFileName))
 	combined, err := command.CombinedOutput()
 	return string(combined), err
 }

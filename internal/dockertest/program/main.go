@@ -20,6 +20,7 @@ var stopSignals = make(chan os.Signal, 1)
 
 var steps = map[string]func(value string) error{
 	"print":       func(text string) error { return ignoreCount(fmt.Println(text)) },
+	"print-raw":   func(text string) error { return ignoreCount(fmt.Print(text)) },
 	"print-error": func(text string) error { return ignoreCount(fmt.Fprintln(os.Stderr, text)) },
 	"print-ids":   func(string) error { return ignoreCount(fmt.Println(os.Getuid(), os.Getgid(), os.Getpid())) },
 	"print-long":  func(length string) error { return ignoreCount(fmt.Println(strings.Repeat("x", parseNumber(length)))) },

@@ -27,7 +27,14 @@ func (f *Fleet) pullsBeforeStop(s *service, id uint64) bool {
 		return false
 	}
 	needsPull := r.template.spec.GetImage() != t.template.spec.GetImage() || r.template.spec.GetUnresolvedImage()
-	return needsPull && (f.findWorkerToHoldOn(s, id, r) != nil || !s.blocked && f.findWorkerForUpdate(s, t.slot) != nil)
+	return needsPull && (f.findWorkerToHoldOn(s, id, r) != nil || !s.hasUnplacedReplicas() && f.findWorkerForUpdate(s, t.slot) != nil)
+}
+
+// hasUnplacedReplicas reports whether a task that is held on another worker than its predecessor's may take the room of a
+// replica. A hold begins and ends by this one condition, or else it could be discarded and repeated without end.
+func (s *service) hasUnplacedReplicas() bool {
+	// s.blocked does not cover the replicas that the scheduler has not tried yet.
+	return s.blocked || s.getMissingCount() > 0
 }
 
 // findWorkerToHoldOn returns the predecessor's own worker if a task of r is held, and fits there once the predecessor has
@@ -134,8 +141,7 @@ func (f *Fleet) endHold(s *service, t *task) {
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (f *Fleet) canStopPredecessor(s *service, sl *slot) bool {
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
-	// s.blocked does not cover the replicas that a command of this block has added.
-	mayDisplace := (s.blocked || s.getMissingCount() > 0) && getWorkerIndex(sl.taskID) != getWorkerIndex(sl.predecessorID)
+	mayDisplace := s.hasUnplacedReplicas() && getWorkerIndex(sl.taskID) != getWorkerIndex(sl.predecessorID)
 	return !mayDisplace && s.rollout.isActive() && s.rollout.waitsFor(sl) && f.findUnreadyOutdatedSlot(s) == 0 && f.canStopReadyTask(s, 1)
 }
 

@@ -104,3 +104,17 @@ func TestNewRegistryCredentialsReplaceNoTask(t *testing.T) {
 	addedID := s.scaleService("web", 2).TaskChanges[0].TaskID
 	s.require(s.fleet.WorkerUsesSecret(getWorkerIndex(addedID), "login", 2), "a new task gets the old credentials")
 }
+
+// The holds use up each block's budget before the three pending replicas are placed.
+func TestHoldsBesideMissingReplicasAreNotRepeatedWithoutEnd(t *testing.T) {
+	s, service := newSimulation(t), makeServiceSpec("web", "v1", 11)
+	s.addWorkers(0, 6, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
+	service.Task.UnresolvedImage, service.Task.CpuMillis, service.Update = true, 4000, &api.UpdatePolicy{Parallelism: new(uint32(0))}
+	service.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-0"}}
+	s.deployService(service)
+	s.runUntilSettled()
+	s.budget, service.Task.Image, service.Placement = &tinyBudget, "v2", &api.Placement{MaxReplicasPerWorker: 2}
+	s.deployService(service)
+	s.runUntilSettled()
+	s.requireCounts(s.countImages(), map[string]int{"v2": 11})
+}

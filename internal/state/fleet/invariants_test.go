@@ -157,6 +157,14 @@ func (s *simulation) checkStart(id uint64) {
 	s.require(!w.down && (w.availability == active || owner.isGlobal() && (w.availability == pause || hasReplicatedTask)), "task %d started on unavailable %s", id, w.spec.GetName())
 	s.require(!w.lacksLease && !w.lacksEngine, "task %d started on %s, which cannot act", id, w.spec.GetName())
 	ownSpec := owner.config.resolveRevision(t.revision).spec
+	if t.isStopping() {
+		// A rollback in the same block may have replaced the task, and then no slot retains its revision.
+		for _, stored := range owner.config.revisions {
+			if stored.GetRevision() == t.revision {
+				ownSpec = stored.GetSpec()
+			}
+		}
+	}
 	s.require(satisfiesConstraints(w.spec, ownSpec), "task %d started on %s against its constraints", id, w.spec.GetName())
 	limit := ownSpec.GetPlacement().GetMaxReplicasPerWorker()
 	// A later task of the block may have an earlier revision, with another limit.

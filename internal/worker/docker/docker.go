@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/moby/moby/api/types/container"
@@ -36,6 +38,8 @@ type Config struct {
 	Host string
 	// SecretsDirectory is where the tasks' secret directories are created. It must be on tmpfs. Default: /dev/shm.
 	SecretsDirectory string
+	// EngineTimeout is how long the engine may be unavailable before the driver stops waiting for it. Default: 30 s.
+	EngineTimeout time.Duration
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -56,6 +60,8 @@ type Driver struct {
 	cancel              context.CancelFunc
 	background          sync.WaitGroup
 	creations, removals *semaphore.Weighted
+	// monitorEngine sets lacksEngine after a third of Config.EngineTimeout, and hasEngineTimedOut after all of it.
+	lacksEngine, hasEngineTimedOut atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex
@@ -78,6 +84,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 			return nil, err
 		}
 	}
+	config.EngineTimeout = cmp.Or(config.EngineTimeout, defaultEngineTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Host = cmp.Or(config.Host, os.Getenv(client.EnvOverrideHost), client.DefaultDockerHost)
 	if !strings.HasPrefix(config.Host, "unix://") {
@@ -99,6 +106,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	d.background.Go(d.monitorEngine)
 	return d, nil
 }
 
@@ -198,7 +206,7 @@ func (d *Driver) runInBackground(work func()) {
 
 // GetTraits implements driver.Driver.
 func (d *Driver) GetTraits() driver.Traits {
-	return driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER}
+	return driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.lacksEngine}
 }
 
 // Attach implements driver.Driver.

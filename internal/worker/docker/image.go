@@ -71,7 +71,7 @@ func abbreviateDigest(message string, name reference.Named) string {
 func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*localImage, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	deadline, familiarName := time.Now().Add(engineRestartTimeout), reference.FamiliarString(name)
+	deadline, familiarName := time.Now().Add(d.config.EngineTimeout), reference.FamiliarString(name)
 	for {
 		inspected, err := d.engine.ImageInspect(ctx, familiarName)
 		if err == nil {

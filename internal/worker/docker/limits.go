@@ -7,8 +7,10 @@ const (
 	requestTimeout = 2 * time.Minute
 	// retryInterval is the time between requests to an engine that is unavailable.
 	retryInterval = 250 * time.Millisecond
-	// engineRestartTimeout is how long a new task waits for an unavailable engine before it fails.
-	engineRestartTimeout = 30 * time.Second
+	// defaultEngineTimeout is that of Config.EngineTimeout, after which a new task fails.
+	defaultEngineTimeout = 30 * time.Second
+	// pingInterval is the time between checks of the engine.
+	pingInterval = time.Second
 	// closeTimeout is how long Close waits for the removals in progress.
 	closeTimeout = 5 * time.Second
 	// pullProgressTimeout is how long a pull may report no progress.
@@ -20,6 +22,8 @@ const (
 
 	// readLogTimeout is short, because a manager's stream is not read while its log request is answered.
 	readLogTimeout = 3 * time.Second
+	// maxMessageBytes is the length at which the engine splits a line of output.
+	maxMessageBytes = 16 << 10
 	// streamSkew bounds how much later than a message of stdout an earlier one of stderr is stored, and the reverse.
 	streamSkew = time.Second
 	// The engine keeps at least two whole files of each container's output, which is more than a reader can get.

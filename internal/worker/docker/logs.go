@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -101,18 +102,34 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 
 func compareTimestamps(a, b streamPosition) int { return a.timestamp.Compare(b.timestamp) }
 
+// timestampBytes is the length of a message's timestamp with its space.
+const timestampBytes = len("2006-01-02T15:04:05.000000000Z ")
+
+// nextMessagePattern finds the end of a long line's last part, which has no newline on engine 20.10.
+var nextMessagePattern = regexp.MustCompile(`(?:^|\r)\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z `)
+
 // copyLines splits the output of a container with a terminal, which has no frames, into messages.
 func copyLines(write writerFunc, messages io.Reader) error {
-	reader := bufio.NewReader(messages)
-	for {
-		line, err := reader.ReadBytes('\n')
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
+	const maxLength = timestampBytes + maxMessageBytes
+	reader := bufio.NewReaderSize(messages, 4*maxLength)
+	for continuesLine := false; ; {
+		data, err := reader.Peek(maxLength + timestampBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		write(line)
+		if len(data) < timestampBytes {
+			return nil
+		}
+		length := min(cmp.Or(bytes.IndexByte(data, '\n')+1, len(data)), maxLength)
+		if continuesLine {
+			// The match is shifted by one timestamp, and ends with another.
+			if match := nextMessagePattern.FindIndex(data[timestampBytes:]); match != nil {
+				length = min(length, match[1])
+			}
+		}
+		write(data[:length])
+		continuesLine = length == maxLength && data[length-1] != '\n'
+		_, _ = reader.Discard(length)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -121,9 +122,15 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	return nil
 }
 
+var volumeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
+
 // ensureVolume creates a named volume if it does not exist. It refuses an existing one that would give the task more than
 // its spec says: the data of another application, or a host path that is mounted through the volume's options.
 func (d *Driver) ensureVolume(ctx context.Context, mount *api.Mount) error {
+	// The managers cannot check what placeholders expand to, and the name becomes part of a request's path.
+	if !volumeNamePattern.MatchString(mount.Source) {
+		return errors.New("the name must start with a letter or digit, and hold only those and _.-")
+	}
 	if mount.External {
 		_, err := d.engine.VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
 		return err

@@ -101,17 +101,25 @@ func (d *Driver) superviseTask(t *task) {
 }
 
 // waitForExit believes only an inspection, because a wait also ends when the engine restarts and keeps its containers.
+// If the engine does not return, the absence of the container's process decides.
 func (d *Driver) waitForExit(t *task) {
-	for {
+	for pid := 0; ; {
+		if pid == 0 {
+			pid = d.findProcessID(t)
+		}
 		waiter := d.engine.ContainerWait(t.ctx, t.containerID, client.ContainerWaitOptions{})
 		select {
 		case <-waiter.Result:
 		case err := <-waiter.Error:
 			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
 		}
-		if state, err := d.inspectState(t.ctx, t); err == nil && !isRunning(state) {
+		state, err := d.inspectState(t.ctx, t)
+		if err == nil && !isRunning(state) || err != nil && pid != 0 && d.hasEngineTimedOut.Load() && t.hasProcessExited(pid) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
+			if err != nil {
+				t.failure = cmp.Or(t.failure, "the container exited while the engine was unavailable")
+			}
 			d.finishTask(t, state)
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/worker/docker"
 )
 
 // The tests of this file cover what only the docker driver does.
@@ -43,7 +45,11 @@ func (f *fixture) launchLabelledContainer(taskID uint64, settings *api.Container
 	settings.Labels = []*api.Label{{Key: "test", Value: label}}
 	f.launchContainer(taskID, settings, "print=ready", "wait", "exit=9")
 	f.waitForOutput(taskID, "ready")
-	listed := require.Value(shared.engine.ContainerList(f.t.Context(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "test="+label)}))
+	return f.inspectLabelledContainer(label)
+}
+
+func (f *fixture) inspectLabelledContainer(label string) container.InspectResponse {
+	listed := require.Value(shared.engine.ContainerList(f.t.Context(), client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", "test="+label)}))
 	return require.Value(shared.engine.ContainerInspect(f.t.Context(), listed.Items[0].ID, client.ContainerInspectOptions{})).Container
 }
 
@@ -78,6 +84,8 @@ func TestDockerSettingsTakeEffect(t *testing.T) {
 		{&api.ContainerSpec{CapDrop: []string{"all"}, CapAdd: []string{"net_admin"}}, readStatus, "CapEff:\t0000000000001000"},
 		{&api.ContainerSpec{NoNewPrivileges: true}, readStatus, "NoNewPrivs:\t1"},
 		{&api.ContainerSpec{}, readStatus, "NoNewPrivs:\t0\nSeccomp:\t2"},
+		{&api.ContainerSpec{HostIpc: true}, "stat=" + f.secretsDirectory, "0:0 700"},
+		{&api.ContainerSpec{}, "stat=" + f.secretsDirectory, "no such file"},
 		{&api.ContainerSpec{Init: true}, "read=/proc/1/comm", "docker-init"},
 		{&api.ContainerSpec{HostPid: true}, "read=/proc/1/comm", "bash"},
 		{&api.ContainerSpec{HostNetwork: true}, "read=/proc/net/dev", "docker0"},
@@ -150,6 +158,8 @@ func TestDockerVolumeOutlastsItsTaskAndForeignVolumeIsRefused(t *testing.T) {
 	f.expectExit(6, 0, "")
 	f.launchContainer(7, withVolume(&api.Mount{Source: name + "host"}))
 	f.expectExit(7, anyFailure, "other options")
+	f.launchContainer(8, withVolume(&api.Mount{Source: "shop_/../" + name}))
+	f.expectExit(8, anyFailure, "the name must start with")
 }
 
 func TestDockerPublishedPortAndProbeReachOnlyTheirOwnContainer(t *testing.T) {
@@ -330,5 +340,59 @@ func TestDockerFollowsItsContainersAcrossEngineRestarts(t *testing.T) {
 		engine.Options.Arguments = arguments
 		require.NoError(t, engine.Start())
 		f.expectExit(2, anyFailure, "exit status")
+	}
+}
+
+func TestDockerReportsALostEngineAndTheExitsDuringItsAbsence(t *testing.T) {
+	f := newDockerFixture(t)
+	f.closeDriver()
+	f.Driver = require.Value(docker.Open(t.Context(), docker.Config{
+		Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory, EngineTimeout: time.Second,
+	}))
+	require.Value(f.Attach(f.recordStatus))
+	killed := f.launchLabelledContainer(1, &api.ContainerSpec{})
+	f.launchLabelledContainer(2, &api.ContainerSpec{})
+	require.NoError(t, shared.engine.Stop())
+	startEngine := sync.OnceFunc(func() { require.NoError(t, shared.engine.Start()) })
+	defer startEngine()
+	lacksEngine := f.GetTraits().LacksEngine
+	f.waitUntil("the loss of the engine", lacksEngine.Load)
+	require.NoError(t, syscall.Kill(killed.State.Pid, syscall.SIGKILL))
+	f.expectExit(1, anyFailure, "engine was unavailable")
+	startEngine()
+	f.waitUntil("the return of the engine", func() bool { return !lacksEngine.Load() })
+	f.Stop(2)
+	f.expectExit(2, 9, "")
+}
+
+func TestDockerKeepsLongAndUnterminatedLinesOfATerminal(t *testing.T) {
+	f := newParallelDockerFixture(t)
+	for _, length := range []int{1, 16382, 16383, 16384, 40000} {
+		f.launchContainer(uint64(length), &api.ContainerSpec{Tty: true}, fmt.Sprint("print-long=", length), "print=next", "print-raw=last")
+		f.waitForExit(uint64(length))
+		if output := f.readOutput(uint64(length)); output != strings.Repeat("x", length)+"\r\nnext\r\nlast" {
+			t.Errorf("the output has %d of %d x, and besides them %q", strings.Count(output, "x")-1, length, strings.ReplaceAll(output, "xx", ""))
+		}
+	}
+}
+
+func TestDockerHealthCheckWithAMissingProgramFails(t *testing.T) {
+	f := newParallelDockerFixture(t)
+	spec := f.createSpec("wait")
+	spec.HealthCheck = &api.HealthCheck{Command: []string{"/absent"}, IntervalMs: 50}
+	f.launchTask(1, spec)
+	if f.expectExit(1, anyFailure, "unhealthy"); f.getStatus(1).Healthy {
+		t.Error("the task became healthy")
+	}
+}
+
+// The container is not started, because an engine that lacks any capability itself cannot start a privileged one.
+func TestDockerCreatesAPrivilegedContainer(t *testing.T) {
+	f := newParallelDockerFixture(t)
+	spec := f.createSpec()
+	spec.Container = &api.ContainerSpec{Privileged: true, Labels: []*api.Label{{Key: "test", Value: f.directory}}}
+	require.NoError(t, f.Prepare(t.Context(), createTask(1, spec)))
+	if host := f.inspectLabelledContainer(f.directory).HostConfig; !host.Privileged {
+		t.Errorf("the container has the configuration %+v", host)
 	}
 }
