@@ -66,8 +66,9 @@ func EndorseSuccession(path string, successorID certificate.Hash, keys *keystore
 		if !found {
 			return 0, fmt.Errorf("this manager is not in the manager set of epoch %d", predecessor.Current().Epoch())
 		}
-		others := slices.DeleteFunc(succession.ManagerSignatures, func(signature *api.Signature) bool { return int(signature.Signer) == index })
-		succession.Trust, succession.ManagerSignatures = predecessor.Encode(), append(others, &api.Signature{
+		succession.Trust = predecessor.Encode()
+		succession.ManagerSignatures = slices.DeleteFunc(succession.ManagerSignatures, func(signature *api.Signature) bool { return int(signature.Signer) == index })
+		succession.ManagerSignatures = append(succession.ManagerSignatures, &api.Signature{
 			Signer: uint32(index), Signature: signingKeys.Signing.Sign(predecessor.Current().Scope(certificate.DomainSuccession), successorID[:]),
 		})
 	}
