@@ -37,3 +37,14 @@ At a fifth of the peak (400 workers, 80 commands/s, one run of 10 s), a manager 
 Most of an update is probably the path to each changed network, so sharing paths between the proofs of one update is
 the next gain. Updates bypass the pacer's window, so that they never queue in front of an order. On a slow link they could then fill it, so
 their rate is now limited to five of the pacer's windows a second, about half of the link. That limit has not been measured on a saturated link.
+
+At the full peak, `scripts/measure --seed N --duration 20s peak networks` on one 32-core AMD EPYC virtual machine gave, without and with networks:
+
+| seed | effect p50, ms | effect p99, ms | a manager's cores | a manager's output, MB/s |
+| --- | --- | --- | --- | --- |
+| 1 | 50.3, 58.9 | 70.2, 92.5 | 1.38, 1.59 | 2.6, 7.7 |
+| 2 | 51.6, 52.6 | 67.9, 69.8 | 1.35, 1.67 | 2.6, 7.8 |
+| 3 | 59.3, 59.9 | 76.0, 75.7 | 1.44, 1.72 | 2.8, 8.6 |
+
+The target is a rise of at most 5 ms, and the first pair missed it by far. The machine's CPUs waited 237, 18 and 153 s for their host during the three rounds, which may
+explain that pair, but we have not shown it. The agents verified over 90,000 updates in each run. No run had a faulty manager.

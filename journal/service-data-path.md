@@ -19,7 +19,11 @@ without allocation or isolation. Two containers ran on two engines in network na
 | --- | --- | --- | --- |
 | Link bytes for a one-byte request and response | 136 | 136 | 236 |
 | Link bytes for a connection with one such exchange | 678 | 678 | 1,177 |
+| Round trip, µs | 39 (34 to 40) | 60 (59 to 65) | 80 (74 to 81) |
+| New connection with one exchange, µs | 509 (475 to 716) | 685 (625 to 687) | 752 (728 to 752) |
+| One stream, Gbit/s | 9.3 (8.1 to 10.0) | 6.9 (6.4 to 7.0) | 6.0 (5.9 to 6.3) |
 
+Times are the median and range of three alternating runs on an otherwise idle 32-core AMD EPYC virtual machine.
 A veth pair carries segments of 64 KiB, so the stream does not show what a real link pays: by calculation, 1,348 of 1,464 bytes are payload
 instead of 1,448 of 1,514, or 3.7% less.
 
@@ -46,3 +50,9 @@ clients run. Programs that advertise their own address, as clustered databases d
   it did not. Hairpin mode on each port works. The three-worker example passed without it, because no service there calls itself.
 - An accept in our nftables table cannot override the engine's iptables drop, since a packet must pass both. The table therefore marks a packet, and one rule
   in `DOCKER-USER` accepts the mark. This also means that the bridge drops traffic between tasks if someone deletes the table.
+
+## Start time
+
+With the overlay, a scale command takes about 140 ms longer than the engine's own create and start on its default bridge ([figures](../docs/containers.md#start-time)),
+where the target is 15 ms. We have not measured which part is the overlay's. The suspect is the engine's setup of its embedded DNS server, which only a container
+on a user-defined network gets. The update of the packet filter overlaps the container's creation.

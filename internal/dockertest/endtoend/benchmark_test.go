@@ -1,12 +1,9 @@
 package endtoend
 
 import (
-	"fmt"
 	"io"
 	"net"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,32 +14,12 @@ import (
 	"github.com/quorate/quorate/internal/testcluster"
 )
 
-// translateToHostPorts is the data path of the alternative to the overlay. It translates the virtual address that it returns
-// to the ports of the server's machine, from where the engine translates to the container.
-func translateToHostPorts(b *testing.B, client, server *machine) (virtualAddress string) {
-	virtualAddress = "245.0.0.1"
-	command := exec.Command("nsenter", "--net="+client.namespace, "nft", "-f", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf(`table ip host_ports {
-		chain services {
-			type nat hook prerouting priority -120
-			ip daddr %[1]s tcp dport 9001 dnat ip addr . port to numgen random mod 1 map { 0 : %[2]s . 19001 }
-			ip daddr %[1]s tcp dport 9002 dnat ip addr . port to numgen random mod 1 map { 0 : %[2]s . 19002 }
-		}
-	}
-	`, virtualAddress, server.address))
-	if output, err := command.CombinedOutput(); err != nil {
-		b.Fatalf("nft: %v: %s", err, output)
-	}
-	return virtualAddress
-}
-
 // BenchmarkDataPath measures TCP between two containers on different workers.
 func BenchmarkDataPath(b *testing.B) {
 	dockertest.RequireIsolation(b)
 	f, _, machines := startMachines(b, 2, testcluster.Options{})
 	f.pushImage("web:1", "1")
-	f.expectSuccess("service create --name server --network a --constraint node.hostname==worker2 "+
-		"--publish mode=host,published=19001,target=9001 --publish mode=host,published=19002,target=9002 REGISTRY/web:1", "")
+	f.expectSuccess("service create --name server --network a --constraint node.hostname==worker2 REGISTRY/web:1", "")
 	f.expectSuccess("service create --name client --network a --constraint node.hostname==worker1 REGISTRY/web:1", "")
 	client, server := listContainerNetworks(machines[0].engine, "client")[0], listContainerNetworks(machines[1].engine, "server")[0]
 	for _, namespace := range []string{server.namespace, machines[1].namespace} {
@@ -58,7 +35,6 @@ func BenchmarkDataPath(b *testing.B) {
 	for range 3 {
 		machines[0].measurePath(b, "machines", machines[0].namespace, machines[1].address)
 		machines[0].measurePath(b, "overlay", client.namespace, virtualAddress)
-		machines[0].measurePath(b, "host-ports", client.namespace, translateToHostPorts(b, machines[0], machines[1]))
 	}
 }
 
