@@ -26,7 +26,8 @@ These were made by argument and checked by tests. None was timed against its alt
   count, which is never above the old count.
 - **Batches still do not wait for the monitor period**, which would add 5 s to each step. A revision that passes its health check and
   crashes later can therefore reach many slots of an update without a delay, as in Swarm. Only an update that follows a paused one waits,
-  once, because each retry of a task that is ready for a moment would otherwise take another batch.
+  once, because each retry of a task that is ready for a moment would otherwise take another batch. A
+  [review](wrong-results-review.md) later made every update of real code wait once.
 - **A new service starts above the highest version of any removed one.** A tombstone for each name would need a bound, and one version
   counter for the cluster would make every service's versions jump.
 - **`secret rm` warns about a rollback target, and is not refused.** Removing the old secret is the last step of a rotation.

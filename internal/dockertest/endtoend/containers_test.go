@@ -14,7 +14,9 @@ import (
 
 	"github.com/google/go-containerregistry/pkg/authn"
 
+	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/testcluster"
 )
 
 func TestMovingTheTagChangesNothingThatRuns(t *testing.T) {
@@ -148,4 +150,19 @@ func TestUpdatePullsBeforeItStopsTheOldContainer(t *testing.T) {
 	f.expectContainers(containers)
 	releasePull()
 	f.waitForOutput("service logs --raw web", `second`)
+}
+
+func TestWorkerWhoseEngineHasStoppedLosesItsTasksAndGetsNoNewOnes(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	t.Parallel()
+	f, _, machines := startMachines(t, 2, testcluster.Options{})
+	f.pushImage("web:1", "1")
+	f.expectSuccess("service create --name web --replicas 2 --restart-delay 0s REGISTRY/web:1", "")
+	require.NoError(t, machines[0].engine.Stop())
+	f.waitForOutput("node inspect worker1", `container engine does not respond`)
+	f.expectSuccess("service scale web=4", "")
+	f.waitUntil("four containers on the other worker", func() bool { return len(listContainerNetworks(machines[1].engine, "web")) == 4 })
+	require.NoError(t, machines[0].engine.Start())
+	f.expectSuccess("service create --detach --name pinned --constraint node.hostname==worker1 REGISTRY/web:1", "")
+	f.waitForOutput("service ls", `pinned .* 1/1 `)
 }

@@ -119,12 +119,13 @@ func (f *Fleet) startRollout(s *service, previous *api.ServiceSpec, state api.Ro
 
 // revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
 func (f *Fleet) revisitSlot(s *service, number uint32, cause *api.Cause) {
+	// The task may violate a placement that an earlier rollout introduced.
+	s.rollout.placementChanged = true
 	switch r := &s.rollout; {
 	case r.isPaused():
 		return
 	case !r.isActive():
 		f.startRollout(s, s.config.spec, api.RolloutState_ROLLOUT_STATE_UPDATING, deferCause(cmp.Or(r.cause, cause)))
-		r.placementChanged = true
 	case r.stage != stageRepairing:
 		r.stage, r.cursor = stageScanning, min(r.cursor, uint64(number-1))
 	}

@@ -261,3 +261,21 @@ func TestUpdateThatAnOutageStallsSaysSoAndIsNotRolledBack(t *testing.T) {
 	s.runUntilSettled()
 	s.requireCounts(s.countImages(), map[string]int{"v2": 4})
 }
+
+func TestTasksThatAreReinstatedDuringAnUpdateObeyAnEarlierUpdatesPlacement(t *testing.T) {
+	s, service := newRegionalSimulation(t, 1), makeServiceSpec("web", "v1", 2)
+	service.MaxDisruptions = 2
+	s.deployService(service)
+	s.runUntilSettled()
+	s.setAvailability("worker-0", drain)
+	service.Placement = &api.Placement{MaxReplicasPerWorker: 1}
+	s.deployImage(service, "v2")
+	s.runUntilSettled()
+	service.Task.Image = "v1"
+	s.runBlock(func(f *Fleet) {
+		s.submitDeploy(f, service)
+		s.submitAvailability(f, "worker-0", active)
+	})
+	s.runUntilSettled()
+	s.requireCounts(s.countImages(), map[string]int{"v1": 1})
+}
