@@ -87,7 +87,12 @@ func compareSystems(ctx context.Context, executable string, sampleCount int) (er
 		return fmt.Errorf("start Quorate: %w", err)
 	}
 	defer func() { err = errors.Join(err, stopQuorate()) }()
-	systems := []*system{newEngineSystem(engine, image), quorate, swarm}
+	// Quorate's containers are on a user-defined bridge, on which the engine also sets up a DNS server for each.
+	const userNetwork = "user-defined"
+	if _, err := engine.NetworkCreate(ctx, userNetwork, client.NetworkCreateOptions{Driver: "bridge"}); err != nil {
+		return err
+	}
+	systems := []*system{newEngineSystem(engine, image, "default"), newEngineSystem(engine, image, userNetwork), quorate, swarm}
 	if err := measureSystems(ctx, engine, systems, sampleCount); err != nil {
 		return err
 	}

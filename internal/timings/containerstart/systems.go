@@ -18,11 +18,12 @@ import (
 
 const serviceName = "measured"
 
-func newEngineSystem(engine *dockertest.Engine, image string) *system {
-	const name = "Engine: create and start"
+func newEngineSystem(engine *dockertest.Engine, image, network string) *system {
+	name := "Engine, network " + network + ": create and start"
 	return &system{name: name, scaleUp: func(ctx context.Context, _ uint32) error {
 		created, err := engine.ContainerCreate(ctx, client.ContainerCreateOptions{
-			Config: &container.Config{Image: image, Labels: map[string]string{systemLabel: name}},
+			Config:     &container.Config{Image: image, Labels: map[string]string{systemLabel: name}},
+			HostConfig: &container.HostConfig{NetworkMode: container.NetworkMode(network)},
 		})
 		if err == nil {
 			_, err = engine.ContainerStart(ctx, created.ID, client.ContainerStartOptions{})
