@@ -41,7 +41,7 @@ const (
 	agentTakeoverDelay = api.LeaseDuration + api.HeartbeatInterval
 	// duplicateNoticeDuration is how long a worker's condition shows that a second agent was refused.
 	duplicateNoticeDuration = 10 * time.Minute
-	// missingLeaseTimeout is how long a connected worker lacks a lease before it gets no new tasks.
+	// missingLeaseTimeout is how long a worker's heartbeats show that it lacks a lease before it gets no new tasks.
 	missingLeaseTimeout = 3 * time.Second
 	// minConditionInterval is the shortest time from one change of a worker's condition to the report of the next.
 	minConditionInterval = time.Second

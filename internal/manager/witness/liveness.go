@@ -60,7 +60,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < api.MaxReportConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == api.SilenceTimeout &&
-				min(observedAge, now.Sub(observed.leaseLostAt)) >= missingLeaseTimeout
+				min(observedAge, observed.heardAt.Sub(observed.leaseLostAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
 				result.Conditions = append(result.Conditions, condition)
 			}

@@ -102,6 +102,21 @@ func TestWorkerWithoutALeaseIsSilentOnlyIfTheMissingManagersReport(t *testing.T)
 	}
 }
 
+func TestOnlyAHeartbeatAfterTheTimeoutShowsAMissingLease(t *testing.T) {
+	f := newScannedFleet(t, 1)
+	for second := range 5 {
+		conditions := f.runSecond(func(int) *api.Heartbeat {
+			if second%2 == 1 {
+				return nil
+			}
+			return &api.Heartbeat{UnresponsiveManagers: 0b1100}
+		}).Conditions
+		if lacksLease := slices.ContainsFunc(conditions, (*api.WorkerCondition).GetLacksLease); lacksLease != (second == 4) {
+			t.Errorf("after %d s, lacksLease is %v", second, lacksLease)
+		}
+	}
+}
+
 func TestCapacityNeedsTwoWitnesses(t *testing.T) {
 	f := newScannedFleet(t, 1)
 	require.NoError(t, f.BindAgent(f.keys[0], &api.AgentDescription{InstanceId: 5, MemoryMib: 8192}, f.now))
