@@ -33,7 +33,7 @@ Random tactics missed the first: one view in which the adversary happened not to
 an hour. It took a tactic that always skips. The growth is still linear. A delay without a cap would end it, but a faulty manager could then
 stay away and keep three honest ones waiting. At level 2 the same tactic passes 24 views in an hour.
 
-The lab runs also showed unstarted tasks moving during the setup, before any fault, in 2 of 4 runs on an overloaded machine. The cause was
+The lab runs also showed unstarted tasks moving during the setup, before any fault, in 2 of 9 runs at peak load on an overloaded machine. The cause was
 a change of a worker's condition. I suspect this rule, and changed it: a manager reported a missing lease 3 s after the first heartbeat that
 showed it, although the newest heartbeat could be 2 s old. It now needs a heartbeat after those 3 s. The next 5 runs were clean.
 
@@ -51,7 +51,7 @@ These are the 32 planted bugs of the consensus core, under `TestRandomSchedules`
 | --- | --- |
 | At least 1 seed in 100 fails. | 12 |
 | 1 to 13 seeds of 2,000 fail. | 12. The rarest count the leader in a received lock, or let a vote name a header of another view. |
-| Caught only after additions | No forced skip after a rejoin (5 of 4,000) and a closing vote at the floor (1 in about 10,000) needed a schedule that attacks a rejoin. No window (3 of 6,000) needed delayed honest votes under a long chain. Leaving a view alone (1 in about 10,000) needed complaints about every coming view. |
+| Caught only after additions | No forced skip after a rejoin (5 of 4,000) and a closing vote at the floor (1 of about 18,000) needed a schedule that attacks a rejoin. No window (3 of 6,000) needed delayed honest votes under a long chain. Leaving a view alone (1 in about 10,000) needed complaints about every coming view. |
 | Caught only by the flood scenario | Serving a block without a limit. |
 | Not caught | Not announcing a view, which pings repair, and not noticing a false outcome, which no promise covers. Signing below the journal's commit also survives: by my reading, the retained last vote and the check of the highest commit's view prevent a conflict anyway. Unit tests catch all three. |
 
