@@ -12,6 +12,12 @@ import (
 
 // In these tests manager 1, the leader of view 1, is the faulty manager unless they say otherwise.
 
+// runInBothModes runs test with views of one block, and with pipelined views.
+func runInBothModes(t *testing.T, test func(t *testing.T, c *cluster)) {
+	t.Run("sequential", func(t *testing.T) { test(t, newSequentialCluster(t)) })
+	t.Run("pipelined", func(t *testing.T) { test(t, newCluster(t)) })
+}
+
 func TestBlockCommitsInTwoMessageDelays(t *testing.T) {
 	c := newSequentialCluster(t)
 	for range 8 {
@@ -124,24 +130,25 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 }
 
 func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
-	c := newSequentialCluster(t)
-	x := c.proposeFirst(0)
-	c.deliverNow(1, 0, &api.PeerMessage{Block: x.Block})
-	for _, managers := range []*certificate.Managers{buildManagers(t, certificate.Hash{2}, 1), buildManagers(t, certificate.Hash{1}, 2)} {
-		for signer := 1; signer < certificate.ManagerCount; signer++ {
-			foreign := &consensus.Signer{Scheme: c.members[0].signer.Scheme, Managers: managers, Index: signer}
-			c.deliverNow(1, 0, &api.PeerMessage{Vote: foreign.SignBlockVote(x.checkpoint, x.Header)})
-			c.deliverNow(1, 0, &api.PeerMessage{Vote: foreign.SignSkipVote(1)})
+	runInBothModes(t, func(t *testing.T, c *cluster) {
+		x := c.proposeFirst(0)
+		c.deliverNow(1, 0, &api.PeerMessage{Block: x.Block})
+		for _, managers := range []*certificate.Managers{buildManagers(t, certificate.Hash{2}, 1), buildManagers(t, certificate.Hash{1}, 2)} {
+			for signer := 1; signer < certificate.ManagerCount; signer++ {
+				foreign := &consensus.Signer{Scheme: c.members[0].signer.Scheme, Managers: managers, Index: signer}
+				c.deliverNow(1, 0, &api.PeerMessage{Vote: foreign.SignBlockVote(x.checkpoint, x.Header)})
+				c.deliverNow(1, 0, &api.PeerMessage{Vote: foreign.SignSkipVote(1)})
+			}
 		}
-	}
-	if view := c.members[0].View(); view != 1 {
-		t.Fatalf("foreign votes led to view %d", view)
-	}
-	c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, x)})
-	c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, x)})
-	if len(c.members[0].commits) != 1 {
-		t.Fatal("the real votes did not commit")
-	}
+		if view := c.members[0].View(); view != 1 {
+			t.Fatalf("foreign votes led to view %d", view)
+		}
+		c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, x)})
+		c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, x)})
+		if len(c.members[0].commits) != 1 {
+			t.Fatal("the real votes did not commit")
+		}
+	})
 }
 
 func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
@@ -167,20 +174,26 @@ func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
 }
 
 func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
-	c := newSequentialCluster(t)
-	for variant, to := range []int{0, 2, 3} {
-		c.sendMessage(1, &api.PeerMessage{Block: c.proposeFirst(uint32(variant)).Block}, 0, to)
-	}
-	c.requireCommit(4*latency+2*tick, 0, 2, 3)
-	for _, index := range []int{0, 2, 3} {
-		witness := c.members[index]
-		misbehavior, err := certificate.CheckEvidence(witness.evidence[0], func(signer uint32, domain certificate.Domain, message, signature []byte) bool {
-			return witness.signer.Scheme.Verify(witness.Managers(), signer, domain, message, signature)
-		})
-		if err != nil || misbehavior.Culprit != 1 || c.findSuspect(index) != 1 {
-			t.Errorf("manager %d has evidence %+v (%v) and suspects %d", index, misbehavior, err, c.findSuspect(index))
+	runInBothModes(t, func(t *testing.T, c *cluster) {
+		for variant, to := range []int{0, 2, 3} {
+			c.sendMessage(1, &api.PeerMessage{Block: c.proposeFirst(uint32(variant)).Block}, 0, to)
 		}
-	}
+		limit := 4*latency + 2*tick
+		if c.isPipelined {
+			// A vote for an open header closes no view, so complaints and closing votes follow it.
+			limit += 2 * latency
+		}
+		c.requireCommit(limit, 0, 2, 3)
+		for _, index := range []int{0, 2, 3} {
+			witness := c.members[index]
+			misbehavior, err := certificate.CheckEvidence(witness.evidence[0], func(signer uint32, domain certificate.Domain, message, signature []byte) bool {
+				return witness.signer.Scheme.Verify(witness.Managers(), signer, domain, message, signature)
+			})
+			if err != nil || misbehavior.Culprit != 1 || c.findSuspect(index) != 1 {
+				t.Errorf("manager %d has evidence %+v (%v) and suspects %d", index, misbehavior, err, c.findSuspect(index))
+			}
+		}
+	})
 }
 
 func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
@@ -221,41 +234,43 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 
 // Manager 0 skips view 1 and, early, view 2, which the faulty manager completes. Its leader, manager 2, is still in view 1.
 func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
-	c := newSequentialCluster(t)
-	c.muteFaultyManager()
-	c.members[0].policy.Accuse(c.now, 2, "test")
-	c.sendMessage(1, &api.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
-	c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })
-	for range 3 * latency / tick {
-		c.runTick()
-	}
-	if view := c.members[3].View(); view != 1 {
-		t.Fatalf("the certificate of view 2 moved a manager past the unresolved view 1, to view %d", view)
-	}
-	c.requireCommit(time.Second, 0, 2, 3)
+	runInBothModes(t, func(t *testing.T, c *cluster) {
+		c.muteFaultyManager()
+		c.members[0].policy.Accuse(c.now, 2, "test")
+		c.sendMessage(1, &api.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
+		c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })
+		for range 3 * latency / tick {
+			c.runTick()
+		}
+		if view := c.members[3].View(); view != 1 {
+			t.Fatalf("the certificate of view 2 moved a manager past the unresolved view 1, to view %d", view)
+		}
+		c.requireCommit(time.Second, 0, 2, 3)
+	})
 }
 
 func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
-	c := newSequentialCluster(t)
-	first := c.proposeFirst(0)
-	header, _ := certificate.DecodeHeader(first.Header.Header)
-	target, faulty := c.members[0], c.members[1].signer
-	message, largePayload := &api.PeerMessage{Epoch: 1}, make([]byte, api.MaxPayloadBytes)
-	for view := range uint64(1_000_000) {
-		message.Vote, message.Block = faulty.SignSkipVote(view), nil
-		if view%20 == 0 {
-			header.RejoinNonce = certificate.Hash{byte(view), byte(view >> 8), byte(view >> 16)}
-			header.View = 1 + 4*(view/20%2)*view
-			payload := largePayload[:0]
-			if view < 400 {
-				payload = largePayload
+	runInBothModes(t, func(t *testing.T, c *cluster) {
+		first := c.proposeFirst(0)
+		header, _ := certificate.DecodeHeader(first.Header.Header)
+		target, faulty := c.members[0], c.members[1].signer
+		message, largePayload := &api.PeerMessage{Epoch: 1}, make([]byte, api.MaxPayloadBytes)
+		for view := range uint64(1_000_000) {
+			message.Vote, message.Block = faulty.SignSkipVote(view), nil
+			if view%20 == 0 {
+				header.RejoinNonce = certificate.Hash{byte(view), byte(view >> 8), byte(view >> 16)}
+				header.View = 1 + 4*(view/20%2)*view
+				payload := largePayload[:0]
+				if view < 400 {
+					payload = largePayload
+				}
+				message.Block = faulty.SignProposal(header, payload, first.Justification)
 			}
-			message.Block = faulty.SignProposal(header, payload, first.Justification)
+			target.Receive(c.now, 1, message)
 		}
-		target.Receive(c.now, 1, message)
-	}
-	if rounds, blocks, pendingBytes := target.CountHeld(); rounds > 20 || blocks > 5 || pendingBytes > 32<<20 {
-		t.Fatalf("the manager holds %d rounds, %d blocks and %d payload bytes", rounds, blocks, pendingBytes)
-	}
-	c.requireCommit(time.Second, 0, 2, 3)
+		if rounds, blocks, pendingBytes := target.CountHeld(); rounds > 20 || blocks > 5 || pendingBytes > 32<<20 {
+			t.Fatalf("the manager holds %d rounds, %d blocks and %d payload bytes", rounds, blocks, pendingBytes)
+		}
+		c.requireCommit(time.Second, 0, 2, 3)
+	})
 }

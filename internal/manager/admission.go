@@ -66,7 +66,7 @@ func (m *Manager) verifyCommands(commands []*state.Command) error {
 
 // admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
 // If any is new, it forwards the small ones to each manager whose bit is set in forwardMask. It stops at the first batch that
-// holds an invalid command.
+// holds an invalid command. subscriber is nil for the commands of a peer.
 func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
 	for len(signed) > 0 {
 		count := 0
@@ -101,7 +101,13 @@ func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certifi
 		return err
 	}
 	commands = slices.DeleteFunc(commands, func(command *state.Command) bool { return command == nil || !isAllowed(command.Signer) })
-	if !m.pool.Add(commands, subscriber, arrival) {
+	var isAnyNew bool
+	if subscriber == nil {
+		isAnyNew = m.pool.AddForwarded(commands, arrival)
+	} else {
+		isAnyNew = m.pool.Add(commands, subscriber, arrival)
+	}
+	if !isAnyNew {
 		return nil
 	}
 	m.replica.NotifyWork()

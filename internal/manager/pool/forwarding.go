@@ -63,6 +63,30 @@ func (p *Pool) ForwardToLeader(
 	return commands, oldest
 }
 
+// removeBlockedRival removes the pending command with the sequence number of forwarded, if only forwarded can run now.
+func (p *Pool) removeBlockedRival(forwarded *state.Command, now time.Time) {
+	signer := p.backlogs[forwarded.Signer]
+	if signer == nil || signer.sessions[forwarded.Session] == nil || p.isOverdue(p.committed, forwarded) {
+		return
+	}
+	rival := signer.sessions[forwarded.Session].entries[forwarded.Body.Sequence]
+	if rival != nil && (p.isHeldBack(rival) || p.isOverdue(p.committed, rival.command) ||
+		p.committed.Classify(forwarded) == state.Executable && p.committed.Classify(rival.command) != state.Executable) {
+		p.remove(rival.command, now)
+	}
+}
+
+// hasForwardingReserve admits a forwarded command beyond the pool's limits if it is executable, or follows a pending
+// command of a session that can progress.
+func (p *Pool) hasForwardingReserve(signer *backlog, command *state.Command, pending *session) bool {
+	if len(signer.sessions) >= forwardedLimitFactor*maxSignerSessions || signer.commandCount >= forwardedLimitFactor*maxSignerCommands ||
+		signer.byteCount >= forwardedLimitFactor*maxSignerBytes || p.byteCount >= forwardedLimitFactor*maxBytes {
+		return false
+	}
+	return p.committed.Classify(command) == state.Executable ||
+		pending.entries[command.Body.Sequence-1] != nil && p.findHead(p.committed, command.Session, pending) != nil
+}
+
 // sampleSessions iterates over at most maxSampledSessions sessions, which the order of maps chooses at random.
 func (p *Pool) sampleSessions(yield func(state.SessionKey, *session) bool) {
 	remaining := maxSampledSessions

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -30,4 +32,46 @@ func TestLeaderIsTimedFromWhenItWasSentACommand(t *testing.T) {
 	expectForwarded(1, 3, 0, 1, isNeverThrottled)
 	expectForwarded(1, 4, 0, 4, func(certificate.PublicKey) bool { return true })
 	expectForwarded(2, 5, 1, 5, isNeverThrottled)
+}
+
+// Followers complain about a leader that omits a forwarded command.
+func TestClientCannotMakeTheLeaderOmitAForwardedCommand(t *testing.T) {
+	for name, buildObstacles := range map[string]func(chain *managertest.Chain) []*state.Command{
+		"a large rival": func(chain *managertest.Chain) []*state.Command {
+			return []*state.Command{signLargeCommand(chain, 1, 2*maxInlineSignerBytes)}
+		},
+		"an overdue rival": func(chain *managertest.Chain) []*state.Command {
+			return []*state.Command{chain.SignCommand(0, &api.Command{Sequence: 2, DeadlineAtMs: chain.State.TimeMs() + 1})}
+		},
+		"sessions with gaps": func(chain *managertest.Chain) (commands []*state.Command) {
+			for session := range maxSignerSessions {
+				commands = append(commands, buildCommand(chain, 0, session+1, 2, 1))
+			}
+			return commands
+		},
+		"commands behind a gap": func(chain *managertest.Chain) (commands []*state.Command) {
+			for sequence := range uint64(maxSignerCommands) {
+				commands = append(commands, buildCommand(chain, 0, 1+int(sequence%2), sequence/2+2, 1))
+			}
+			return commands
+		},
+	} {
+		pool, chain := newPool(t)
+		pool.SetClock(func() time.Time { return time.UnixMilli(chain.State.TimeMs() + 200) })
+		pool.Add(buildObstacles(chain), nil, time.Now())
+		pool.AddForwarded(signCommands(chain, 0, 1, 2), time.Now())
+		if count := len(pool.Select(chain.State, api.MaxPayloadBytes)); count != 2 {
+			t.Errorf("after %s, the leader selects %d commands, expected the 2 forwarded ones", name, count)
+		}
+	}
+}
+
+func TestForwardedSessionsAreBounded(t *testing.T) {
+	pool, chain := newPool(t)
+	for session := range 2 * forwardedLimitFactor * maxSignerSessions {
+		pool.AddForwarded([]*state.Command{buildCommand(chain, 0, session, 1, 1)}, time.Now())
+	}
+	if expected := forwardedLimitFactor * maxSignerSessions; pool.Size() != expected {
+		t.Errorf("the pool holds %d commands, expected %d", pool.Size(), expected)
+	}
 }

@@ -20,6 +20,8 @@ const (
 	maxBytes          = 256 << 20
 	// maxSignerSessions bounds what one signer adds to each scan of the pool. A stream has one session at a time.
 	maxSignerSessions = 1024
+	// forwardedLimitFactor multiplies those limits for a small command that a peer has forwarded and that can run.
+	forwardedLimitFactor = 3
 	// signerReserveBytes is the backlog that a signer may have in a full pool, so that other keys cannot keep an
 	// administrator from removing them.
 	signerReserveBytes = 16 << 10

@@ -119,6 +119,16 @@ func (p *Pool) FindVerified(signed []*api.SignedCommand) []*state.Command {
 // Add stores verified commands, and reports whether any was new. subscriber, which may be nil, gets their
 // receipts: at once for commands that have already been executed.
 func (p *Pool) Add(commands []*state.Command, subscriber Subscriber, now time.Time) bool {
+	return p.addCommands(commands, subscriber, now, false)
+}
+
+// AddForwarded is Add for commands from a peer, which may time this manager as the leader from them. A client must
+// therefore not be able to keep them out with commands that it has sent only here.
+func (p *Pool) AddForwarded(commands []*state.Command, now time.Time) bool {
+	return p.addCommands(commands, nil, now, true)
+}
+
+func (p *Pool) addCommands(commands []*state.Command, subscriber Subscriber, now time.Time, isForwarded bool) bool {
 	added := false
 	var executed []*state.Command
 	p.mutex.Lock()
@@ -134,7 +144,7 @@ func (p *Pool) Add(commands []*state.Command, subscriber Subscriber, now time.Ti
 		case state.Executed:
 			executed = append(executed, command)
 		case state.Executable, state.Future:
-			added = p.insert(command, subscriber, now) || added
+			added = p.insert(command, subscriber, now, isForwarded && !IsLarge(command.Signed)) || added
 		case state.Dead:
 		}
 	}
@@ -152,7 +162,10 @@ func estimateMemory(command *state.Command) int {
 	return api.EstimateMemory(len(command.Signed.Command), command.FieldCount)
 }
 
-func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time) bool {
+func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time, isTimed bool) bool {
+	if isTimed {
+		p.removeBlockedRival(command, now)
+	}
 	size := estimateMemory(command)
 	signer := p.backlogs[command.Signer]
 	if signer == nil {
@@ -162,7 +175,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	if pending == nil {
 		pending = &session{entries: map[uint64]*entry{}, progressAt: now}
 	}
-	if pending.entries[command.Body.Sequence] != nil || !p.hasCapacity(signer, command, pending) {
+	if pending.entries[command.Body.Sequence] != nil || !p.hasCapacity(signer, command, pending) && (!isTimed || !p.hasForwardingReserve(signer, command, pending)) {
 		return false
 	}
 	if len(p.entries) == 0 {
