@@ -38,6 +38,9 @@ type fakeCluster struct {
 
 // fakeManager behaves as an honest manager that has committed order, unless a test sets its other fields.
 type fakeManager struct {
+	// lastDialedStream keeps the late greeting of an abandoned stream from replacing its successor.
+	lastDialedStream transport.Stream
+
 	cluster *fakeCluster
 	key     *certificate.PrivateKey
 	trust   *certificate.Trust
@@ -191,8 +194,10 @@ func (m *fakeManager) serve(stream transport.Stream) {
 		return
 	}
 	m.cluster.mutex.Lock()
-	m.stream, m.sentSpecs = stream, nil
-	m.send(&api.WorkerResponse{Order: m.order})
+	if m.lastDialedStream == stream {
+		m.stream, m.sentSpecs = stream, nil
+		m.send(&api.WorkerResponse{Order: m.order})
+	}
 	m.cluster.mutex.Unlock()
 	for {
 		request := &api.WorkerRequest{}

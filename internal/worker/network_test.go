@@ -19,6 +19,7 @@ func (c *fakeCluster) Dial(_ context.Context, address string, _ transport.Channe
 		return nil, errors.New("connection refused")
 	}
 	dialer, server := linktest.NewPipe(context.Background(), key.Public(), manager.key.Public())
+	manager.lastDialedStream = server
 	go manager.serve(server)
 	return dialer, nil
 }

@@ -1,0 +1,77 @@
+# What an operator waits for: new clients, watches, rollouts and replacements
+
+## Problem
+
+On the reference network at peak load, release 741d9ee took 285 ms for `service scale --detach` from the west, 486 ms for
+`service scale` and 524 ms for `service ls`, although a command took effect in 124 ms (p99). The CLI polled, and each poll was a
+full read. A replacement of a manager raised effect p99 to 1.0 s over 30 s. On the pipelined core, read p99 was 115 ms: a result
+that changed needed a second round after the third manager's read wait.
+
+`scripts/measure cli` and `scripts/measure replacement` measure these waits. With `--parts`, they run the binaries of 741d9ee.
+
+## Reads, watches and new clients
+
+- **Reads by voted height.** A manager states the height of its last vote at once. The client reads the highest of three from its
+  two nearest managers, so the read wait overlaps the travel time. One of any three is an honest signer of each acknowledged
+  command, as before. Every read now takes two rounds, so the median rose while the tail fell. The floor in the west is the third
+  round trip plus the second: 50 + 35 ms.
+- **A verified watch** replaces polling. A change counts when two managers report it. If they name different heights, the next wait
+  needs the result at the higher one, which costs a round trip. `Watch` delivers their equal result before that, because it
+  holds at the honest one's height.
+- **Two greetings.** TCP, TLS and the greeting take three round trips: 105 ms to the second manager from the west, and 150 ms
+  to the third. A new client sends once two agree and a third has finished its handshake. One of the two is honest, and is ready only
+  with two voting peers. The price: a command in the instant of a quorum loss ends as unknown instead of refused.
+- **Reports every 15 ms** instead of 50. Each step of a rollout waits for one.
+- **The drain wait** made up to two more reads after each change, to explain a delay. It now does so only when a drain does not advance.
+- **Start-up.** We suspected Docker's packages, but their initializers take about 1 ms. Parsing our pinned schema seven times took 5 ms
+  on a loaded machine, and now happens once for each level. The largest part is the JSON Schema library under compose-go, which compiles
+  its metaschemas in `init`, as it did in 741d9ee. Avoiding it needs a fork or a second binary.
+
+These changes were measured together. Only the round trips above separate their gains.
+
+## Keeping connections across a handover
+
+Survivors get fresh keys, and a lease needs streams that are bound to the keys of the epoch. So 2,000 workers made 8,000 TLS
+handshakes to learn the handover, and 8,000 more to use it.
+
+| option | verdict |
+| --- | --- |
+| Keep the survivors' keys | Not built. Keys that are stolen in different epochs would add up. |
+| TLS resumption | Not built. It saves neither the TCP handshake nor the key exchange, and proves no new key. |
+| Switch the epoch inside a running stream | Not built. Every heartbeat, read, delta and share in flight would need its own argument. |
+| End the stream, and start another on the same connection | Chosen. It costs one round trip, while the managers reconnect to each other. |
+
+Each end finishes with `EpochEnd`, at the lowest priority, so that nothing follows it. The dialer greets again, and the survivor signs the
+connection's exporter value (RFC 9266) with its new key, under a domain of its own, the cluster ID and the new epoch.
+
+### Why leases and reads still hold
+
+Both arguments need one property of a stream: a reply on it comes from the holder of that manager's key for this epoch, and was written
+after the request.
+
+1. Only the two ends of a TLS 1.3 connection share its exporter value, and an honest manager signs only those of its own connections.
+   A valid binding therefore shows that the holder of the new key is the other end. Someone who opened the connection with a stolen
+   old key cannot sign it, and a signature that it obtains on another connection does not verify.
+2. The dialer delivers nothing between learning the handover and verifying the binding. All four old streams have ended before the first
+   new one starts. Heartbeat numbers, pending requests and deltas belong to a stream, so no old reply answers a new request.
+3. The worker drops its lease when it enters the epoch. It needs three new confirmations and a read, as after a reconnection. The client
+   discards all replies of the old set. The guard did not change.
+4. A faulty survivor that withholds its `EpochEnd` delays a dialer by 250 ms. One without a valid handover ends only its own connection.
+
+One thing is weaker. The TLS traffic keys outlive the epoch, so someone who once read a survivor's memory, and is on the path, could
+go on speaking for it. Dialers therefore renew a kept connection after 1 to 2 minutes.
+
+`internal/link/rebind_test.go` tests the wrong bindings, the separation of the streams, the timeout and the renewal.
+
+### What else was in the way
+
+- A manager that was not ready dropped a worker's read, and the retries came after 250, 750 and 1,750 ms. It now holds the newest
+  read, and starts the read wait once it is ready.
+- With only that and the kept connections, a 12 s run still had a commit gap of 707 ms and a worst effect latency of 1,240 ms
+  (1,052 and 1,939 ms at packet level), on a host with heavy CPU steal. With 20 workers the same code had 221 and 304 ms.
+  So the rest was load, not round trips.
+- The newcomer entered the epoch 165 to 340 ms after the survivors, and meanwhile refused 2,000 workers after their handshakes. Workers
+  that have kept three connections now dial it after 0.5 to 2 s. If a survivor is faulty as well, their leases wait that long.
+- Every worker synced the handover before it used it, and in the lab they share the managers' disk. They now save it within 1.5 s, and at exit.
+  A worker that crashes in between is in the position of one that was stopped during the replacement.
+- The managers still reconnect to each other. That took 160 ms of the 221, and rebinding would save at most 90.
