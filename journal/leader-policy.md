@@ -138,3 +138,65 @@ again after that last change.
 - Leave out commands that are younger than its round trip, so that they wait one more view.
 - Propose valid blocks that are slow to execute. That raises everyone's own execution time, which the slack forgives.
   Only the application can refuse such blocks.
+
+## Pipelined views: two policies and a search
+
+Everything above describes the policy of 741d9ee, for views of one block. With terms of 9 s, a faulty leader that is tolerated for one
+term owns 15% of a minute's commands, so whatever it may do within a term becomes the p99. Two policies were built, and the
+[search](strategy-search.md) chose.
+
+| | commit latency (commit 5fa49d1) | deadlines (kept) |
+| --- | --- | --- |
+| A follower times a forwarded command until | it commits | the leader's block and vote arrive |
+| and compares that with | the triangle of the other three managers, or other leaders' results, plus 10 ms | the leader's own round trip, plus about 4 ms |
+| Worst p99 for positions 0 to 3, after 24 evaluations each | 18,799, 116, 299 and 93 ms | 90, 98, 116 and 80 ms |
+| The same after 144 more, which also aimed at single regions | not run | 90, 126, 110 and 77 ms |
+| Depositions in 70 s, no faulty manager: 0.1% loss; 1% loss with jitter | 14; 17 | 0; 0 |
+| The same with pauses of up to 50 ms every 5 s; 150 ms every 2 s | 9; 35 | 0; 2 |
+
+The first policy's objective in the third row already included single regions, and the second's did not. The two largest figures of the
+first policy are not its measure's alone: a deposed leader could succeed itself, which the second policy forbids by a separate rule.
+
+**Why commit latency lost.** A commit depends on the followers too. When the east withholds its votes, the honest south needs 67.5 ms,
+and the triangle allows 60, so the margin is used up before any noise. Each lost packet then deposed an honest leader, and with two honest
+managers excluded the faulty one led every view. No third manager can delay the leader's own block and vote.
+
+### The bound
+
+Before building the second policy I calculated what an ideal faulty leader achieves against it, by trying all claimed round trips in steps
+of 2.5 ms. It needs to satisfy only two followers, and it can pretend that a client never reached it, so the commands of the starved
+follower's region wait for a more distant follower's deadline. The figures are network delay alone, in the worst position:
+
+| ranking and relay | two leaders take turns | only the best leads for long |
+| --- | ---: | ---: |
+| predicted latency, no relay | 135 ms | 135 ms |
+| two longest round trips, no relay | 139 | 119 |
+| two longest round trips, blocks relayed | 122 | 110 |
+| two longest round trips, blocks and the leader's votes relayed (kept) | **115** | 110 |
+| the same, if one complaint ended a term | 110 | 100 |
+
+The margin and processing add 6 ms: a strategy written from this calculation gives 121 ms in virtual time. With true round trips the
+bound is 90 ms. **So the target of 115 ms is missed, and tuning will not reach it.** A faulty south that claims 60 ms to everyone ties with
+the north, and an honest south could really be there.
+
+Rejected after the calculation, and not built:
+
+- **Only the best manager leads for long.** It gains 5 ms, but doubles the rotations, and followers would have to enforce the short terms.
+  One false report to one follower then deposes an honest leader.
+- **One complaint ends a term.** It gains 5 ms, and lets one manager force a view change.
+- **Pings that cannot be deflated.** With a tuned ranking that gave 102 ms instead of 110 on the reference network, and at most 1 ms on
+  average over 30 random networks.
+- **Ranking by the bound itself.** I expected this to be optimal. It gives 127 ms, because a faulty manager can raise the others' bounds
+  more than its own.
+
+### What was wrong at first
+
+| observation | change |
+| --- | --- |
+| Followers refused to second the skipping of the last good successor. The honest leader's lone complaint stayed, and the faulty manager later used it to depose that successor in mid-term. | Followers always second. |
+| With commands that take 1.5 ms each, 3 honest leaders were deposed in a minute. The mean local cost was dominated by short syncs. | Each cost is weighted by itself: 0 depositions. |
+| A timeout margin of 55 ms gave a commit gap of 146 ms when the leader stopped. | 42 ms. |
+| False rejoin nonces shortened three terms of each honest leader. Every one of the four worst strategies used them. | All leaders share one limit. |
+
+Honest leaders are still deposed by rare, long stalls, most easily when the faulty manager seconds every complaint. That costs a view
+change and a minute's exclusion, and accuses nobody.
