@@ -51,6 +51,8 @@ func (r *peerRecord) getRoundTripLimit() time.Duration {
 	return max(unknownRoundTrip, r.triangleOfOthers*3/2)
 }
 
+func (r *peerRecord) isTooDistant() bool { return r.getMinRoundTrip() > r.getRoundTripLimit() }
+
 // getLeaderRoundTrip returns the round trip that leader has to meet: the one for which it was chosen.
 func (p *Policy) getLeaderRoundTrip(leader int) time.Duration {
 	record := &p.peers[leader]

@@ -66,5 +66,5 @@ func (p *Policy) deservesExclusion(now time.Time, peer int) bool {
 func (p *Policy) IsExcluded(now time.Time, peer int) bool {
 	p.refresh(now)
 	record := &p.peers[peer]
-	return peer != p.self && (record.isExcluded || record.getMinRoundTrip() > record.getRoundTripLimit())
+	return peer != p.self && (record.isExcluded || record.isTooDistant())
 }
