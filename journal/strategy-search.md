@@ -45,6 +45,20 @@ reached 116. Each longer run has found a little more.
 Three findings were errors of the light application: two permanent stalls, because it had no catch-up, and one honest leader that ignored a
 session, because it had seen an earlier command only in a block.
 
+## Other networks
+
+These searches had 16 evaluations for each position, so they are weaker than the one on the reference network.
+
+| network | p99 without a fault | worst p99 | highest latency |
+| --- | ---: | ---: | ---: |
+| round trips of 45, 25, 55, 60, 30 and 40 ms | 83 ms | 124 ms | 194 ms |
+| the reference network, with pauses of up to 8 ms every second | 65 | 126 | 424 |
+| the west at 200 ms from all others | 219 | 445 | 1,025 |
+
+With the distant region, withholding votes alone gives 318 ms, because every commit then needs the west. That search also found a fault that
+**remains**: a leader that starves its successor can make it fetch the base from the west, miss the timeout of its first block, and be
+deposed. Nobody is accused. The search found no such case on the other networks.
+
 ## Bounds
 
 The colluding client sends at most 1 MiB a second, and keeps at most 6 MiB without a receipt. Without the second bound, a faulty leader
