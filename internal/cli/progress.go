@@ -74,7 +74,7 @@ func (s *session) watchQuery(query *api.Query) func(context.Context) (*api.Query
 		if updates != nil {
 			repeat = time.After(maxObservationInterval)
 		} else {
-			updates = s.client.Watch(ctx, query, cmp.Or(s.applied, &client.Outcome{}).Result.GetHeight())
+			updates = s.client.Watch(ctx, query, s.getWatchHeight())
 		}
 		select {
 		case latest = <-updates:
@@ -82,6 +82,15 @@ func (s *session) watchQuery(query *api.Query) func(context.Context) (*api.Query
 		}
 		return latest.Result, cmp.Or(latest.Err, ctx.Err())
 	}
+}
+
+// getWatchHeight returns the height of a command that has just applied. Later it returns 0, because the managers soon
+// discard that state.
+func (s *session) getWatchHeight() uint64 {
+	if s.applied == nil || time.Since(s.applied.ResolvedAt) > maxObservationInterval {
+		return 0
+	}
+	return s.applied.Result.GetHeight()
 }
 
 // tracker decides from a goal's observations when the wait for it ends.
