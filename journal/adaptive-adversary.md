@@ -13,7 +13,7 @@ the correct rule accepts, and so missed a permissive one.
 
 **Most schedules are short.** A fork costs the adversary its leadership, so a long run adds few attempts. Most seeds last under a second,
 and it leads an early view. The old schedule took 39 ms in a parallel process, and 22 ms with `GOMAXPROCS=1` and `GOGC=800`.
-The new mix takes about 10 ms.
+The new mix takes 7.5 ms.
 
 **The checker tests the induction step.** An honest vote must extend every block that can commit in an earlier view. Most planted bugs in the
 base rule first fail this check.
@@ -54,6 +54,12 @@ These are the 32 planted bugs of the consensus core, under `TestRandomSchedules`
 | Caught only after additions | No forced skip after a rejoin (5 of 4,000) and a closing vote at the floor (1 of about 18,000) needed a schedule that attacks a rejoin. No window (3 of 6,000) needed delayed honest votes under a long chain. Leaving a view alone (1 in about 10,000) needed complaints about every coming view. |
 | Caught only by the flood scenario | Serving a block without a limit. |
 | Not caught | Not announcing a view, which pings repair, and not noticing a false outcome, which no promise covers. Signing below the journal's commit also survives: by my reading, the retained last vote and the check of the highest commit's view prevent a conflict anyway. Unit tests catch all three. |
+
+## A million schedules
+
+With both fixes (`a74766d`), seeds 0 to 999,999 passed in 126 CPU minutes. They held 9.9 million final blocks, 322,000 trees of proposals,
+17 million certificates built by the adversary, 58,000 rejoins, 52,000 handovers, 1,000 outages of minutes and 20 of hours. No honest
+replica was measured above 2.7 MB of memory or 4 MB of disk.
 
 ## Real processes
 
