@@ -89,6 +89,12 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 		{"invented command", RuleUnsentCommand, func(f *fixture) {
 			f.changeBlock(4, 3, func(b *history.Block) { b.Results = append(b.Results, history.Result{Command: 7}) })
 		}},
+		{"applied command of a colluding client", RuleUnsentCommand, func(f *fixture) {
+			addRecord(f.replay, 1, history.Record{ColludingCommand: 7})
+			f.changeBlock(4, 3, func(b *history.Block) {
+				b.Results = append(b.Results, history.Result{Command: 7, Code: api.ResultCode_RESULT_CODE_APPLIED})
+			})
+		}},
 		{"eviction of a healthy worker", RuleUncausedMove, evictSecondWorker},
 		{"stop attributed to another service's command", RuleUncausedMove, func(f *fixture) {
 			f.changeBlock(4, 3, func(b *history.Block) { b.Changes[1].Service = "other" })

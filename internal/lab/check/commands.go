@@ -102,9 +102,12 @@ func (c *checker) checkReceipts() {
 
 // checkExecution fills c.executed, and compares the agreed results with what the clients sent and got.
 func (c *checker) checkExecution() {
-	isAdminCommand, isExecuted := map[history.ID]bool{}, map[history.ID]bool{}
+	isAdminCommand, isColluding, isExecuted := map[history.ID]bool{}, map[history.ID]bool{}, map[history.ID]bool{}
 	for _, s := range c.sources {
 		for _, record := range s.records {
+			if record.ColludingCommand != 0 {
+				isColluding[record.ColludingCommand] = true
+			}
 			if record.AdminCommand != 0 && s.Kind != history.KindManager {
 				isAdminCommand[record.AdminCommand] = true
 			}
@@ -120,7 +123,7 @@ func (c *checker) checkExecution() {
 			switch sent := c.byID[result.Command]; {
 			case isExecuted[result.Command]:
 				c.addViolation(RuleExactlyOnce, "command %v has a second result at height %d", result.Command, agreed.Height)
-			case isAdminCommand[result.Command]:
+			case isAdminCommand[result.Command], isColluding[result.Command] && result.Code != api.ResultCode_RESULT_CODE_APPLIED:
 			case sent == nil || sent.Status == history.StatusRefused:
 				c.addViolation(RuleUnsentCommand, "height %d executed command %v, which no client reports as sent", agreed.Height, result.Command)
 			default:

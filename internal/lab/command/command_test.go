@@ -17,7 +17,9 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/lab/adversary"
 	"github.com/quorate/quorate/internal/lab/check"
+	"github.com/quorate/quorate/internal/lab/search"
 	"github.com/quorate/quorate/internal/lab/trace"
 	"github.com/quorate/quorate/internal/require"
 )
@@ -228,6 +230,23 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	}
 }
 
+func TestSearchRunsStrategiesWithAColludingClientOnRealProcesses(t *testing.T) {
+	directory := t.TempDir()
+	findings := make([]search.Finding, 4)
+	for index := range findings {
+		findings[index].Faulty = index
+		findings[index].Strategy.Client = adversary.Client{CommandsPerSecond: 10, CommandBytes: 1 << 20, Recipients: [4]bool{true, true, true, true}}
+	}
+	if err := search.SaveFindings(directory, findings); err != nil {
+		t.Fatal(err)
+	}
+	output := runLab(t, directory, "search --preset small --duration 1s --no-delay --no-pin --evaluations 0 --real-runs 1 --load . --save worst")
+	worst, err := search.LoadFindings(filepath.Join(directory, "worst"))
+	if err != nil || !slices.Equal(worst, findings) || strings.Count(output, "| pass |") != len(findings) {
+		t.Errorf("the worst strategies are %+v (error %v), with the output:\n%s", worst, err, output)
+	}
+}
+
 func TestMatrixShardsCoverEachCaseOnce(t *testing.T) {
 	directory := t.TempDir()
 	whole, sharded := runLab(t, directory, "matrix --list"), ""
@@ -235,7 +254,7 @@ func TestMatrixShardsCoverEachCaseOnce(t *testing.T) {
 		sharded += runLab(t, directory, fmt.Sprintf("matrix --list --shard %d --shard-count 3", shard))
 	}
 	sortLines := func(text string) []string { return slices.Sorted(strings.Lines(text)) }
-	if !slices.Equal(sortLines(whole), sortLines(sharded)) || strings.Count(whole, "byzantine:") != 4*len(trace.Behaviors) {
+	if !slices.Equal(sortLines(whole), sortLines(sharded)) || strings.Count(whole, "byzantine:manager:") != 4*len(trace.Behaviors) {
 		t.Errorf("all cases:\n%s\nsharded:\n%s", whole, sharded)
 	}
 }

@@ -26,8 +26,10 @@ type Record struct {
 
 	Command *Command `json:"command,omitempty"`
 	// AdminCommand was sent by the lab's administrator, to enrol a key or to replace a manager.
-	AdminCommand ID    `json:"admin_command,omitempty"`
-	Read         *Read `json:"read,omitempty"`
+	AdminCommand ID `json:"admin_command,omitempty"`
+	// ColludingCommand was sent by the colluding client of a faulty manager.
+	ColludingCommand ID    `json:"colluding_command,omitempty"`
+	Read             *Read `json:"read,omitempty"`
 	// Proof is an encoded api.CheckpointProof, which the receipts of one block share.
 	Proof []byte `json:"proof,omitempty"`
 	// Trust is an encoded api.TrustChain.

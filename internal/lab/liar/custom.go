@@ -124,6 +124,11 @@ func (s selectiveStream) Send(message api.Message) {
 			return
 		}
 		s.liar.countAction(ColludingCommands, len(request.Commands))
+		if recordCommand := s.liar.config.RecordColludingCommand; recordCommand != nil {
+			for _, signed := range request.Commands {
+				recordCommand(certificate.HashCommand(signed.Command))
+			}
+		}
 	}
 	s.Stream.Send(message)
 }

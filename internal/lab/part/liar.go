@@ -1,6 +1,7 @@
 package part
 
 import (
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/history"
 	"github.com/quorate/quorate/internal/lab/liar"
 	"github.com/quorate/quorate/internal/lab/trace"
@@ -17,7 +18,10 @@ func (m *managerPart) attachLiar(config *manager.Config) (err error) {
 	for index, name := range m.Plan.Operators {
 		operators[index] = liar.Operator{Key: m.Plan.DeriveOperatorKey(name), Region: m.Plan.OperatorRegions[name]}
 	}
-	if m.liar, err = liar.New(liar.Config{Network: config.Network, KeyDirectory: config.KeyDirectory, Operators: operators}); err != nil {
+	if m.liar, err = liar.New(liar.Config{
+		Network: config.Network, KeyDirectory: config.KeyDirectory, Operators: operators,
+		RecordColludingCommand: func(id certificate.Hash) { m.History.Append(history.Record{ColludingCommand: history.NewID(id[:])}) },
+	}); err != nil {
 		return err
 	}
 	config.Network, config.Now = m.liar.Network(), m.liar.Now
