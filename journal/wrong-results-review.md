@@ -9,6 +9,8 @@ driver beside the Engine API's description, its client's source and the OCI dist
 | --- | --- | --- |
 | A stop-first update of containers could pull, discard and pull again without end. Each round reset the progress deadline. | Long runs of the container property test, all with the small block budget. | A hold began if the service was not blocked, but ended only if no replica was missing either. One function now decides both. My first three regression tests passed on the old code: the missing replicas must have been pending before the update. |
 | Tasks that were reinstated during an update could keep violating the maximum per worker of an earlier one. | One history in those runs. | The rollout skipped its scan because its own spec change had no placement change. A revisited slot now always forces the scan. |
+| After updates to A, to B and back to A, the crash of a task that was left from the first A did not count. | Two of 100,000 container histories, once the wait after the first batch had changed their course. | Only slots of the stable revision are exempt. |
+| A scale-down during a paused update removed a superseded revision's task before the failed revision's. | The trace of one of those histories. No check covered it. | It takes the current revision's slots first. |
 | A revision that crashes soon after it is ready reached many slots. | The journal. | The second batch waits for the monitor period, up to 5 s. Waiting after every batch would add 500 s to 100 replicas. Without the cap, a monitor period of an hour would stall an update that Swarm finishes. Dropping the final monitor period instead would miss the last batch's failures. Sleeping stand-ins have no code to crash and do not wait, so their update timings are up to 5 s shorter than those of real tasks. |
 | Removing a label stopped all tasks that needed it at once. | The manual. | Serving tasks move as in a drain. The cost is that a label no longer revokes trust at once; `node rm --force` does. |
 | An update that waited for down workers during a pause of evictions was rolled back. | Reading. | It pauses and names the outage. Extending the deadline would leave `service update` waiting without end. |

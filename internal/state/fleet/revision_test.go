@@ -152,3 +152,31 @@ func TestRecreatedServiceRejectsTheVersionsOfItsPredecessor(t *testing.T) {
 		})
 	}
 }
+
+// newSupersededSimulation has one ready task of v3, one of the superseded v2, and one of v1. The update is unfinished.
+func newSupersededSimulation(t *testing.T) (*simulation, *api.ServiceSpec) {
+	s, service := newRolloutSimulation(t, 3, &api.UpdatePolicy{Parallelism: new(uint32(2)), DelayMs: 60_000})
+	service.Restart = &api.RestartPolicy{DelayMs: new(uint32(0))}
+	s.deployImage(service, "v2")
+	s.runStep(0)
+	service.Update.Parallelism = new(uint32(1))
+	s.deployImage(service, "v3")
+	s.runStep(0)
+	s.requireCounts(s.countImages(), map[string]int{"v1": 1, "v2": 1, "v3": 1})
+	return s, service
+}
+
+func TestFailureOfATaskThatAnUpdateKeepsFromASupersededOneCounts(t *testing.T) {
+	s, service := newSupersededSimulation(t)
+	s.deployImage(service, "v2")
+	s.applyFacts(&api.TaskFact{TaskId: s.listAssignedTasks("web")[1].GetId(), Exited: true, ExitCode: 1})
+	s.requireContains(s.getService("web").GetRolloutMessage(), "update paused")
+}
+
+func TestScaleDownRemovesTheFailedRevisionBeforeASupersededOne(t *testing.T) {
+	s, _ := newSupersededSimulation(t)
+	s.applyFacts(&api.TaskFact{TaskId: s.listAssignedTasks("web")[0].GetId(), Exited: true, ExitCode: 1})
+	s.runUntilSettled()
+	s.scaleService("web", 2)
+	s.requireCounts(s.countImages(), map[string]int{"v1": 1, "v2": 1})
+}

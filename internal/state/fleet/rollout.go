@@ -204,7 +204,8 @@ func (f *Fleet) isMonitored(s *service, t *task, sl *slot) bool {
 	case f.isLevel1():
 		return t.rollout == r.number && f.clockMs-t.runningClockMs <= getLevel1MonitorMs(s.getRolloutPolicy())
 	default:
-		return s.config.isCurrent(sl.revision) && t.template.runsLike(s.config.template) &&
+		// A slot of a superseded revision with the same task spec is updated too, although the rollout passes over it.
+		return s.getSlotRevision(sl) != s.config.getStableRevision() && t.template.runsLike(s.config.template) &&
 			(sl.restart == nil || sl.restart.exitRollout != r.number)
 	}
 }

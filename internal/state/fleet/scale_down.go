@@ -1,5 +1,7 @@
 package fleet
 
+import "github.com/quorate/quorate/api"
+
 // removeExcessSlots scales a service down. It removes, in order, the slots that serve nothing, those of a revision
 // that has failed, those that are being replaced, and those on the most crowded workers.
 func (f *Fleet) removeExcessSlots(s *service) {
@@ -56,6 +58,11 @@ func (f *Fleet) findUnavailableSlot(s *service) (number uint32, canary *slot) {
 // findExpendableSlot returns the number of a slot that a scale-down removes regardless of its worker, or 0. It passes
 // over excluded, which may be nil.
 func (s *service) findExpendableSlot(excluded *slot) uint32 {
+	if s.rollout.state == api.RolloutState_ROLLOUT_STATE_PAUSED {
+		if key, _, found := s.revisedSlots.Seek(makeIndexKey(readinessReady, s.config.getLowestNumber(s.config.parsedRevision), 0)); found {
+			return getSlotNumber(key)
+		}
+	}
 	if key, _, found := s.revisedSlots.Min(); found && (s.rollout.isPaused() || s.rollout.isRollingBack() && !s.config.isCurrent(getKeyRevision(key))) {
 		return getSlotNumber(key)
 	}
