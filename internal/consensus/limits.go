@@ -58,6 +58,9 @@ const (
 	backpressurePause = 500 * time.Microsecond
 	// maxBatchingPause limits how long a leader collects work after an expensive block.
 	maxBatchingPause = 4 * time.Millisecond
+	// A leader pauses for 1/congestionPauseDivisor of the excess commit delay, up to maxCongestionPause.
+	congestionPauseDivisor = 2
+	maxCongestionPause     = 30 * time.Millisecond
 	// forwardInterval is the shortest time between two calls of Application.ForwardWork.
 	forwardInterval = time.Millisecond
 	// fetchDelay and fetchDelayPerByte give blocks in transit the time to arrive before they are requested.

@@ -32,6 +32,7 @@ func (c *Core) proposeBlock() bool {
 	message := c.signer.SignProposal(header, payload, nil)
 	current.own.lastProposal, _ = decodeHeader(message.Header)
 	c.timers.nextProposalAt = c.now.Add(c.getBlockInterval(parent))
+	c.timers.proposedAt[header.Height%WindowBlocks] = c.now
 	if !header.IsFirst() {
 		c.sendProposal(message)
 		return true
@@ -54,6 +55,18 @@ func (c *Core) getBlockInterval(parent *block) time.Duration {
 		interval += time.Duration(excess) * backpressurePause
 	}
 	return interval
+}
+
+// computeCongestionPause returns a leader's pause after an execution of cost, which grows while its blocks commit later
+// than the network explains. The followers then execute more slowly than it does, and larger blocks cost them less for
+// each command.
+func (c *Core) computeCongestionPause(cost time.Duration) time.Duration {
+	current := c.findRound(c.view)
+	if current == nil || c.root.View != c.view || current.own.lastProposal.Height <= c.root.Height {
+		return 0
+	}
+	excess := c.now.Sub(c.timers.proposedAt[(c.root.Height+1)%WindowBlocks]) - c.policy.GetCommitDelay()
+	return min(excess/congestionPauseDivisor, 2*cost, maxCongestionPause)
 }
 
 // findProposalParent returns the valid block that the leader's next proposal would extend, or nil.

@@ -11,6 +11,8 @@ import (
 
 // viewTimers holds the times that matter within the current view.
 type viewTimers struct {
+	// proposedAt holds the times of this manager's recent proposals, by height modulo WindowBlocks.
+	proposedAt [WindowBlocks]time.Time
 	// termStartedAt is the time of the view's first commit.
 	enteredAt, firstVotedAt, termStartedAt time.Time
 	// previousView is the view from which the manager has entered this one.
@@ -47,7 +49,8 @@ func (c *Core) measureLocalDelay() {
 		cost := c.now.Sub(c.executingSince)
 		c.policy.RecordLocalCost(c.now, cost)
 		// The pause lets slower followers keep up, and the next block share its fixed costs among more commands.
-		c.timers.nextProposalAt, c.executingSince = getLatest(c.timers.nextProposalAt, c.now.Add(min(cost/2, maxBatchingPause))), time.Time{}
+		pause := max(min(cost/2, maxBatchingPause), c.computeCongestionPause(cost))
+		c.timers.nextProposalAt, c.executingSince = getLatest(c.timers.nextProposalAt, c.now.Add(pause)), time.Time{}
 	}
 	if !c.idleUntil.IsZero() && c.now.Sub(c.idleUntil) > stallThreshold && c.now.Sub(c.resumedAt) > max(stallInterval, 2*c.GetTimeout()) {
 		c.resumedAt = c.now

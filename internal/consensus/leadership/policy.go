@@ -108,6 +108,9 @@ func (p *Policy) GetBlockInterval() time.Duration {
 	return max(smallest/blocksPerCommitDelay, minBlockInterval)
 }
 
+// GetCommitDelay returns the time from a proposal to its commit that the block interval assumes.
+func (p *Policy) GetCommitDelay() time.Duration { return p.GetBlockInterval() * blocksPerCommitDelay }
+
 func (p *Policy) getTimeoutMargin(leader int) time.Duration {
 	record := &p.peers[leader]
 	return timeoutMargin + 2*(p.getLocalCost()+record.jitterOfOthers) + record.credit/16<<(2*record.excludedOthersCount)
