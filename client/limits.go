@@ -33,6 +33,11 @@ const (
 	maxInFlightBytes = 8 << 20
 	// maxBatchCommands is the most commands in one message, and the most that are signed before the first is sent.
 	maxBatchCommands = 64
+	// From minBatchingCommands in flight on, the pause between messages is 1/batchingPauseDivisor of the age of the
+	// oldest, up to maxBatchingPause.
+	minBatchingCommands  = 32
+	batchingPauseDivisor = 16
+	maxBatchingPause     = 20 * time.Millisecond
 	// minResendDelay and maxResendDelay bound the time without progress after which commands are sent again.
 	minResendDelay = time.Second
 	maxResendDelay = 4 * time.Second

@@ -112,8 +112,20 @@ func (c *Client) runDispatcher() {
 		}
 		c.broadcastCommands(commands)
 		c.wakeDispatcher()
+		pause := c.outbox.computeBatchingPause(len(batch), now)
 		c.mutex.Unlock()
+		time.Sleep(pause)
 	}
+}
+
+// computeBatchingPause returns how long the dispatcher collects commands after a batch of batchSize. A manager
+// verifies the signatures of one message together, at about half the cost. Only a client with many commands in flight
+// pauses, and for a small part of their latency.
+func (o *outbox) computeBatchingPause(batchSize int, now time.Time) time.Duration {
+	if len(o.inFlight) < minBatchingCommands || batchSize == maxBatchCommands {
+		return 0
+	}
+	return min(now.Sub(o.window[0].submittedAt)/batchingPauseDivisor, maxBatchingPause)
 }
 
 // takeBatch moves commands from the queue to the window, and returns them without signatures. It refuses the queued
