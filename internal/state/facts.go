@@ -46,7 +46,9 @@ func (c claim) omitConfirmed(progress fleet.TaskProgress) claim {
 func (w *witnessStore) getClaims(taskID uint64) (claims taskClaims) {
 	stored, _ := w.claims.Get(taskID)
 	for index, fact := range stored.GetFacts() {
-		claims[index] = claim{}.addFact(fact)
+		if fact != noClaim {
+			claims[index] = claim{}.addFact(fact)
+		}
 	}
 	return claims
 }
@@ -54,11 +56,29 @@ func (w *witnessStore) getClaims(taskID uint64) (claims taskClaims) {
 func (w *witnessStore) setClaims(taskID uint64, claims taskClaims) {
 	if claims == (taskClaims{}) {
 		w.claims.Delete(taskID)
-		return
+	} else if claims != w.getClaims(taskID) {
+		stored := commonClaims[claims]
+		if stored == nil {
+			stored = encodeClaims(claims)
+		}
+		w.claims.Set(taskID, stored)
 	}
-	if claims == w.getClaims(taskID) {
-		return
+}
+
+// commonClaims holds the rows that nearly all tasks have between the first and the second report of a fact.
+var commonClaims = func() map[taskClaims]*api.TaskClaims {
+	rows := map[taskClaims]*api.TaskClaims{}
+	for index := range certificate.ManagerCount {
+		for _, first := range []claim{{started: true}, {started: true, healthy: true}, {healthy: true}, {exited: true}} {
+			var claims taskClaims
+			claims[index] = first
+			rows[claims] = encodeClaims(claims)
+		}
 	}
+	return rows
+}()
+
+func encodeClaims(claims taskClaims) *api.TaskClaims {
 	stored := &api.TaskClaims{Facts: make([]*api.TaskFact, len(claims))}
 	for index, claim := range claims {
 		stored.Facts[index] = noClaim
@@ -69,7 +89,7 @@ func (w *witnessStore) setClaims(taskID uint64, claims taskClaims) {
 			}
 		}
 	}
-	w.claims.Set(taskID, stored)
+	return stored
 }
 
 var noClaim = &api.TaskFact{}

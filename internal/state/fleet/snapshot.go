@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
@@ -45,16 +46,22 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 		}
 	}
 
-	written := map[templateKey]bool{}
+	type writtenKey struct {
+		serviceID uint64
+		hash      certificate.Hash
+	}
+	written := make(map[writtenKey]bool, f.services.Len())
+	var templateRecord api.TemplateRecord
 	writer.WriteUint(uint64(f.workers.Len()))
 	for _, w := range f.workers.Ascend(0) {
 		writer.WriteMessage(makeWorkerRecord(w))
 		writer.WriteUint(uint64(len(w.tasks)))
 		for _, t := range w.tasks {
 			fillTaskRecord(&records.task, t)
-			if key := (templateKey{t.template.serviceID, string(t.template.hash[:])}); !written[key] {
+			if key := (writtenKey{t.template.serviceID, t.template.hash}); !written[key] {
 				written[key] = true
-				records.task.Template = &api.TemplateRecord{ServiceName: t.template.serviceName, Global: t.template.global, Spec: t.template.encoded}
+				templateRecord = api.TemplateRecord{ServiceName: t.template.serviceName, Global: t.template.global, Spec: t.template.encoded}
+				records.task.Template = &templateRecord
 			}
 			writer.WriteMessage(&records.task)
 		}

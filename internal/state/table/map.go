@@ -56,9 +56,13 @@ func (m *Map[K, V]) Set(key K, value V) {
 
 // Delete removes key, and reports whether it was present.
 func (m *Map[K, V]) Delete(key K) bool {
+	// The tree would copy the path to a missing key too.
+	if !m.Has(key) {
+		return false
+	}
 	m.prepareWrite()
-	_, found := m.tree.Delete(key)
-	return found
+	m.tree.Delete(key)
+	return true
 }
 
 // Min returns the entry with the lowest key.

@@ -65,14 +65,20 @@ func (t *Table[K, V]) Delete(key K) bool {
 	return found
 }
 
+var noWrites = binary.AppendUvarint(nil, 0)
+
 // Flush writes the number of keys written since the last Flush, then each of them in order with its row or a
 // tombstone, to hasher, which must not fail. The output is self-delimiting: flush all tables in a fixed order.
 func (t *Table[K, V]) Flush(hasher io.Writer) {
+	if len(t.written) == 0 {
+		_, _ = hasher.Write(noWrites)
+		return
+	}
 	keys := slices.Clone(t.written)
 	t.written = nil
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
-	buffer := binary.AppendUvarint(nil, uint64(len(keys)))
+	buffer := binary.AppendUvarint(make([]byte, 0, typicalRowBytes), uint64(len(keys)))
 	for _, key := range keys {
 		_, _ = hasher.Write(buffer)
 		buffer = appendKey(buffer[:0], key)
