@@ -60,7 +60,7 @@ const (
 	// blockWeight is what a block adds to the chain weight besides its payload bytes and its replay weight.
 	blockWeight = 256
 	// snapshotAmplification limits the snapshot bytes written for each unit of chain weight.
-	snapshotAmplification = 16
+	snapshotAmplification = 8
 	// stalledPeerDelay is how long a peer asks for snapshots without any commit before it gets one of the last block.
 	stalledPeerDelay = 2 * time.Second
 	// retainedSnapshots is the number of newest snapshots that are kept.
