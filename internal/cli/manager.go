@@ -79,7 +79,7 @@ func (a *app) newManagerCommand() *cobra.Command {
 		logger.Info("starting", "version", getVersion(), "cluster", trust.ClusterID(), "listen", listener.Addr().String())
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
-		go manager.TuneGarbageCollector(ctx)
+		manager.TuneGarbageCollector(ctx)
 		return d.run(ctx, instance)
 	}
 	return command

@@ -53,7 +53,16 @@ func (a application) EnterEpoch(handover replica.State, managers *certificate.Ma
 }
 
 func (a application) WriteSnapshot(opaque replica.State, writer io.Writer) error {
-	return getState(opaque).WriteSnapshot(writer)
+	return getState(opaque).WriteSnapshot(pausingWriter{writer})
+}
+
+// pausingWriter releases its processor after each write. All managers write their snapshots at the same height, and
+// the runtime polls the network promptly only on an idle processor.
+type pausingWriter struct{ output io.Writer }
+
+func (w pausingWriter) Write(data []byte) (int, error) {
+	defer time.Sleep(snapshotWritePause)
+	return w.output.Write(data)
 }
 
 func (a application) ReadSnapshot(reader io.Reader) (replica.Execution, error) {

@@ -6,12 +6,19 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 
+	"github.com/quorate/quorate/internal/coroutine"
 	"github.com/quorate/quorate/internal/wait"
 )
 
-// TuneGarbageCollector makes collections of a small heap rarer, until ctx ends. Leaders rotate, so a collection on any
-// of the four managers delays commits. The setting affects the whole process, and an explicit GOGC disables it.
+// TuneGarbageCollector shortens collections, and makes those of a small heap rarer, until ctx ends. It affects the whole
+// process, and must precede Manager.Run. An explicit GOGC keeps its meaning.
 func TuneGarbageCollector(ctx context.Context) {
+	adviseHugePages()
+	go runGCTuning(ctx)
+}
+
+func runGCTuning(ctx context.Context) {
+	defer coroutine.StartPool()()
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -61,11 +61,11 @@ const (
 
 	// A worker stream is read no faster than this many messages a second.
 	workerMessagesPerSecond = 500
-	// One processor in processorsPerDecoder decodes workers' requests of up to maxThrottledRequestBytes.
-	processorsPerDecoder     = 4
-	maxThrottledRequestBytes = 4 << 10
 	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
 	freeBytesPerOrderGoroutine = 256 << 10
+	// The scans for unresponsive workers are at least scanPausePerWorker apart for each worker, up to maxScanPause.
+	scanPausePerWorker = 40 * time.Microsecond
+	maxScanPause       = 700 * time.Millisecond
 	// maxCommitStall is how long cluster time may stand still before the manager stops evaluating heartbeats. Without
 	// commits, a worker can lack a lease through no fault of its own.
 	maxCommitStall = 2 * time.Second
@@ -97,6 +97,12 @@ const (
 	minGCPercent, maxGCPercent = 100, 300
 	gcPercentStep              = 25
 	gcTuningInterval           = 250 * time.Millisecond
+
+	// hugePageHeapBytes is the part of the heap that gets huge pages. It is address space until it is used.
+	hugePageHeapBytes  = 2 << 30
+	hugePageChunkBytes = 8 << 20
+	// snapshotWritePause follows each write of a snapshot, which is about 1 ms of encoding.
+	snapshotWritePause = time.Millisecond
 
 	// backupChunkBytes is the size of one BackupReply.
 	backupChunkBytes = 1 << 20

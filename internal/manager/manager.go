@@ -79,7 +79,6 @@ type Manager struct {
 	querySlots chan struct{}
 	// changeWaitCount is the number of reads that wait for a change.
 	changeWaitCount atomic.Int64
-	decodeSemaphore decodeSemaphore
 
 	clients *clientRegistry
 	workers *workerRegistry
@@ -131,7 +130,6 @@ func New(config Config) (*Manager, error) {
 		history:         newHistory(),
 		querySlots:      make(chan struct{}, maxConcurrentQueries),
 		largeSecretSlot: make(chan struct{}, 1),
-		decodeSemaphore: newDecodeSemaphore(),
 		clients:         newClientRegistry(),
 		workers:         newWorkerRegistry(),
 		receiptSignal:   wait.NewSignal(),
@@ -197,7 +195,7 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 // runMaintenanceLoop does the periodic work, and tells clients at once when readiness changes.
 func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 	var clusterTimeMs int64
-	var advancedAt time.Time
+	var advancedAt, nextScanAt time.Time
 	ticker := time.NewTicker(api.ReadinessInterval)
 	defer ticker.Stop()
 	for {
@@ -216,8 +214,11 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 				if timeMs := committed.state.TimeMs(); timeMs != clusterTimeMs {
 					clusterTimeMs, advancedAt = timeMs, now
 				}
-				if now.Sub(advancedAt) < maxCommitStall && m.witness.ScanWorkers(committed.state, now) {
-					m.metrics.overloadedScans.Inc()
+				if now.Sub(advancedAt) < maxCommitStall && now.After(nextScanAt) {
+					nextScanAt = now.Add(min(time.Duration(committed.state.Fleet().CountWorkers())*scanPausePerWorker, maxScanPause))
+					if m.witness.ScanWorkers(committed.state, now) {
+						m.metrics.overloadedScans.Inc()
+					}
 				}
 				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
 					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))

@@ -21,7 +21,7 @@ func (m *Manager) serveRemovedWorker(ctx context.Context, stream transport.Strea
 	defer cancel()
 	context.AfterFunc(ctx, stream.Close)
 	for limiter := rate.NewLimiter(removedWorkerMessagesPerSecond, removedWorkerMessagesPerSecond); limiter.Wait(ctx) == nil; {
-		request, err := m.receiveWorkerRequest(stream)
+		request, err := newWorkerReceiver(stream).receiveRequest()
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/coroutine"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/orderdelta"
@@ -129,7 +130,7 @@ func (m *Manager) authorizeWorker(worker *workerStream) (isRemoved bool, err err
 // admitAgent returns the first request of the stream, unless another agent uses the worker's key.
 func (m *Manager) admitAgent(worker *workerStream) (*api.WorkerRequest, error) {
 	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
-	request, err := m.receiveWorkerRequest(worker.stream)
+	request, err := newWorkerReceiver(worker.stream).receiveRequest()
 	if err != nil {
 		return nil, err
 	}
@@ -138,12 +139,6 @@ func (m *Manager) admitAgent(worker *workerStream) (*api.WorkerRequest, error) {
 		m.metrics.duplicateAgents.Inc()
 		worker.stream.Send(&api.WorkerResponse{IsDuplicateAgent: true})
 	}
-	return request, err
-}
-
-func (m *Manager) receiveWorkerRequest(stream transport.Stream) (*api.WorkerRequest, error) {
-	request := &api.WorkerRequest{}
-	_, err := link.ReceiveBounded(stream, throttledRequest{request, m.decodeSemaphore})
 	return request, err
 }
 
@@ -176,14 +171,17 @@ func (m *Manager) serveWorker(ctx context.Context, stream *link.ServerStream) er
 	defer requests.wait()
 	defer cancel()
 	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
+	receiver, handleRequest := newWorkerReceiver(stream), func() { err = m.handleWorkerRequest(worker, request, requests) }
 	for {
-		if err := m.handleWorkerRequest(worker, request, requests); err != nil {
+		if coroutine.RunJob(handleRequest); err != nil {
 			return err
 		}
 		if err := cmp.Or(limiter.Wait(ctx), m.waitForFactRate(ctx, key, request.Status)); err != nil {
 			return err
 		}
-		if request, err = m.receiveWorkerRequest(stream); err != nil {
+		// The request must not stay in memory during the wait for the next one.
+		request = nil
+		if request, err = receiver.receiveRequest(); err != nil {
 			return err
 		}
 	}

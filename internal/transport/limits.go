@@ -97,3 +97,6 @@ var defaultLimits = limits{
 	maxQueuedBytes:        maxQueuedBytes,
 	maxKeyBytes:           maxKeyBytes,
 }
+
+// prefetchBytes holds the TLS record of a heartbeat or of a typical status.
+const prefetchBytes = 256

@@ -173,6 +173,9 @@ func (s *server) serveConnection(ctx context.Context, raw *socket, releaseSlot f
 		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
 		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }
 	}
+	if channel == ChannelWorker {
+		opened.source = newPooledReader(connection, raw)
+	}
 	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)
 	defer context.AfterFunc(ctx, accepted.Close)()
 	s.handler(ctx, channel, accepted)

@@ -21,6 +21,10 @@ type socket struct {
 	interrupted atomic.Bool
 	closed      chan struct{}
 	closeOnce   sync.Once
+
+	// prefetched is input that a pooledReader has read ahead. Read returns nothing else while isNonBlocking is set.
+	prefetched    []byte
+	isNonBlocking bool
 }
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
@@ -37,6 +41,14 @@ func (s *socket) Close() error {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	if len(s.prefetched) > 0 {
+		count := copy(buffer, s.prefetched)
+		s.prefetched = s.prefetched[count:]
+		return count, nil
+	}
+	if s.isNonBlocking {
+		return 0, errNoInput
+	}
 	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
 		return 0, err
 	}

@@ -116,7 +116,7 @@ func (m *managerPart) run(ctx context.Context) error {
 		}
 	})
 	go m.recordSamples(ctx)
-	go manager.TuneGarbageCollector(ctx)
+	manager.TuneGarbageCollector(ctx)
 	return m.manager.Run(ctx)
 }
 
