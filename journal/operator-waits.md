@@ -23,6 +23,11 @@ that changed needed a second round after the third manager's read wait.
   with two voting peers. The price: a command in the instant of a quorum loss ends as unknown instead of refused.
 - **Reports every 15 ms** instead of 50. Each step of a rollout waits for one.
 - **The drain wait** made up to two more reads after each change, to explain a delay. It now does so only when a drain does not advance.
+  The CLI watches 128 workers at once, and started the later watches at the command's height, which the managers may have discarded.
+  They now start from a fresh read. A drain of 200 of 20,000 stub workers took 2,766 ms before that change and 779 ms after it, but the
+  machine's load also halved. 741d9ee had 609 ms on twice the cores, so this case shows no gain.
+- **Large watches stay slow.** A manager evaluates the query on two states to detect a change, and the client then reads it again.
+  For 30,000 tasks that is about 0.45 s.
 - **Start-up.** We suspected Docker's packages, but their initializers take about 1 ms. Parsing our pinned schema seven times took 5 ms
   on a loaded machine, and now happens once for each level. The largest part is the JSON Schema library under compose-go, which compiles
   its metaschemas in `init`, as it did in 741d9ee. Avoiding it needs a fork or a second binary.
