@@ -41,11 +41,15 @@ forwarded command now replaces a rival that cannot run, and has three times the 
 
 A hill climb started from the known strategies, with mutations taken from the policy: blocks above the relay limit, bursts that spend the overdue
 time, delayed first and last blocks, nonces with a chosen successor, and partial starvation. It evaluated about 760 strategies in all four
-positions at 150 commands/s, and 190 in position 2 at 400 commands/s. Positions 0, 1 and 3 had reached 102 to 109 ms when last read. The table
-shows position 2 in virtual time, at 400 commands/s for 60 s, on seeds 9101 to 9103, which the climb did not use.
+positions at 150 commands/s, and 190 in position 2 at 400 commands/s. Positions 0, 1 and 3 had reached 102 to 109 ms when last read, which made position 2
+look the worst. That was wrong: from a later result of `quorate-lab search`, 450 evaluations in position 1 went higher. The table is in virtual time, at
+400 commands/s for 60 s, on seeds 9101 to 9103, which the climb did not use.
 
 | file in `examples/strategies` | effect p99 (ms) | worst region or operator (ms) |
 | --- | --- | --- |
+| `manager-1.json`, from `quorate-lab search` | 127, 127, 129 | 138 to 145 |
+| `manager-1-limited-client.json`: a colluding client within 1 MiB/s | 129, 130, 135 | 139 to 174 |
+| `manager-1-large-blocks.json`: a colluding client at 5.0 MiB/s | 146, 147, 148 | 152 to 156 |
 | `manager-2.json`, from `quorate-lab search` | 95, 98, 116 | 124 to 127 |
 | `manager-2-no-client.json` | 116, 117, 117 | 126 to 127 |
 | not kept: a colluding client at 1 MiB/s | 117, 126, 126 | 137 to 140 |
