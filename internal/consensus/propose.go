@@ -58,14 +58,17 @@ func (c *Core) getBlockInterval(parent *block) time.Duration {
 }
 
 // computeCongestionPause returns a leader's pause after an execution of cost, which grows while its blocks commit later
-// than the network explains. The followers then execute more slowly than it does, and larger blocks cost them less for
-// each command.
+// than the network and one execution explain. The followers then execute more slowly than it does, and larger blocks
+// cost them less for each command.
 func (c *Core) computeCongestionPause(cost time.Duration) time.Duration {
 	current := c.findRound(c.view)
 	if current == nil || c.root.View != c.view || current.own.lastProposal.Height <= c.root.Height {
 		return 0
 	}
-	excess := c.now.Sub(c.timers.proposedAt[(c.root.Height+1)%WindowBlocks]) - c.policy.GetCommitDelay()
+	if last := c.blocks[current.own.lastProposal.hash]; last.isValid() && last.execution.IsSaturated {
+		return 0
+	}
+	excess := c.now.Sub(c.timers.proposedAt[(c.root.Height+1)%WindowBlocks]) - c.policy.GetCommitDelay() - cost
 	return min(excess/congestionPauseDivisor, 2*cost, maxCongestionPause)
 }
 

@@ -43,6 +43,7 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	isFull := isBlockFull(block.Commands) || len(payload) > api.MaxPayloadBytes-api.MaxCommandBytes
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
+	execution.IsSaturated = isFull || len(saturatedSigners) > 0
 	execution.Effects = &blockEffects{block, effects}
 	if !parent.IsLevel1() {
 		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
