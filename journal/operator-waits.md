@@ -80,3 +80,6 @@ go on speaking for it. Dialers therefore renew a kept connection after 1 to 2 mi
 - Every worker synced the handover before it used it, and in the lab they share the managers' disk. They now save it within 1.5 s, and at exit.
   A worker that crashes in between is in the position of one that was stopped during the replacement.
 - The managers still reconnect to each other. That took 160 ms of the 221, and rebinding would save at most 90.
+
+With all of these, one minute at peak load had an effect p99 of 84 ms, a worst command of 428 ms, a commit gap of 205 ms and a read p99
+of 93 ms. That is one run. Its host had much less CPU steal, so it does not isolate the gain of the two delays.
