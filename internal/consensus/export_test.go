@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/quorate/quorate/certificate"
+import (
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+)
 
 // CountHeld returns the number of rounds and blocks that c holds, and the bytes of the payloads that wait for execution.
 func (c *Core) CountHeld() (rounds, blocks, pendingBytes int) {
@@ -16,4 +20,12 @@ func (c *Core) ListLockedBlocks(view uint64) (hashes []certificate.Hash) {
 		hashes = append(hashes, candidate.hash)
 	}
 	return hashes
+}
+
+// ComputeCongestionPause returns the pause after an execution of cost, if the last proposal has isSaturated.
+func (c *Core) ComputeCongestionPause(cost time.Duration, isSaturated bool) time.Duration {
+	if last := c.blocks[c.addRound(c.view).own.lastProposal.hash]; last != nil {
+		last.execution.IsSaturated = isSaturated
+	}
+	return c.computeCongestionPause(cost)
 }

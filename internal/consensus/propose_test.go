@@ -1,0 +1,26 @@
+package consensus_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLeaderPausesOnlyWhileCommitsAreLate(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(100 * time.Millisecond)
+	leader := c.members[c.getLeader()]
+	expectPause := func(cost time.Duration, isSaturated bool, minimum, maximum time.Duration) {
+		t.Helper()
+		if pause := leader.ComputeCongestionPause(cost, isSaturated); pause < minimum || pause > maximum {
+			t.Errorf("the pause after a cost of %v is %v, expected %v to %v", cost, pause, minimum, maximum)
+		}
+	}
+	expectPause(5*time.Millisecond, false, 0, 0)
+	for _, stalled := range c.members {
+		stalled.isDiskStalled = true
+	}
+	c.runLoad(45 * time.Millisecond)
+	expectPause(15*time.Millisecond, false, 5*time.Millisecond, 15*time.Millisecond)
+	expectPause(time.Millisecond, false, 2*time.Millisecond, 2*time.Millisecond)
+	expectPause(15*time.Millisecond, true, 0, 0)
+}
