@@ -86,8 +86,6 @@ func TestCommandWithoutQuorumIsRefusedWithReasonsAndNeverSent(t *testing.T) {
 			return true
 		}, 1)
 		c, startedAt := f.dial(), time.Now()
-		// greeting_test.go covers a command that is submitted before all greetings have arrived.
-		synctest.Wait()
 		withdrawn := waitFor(t, c.Submit(newScale("withdrawn")), time.Second)
 		timedOut := c.ScaleService(t.Context(), "timed out", 1)
 		for _, outcome := range []Outcome{withdrawn, timedOut} {

@@ -56,7 +56,6 @@ func (r handshakeRecorder) Dial(ctx context.Context, address string, channel tra
 	defer r.client.mutex.Unlock()
 	if index, found := r.client.epoch.trust.Current().FindIndex(stream.PeerKey()); found && r.client.epoch.trust.Current().Set().Managers[index].Address == address {
 		r.client.epoch.authenticatedAt[index] = time.Now()
-		r.client.notifyChanged()
 	}
 	return stream, nil
 }

@@ -76,9 +76,6 @@ type grant struct {
 
 // getGrant reports whether three managers are ready. Each value is the second highest of theirs, which lies between
 // two honest values: one liar can neither raise nor lower it beyond them.
-//
-// A new client does not wait for the greeting of the third manager if two agree. One of them is honest, and is ready
-// only with two voting peers.
 func (e *epoch) getGrant(now time.Time) (grant, bool) {
 	clocks, credits := make([]int64, 0, certificate.ManagerCount), make([]uint32, 0, certificate.ManagerCount)
 	for index, connection := range e.connections {
@@ -89,21 +86,10 @@ func (e *epoch) getGrant(now time.Time) (grant, bool) {
 	}
 	slices.Sort(clocks)
 	slices.Sort(credits)
-	doTwoAgree := len(clocks) == certificate.Witnesses && credits[0] == credits[1] && uint64(clocks[1]-clocks[0]) <= maxAgreeingClockSkewMs
-	if len(clocks) < certificate.Quorum && (!doTwoAgree || !e.isGreeting(now)) || e.ctx.Err() != nil {
+	if len(clocks) < certificate.Quorum || e.ctx.Err() != nil {
 		return grant{}, false
 	}
 	return grant{clockMs: clocks[len(clocks)-2], credits: int(credits[len(credits)-2])}, true
-}
-
-// isGreeting reports whether a manager has just completed its TLS handshake, and has not sent its readiness yet.
-func (e *epoch) isGreeting(now time.Time) bool {
-	for index, connection := range e.connections {
-		if now.Sub(e.authenticatedAt[index]) < maxGreetingDuration && (connection == nil || connection.readiness == nil) {
-			return true
-		}
-	}
-	return false
 }
 
 // checkKeyLimit returns an error that matches ErrOverloaded if two managers, and so an honest one, say that the

@@ -74,10 +74,6 @@ const (
 	maxBodyDelay = time.Second
 	// certifiedReadDelay is how long a read relies on the managers' read heights alone.
 	certifiedReadDelay = 500 * time.Millisecond
-	// maxGreetingDuration is how long after its TLS handshake a manager counts as about to be ready, and
-	// maxAgreeingClockSkewMs how far apart the clocks of the two ready ones may then be.
-	maxGreetingDuration    = 500 * time.Millisecond
-	maxAgreeingClockSkewMs = 250
 	// changeWaitMargin is what a client adds to api.ChangeWaitTimeout.
 	changeWaitMargin = time.Second
 	// pinnedFailureDelay is how long a read goes on after two managers have failed to serve its height.

@@ -18,9 +18,10 @@ that changed needed a second round after the third manager's read wait.
 - **A verified watch** replaces polling. A change counts when two managers report it. If they name different heights, the next wait
   needs the result at the higher one, which costs a round trip. `Watch` delivers their equal result before that, because it
   holds at the honest one's height.
-- **Two greetings.** TCP, TLS and the greeting take three round trips: 105 ms to the second manager from the west, and 150 ms
-  to the third. A new client sends once two agree and a third has finished its handshake. One of the two is honest, and is ready only
-  with two voting peers. The price: a command in the instant of a quorum loss ends as unknown instead of refused.
+- **Two greetings, removed again.** TCP, TLS and the greeting take three round trips: 105 ms to the second manager from the west, and 150 ms
+  to the third. In 01cd605, a new client sent once two agreed and a third had finished its handshake. But the third may then say that it is
+  not ready, and the command ended as unknown where the manual promises refused: `TestCommandWithoutQuorumIsRefusedWithReasonsAndNeverSent`
+  failed 6 of 20 runs. The promise is worth more than 45 ms. The figures of the command line below were taken with the shortcut.
 - **Reports every 15 ms** instead of 50. Each step of a rollout waits for one.
 - **The drain wait** made up to two more reads after each change, to explain a delay. It now does so only when a drain does not advance.
   The CLI watches 128 workers at once, and started the later watches at the command's height, which the managers may have discarded.
@@ -77,8 +78,9 @@ go on speaking for it. Dialers therefore renew a kept connection after 1 to 2 mi
   So the rest was load, not round trips.
 - The newcomer entered the epoch 165 to 340 ms after the survivors, and meanwhile refused 2,000 workers after their handshakes. Workers
   that have kept three connections now dial it after 0.5 to 2 s. If a survivor is faulty as well, their leases wait that long.
-- Every worker synced the handover before it used it, and in the lab they share the managers' disk. They now save it within 1.5 s, and at exit.
-  A worker that crashes in between is in the position of one that was stopped during the replacement.
+- Every worker syncs the handover before it uses it, and in the lab they share the managers' disk. d3f6dbd saved it up to 1.5 s later instead.
+  That was reverted: a worker could act in an epoch and then restart in an older one, which the test of three replacements forbids, and
+  real workers do not share a disk. The next figures were taken before the revert.
 - The managers still reconnect to each other. That took 160 ms of the 221, and rebinding would save at most 90.
 
 With all of these, one minute at peak load had an effect p99 of 84 ms, a worst command of 428 ms, a commit gap of 205 ms and a read p99
