@@ -192,19 +192,15 @@ func (a *Agent) Run(ctx context.Context) error {
 	return nil
 }
 
-// enterEpoch ends the old set's lease at once. The handovers are saved with the mark, because an agent that loses them
-// is no worse off than one that was stopped during the replacement.
+// enterEpoch ends the old set's lease at once, and persists the handovers before the new set is dialed.
 func (a *Agent) enterEpoch(trust *certificate.Trust) error {
 	a.mutex.Lock()
 	a.guard.setManagers(trust.Current())
 	a.discardShares()
 	clear(a.dialErrors[:])
-	a.markFile.unsavedTrust = trust
-	a.cancelMarkWrite()
-	a.scheduleMarkWrite()
 	a.mutex.Unlock()
 	a.config.Logger.Info("following a manager replacement", "epoch", trust.Current().Epoch())
-	return nil
+	return SaveTrust(a.config.DataDirectory, trust)
 }
 
 func (a *Agent) recordDialError(index int, err error) {

@@ -39,9 +39,6 @@ const (
 	directoryPollInterval = 500 * time.Millisecond
 	// markDelay coalesces the writes of the mark.
 	markDelay = 10 * time.Second
-	// A handover is saved after a delay in this range, so that a fleet on shared storage does not sync all at once.
-	minTrustWriteDelay = 500 * time.Millisecond
-	maxTrustWriteDelay = 1500 * time.Millisecond
 
 	// secretReplyTimeout is the time after which an unanswered secret request is repeated.
 	secretReplyTimeout = 10 * time.Second

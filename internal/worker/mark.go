@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,8 +27,6 @@ const (
 type markFile struct {
 	file  *storage.Mark
 	saved position
-	// unsavedTrust, unless nil, is written before the mark.
-	unsavedTrust *certificate.Trust
 	// timer is not nil while a write is scheduled or in progress.
 	timer *time.Timer
 }
@@ -61,15 +58,11 @@ func (a *Agent) openMark() (position, error) {
 }
 
 func (a *Agent) scheduleMarkWrite() {
-	if !a.running || a.markFile.timer != nil || a.markFile.saved == a.guard.mark && a.markFile.unsavedTrust == nil {
+	if !a.running || a.markFile.timer != nil || a.markFile.saved == a.guard.mark {
 		return
 	}
 	a.background.Add(1)
-	delay := addJitter(markDelay)
-	if a.markFile.unsavedTrust != nil {
-		delay = minTrustWriteDelay + rand.N(maxTrustWriteDelay-minTrustWriteDelay)
-	}
-	a.markFile.timer = time.AfterFunc(delay, func() {
+	a.markFile.timer = time.AfterFunc(addJitter(markDelay), func() {
 		defer a.background.Done()
 		a.saveMark()
 	})
@@ -77,22 +70,15 @@ func (a *Agent) scheduleMarkWrite() {
 
 func (a *Agent) cancelMarkWrite() {
 	if a.markFile.timer != nil && a.markFile.timer.Stop() {
-		a.markFile.timer = nil
 		a.background.Done()
 	}
 }
 
-// saveMark writes the trust chain and the mark if they have changed. It takes the mutex itself.
+// saveMark writes the mark if it has changed. It takes the mutex itself.
 func (a *Agent) saveMark() {
 	a.mutex.Lock()
-	mark, saved, trust := a.guard.mark, a.markFile.saved, a.markFile.unsavedTrust
+	mark, saved := a.guard.mark, a.markFile.saved
 	a.mutex.Unlock()
-	if trust != nil {
-		if err := SaveTrust(a.config.DataDirectory, trust); err != nil {
-			a.config.Logger.Warn("cannot save the manager set; retrying", "epoch", trust.Current().Epoch(), "error", err)
-			trust = nil
-		}
-	}
 	if mark != saved {
 		value := binary.BigEndian.AppendUint64(getMarkPrefix(a.config.Trust.ClusterID()), mark.epoch)
 		if err := a.markFile.file.Store(binary.BigEndian.AppendUint64(value, mark.height)); err != nil {
@@ -102,8 +88,5 @@ func (a *Agent) saveMark() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.markFile.saved, a.markFile.timer = mark, nil
-	if a.markFile.unsavedTrust == trust {
-		a.markFile.unsavedTrust = nil
-	}
 	a.scheduleMarkWrite()
 }
