@@ -3,6 +3,7 @@ package install
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -102,8 +103,10 @@ func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
 	c.deployProbe(c.oldBinary)
 	c.stopProcess(name, syscall.SIGKILL)
 	arguments := append([]string{"manager"}, listDirectoryFlags(name)...)
-	for _, expected := range []string{"unknown kind", "high-water mark has format version 2"} {
-		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+	// The log is written lazily, so after SIGKILL it may hold no new record. The mark then causes the first refusal too.
+	const markRefusal = "high-water mark has format version 2"
+	for _, expected := range []string{"unknown kind|" + markRefusal, markRefusal} {
+		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !regexp.MustCompile(expected).Match(output) {
 			t.Fatalf("the previous release ended with %v, expected %q: %s", err, expected, output)
 		}
 		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data", "replica")))

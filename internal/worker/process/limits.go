@@ -10,6 +10,8 @@ const (
 	maxSharedPortAttempts = 32
 	// acceptPollInterval is the time between two checks of whether such a connection has been accepted.
 	acceptPollInterval = 10 * time.Millisecond
+	// acceptTimeout ends those polls, and the probe tries another connection.
+	acceptTimeout = time.Second
 
 	// trimInterval is the time between two trims of a log that no supervisor writes.
 	trimInterval = 250 * time.Millisecond

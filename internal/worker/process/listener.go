@@ -53,6 +53,9 @@ func probeOwnListener(ctx context.Context, check *api.HealthCheck, rootPID int) 
 
 // isAcceptedBy waits until a process has accepted connection, and reports whether it descends from rootPID.
 func isAcceptedBy(ctx context.Context, rootPID int, port uint16, connection net.Conn) bool {
+	// The server may accept and close the connection between two polls.
+	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
+	defer cancel()
 	var accepted []string
 	// After an error or a timeout, there is no socket to count.
 	_ = wait.Until(ctx, acceptPollInterval, func() bool {
