@@ -69,7 +69,7 @@ func (c *Core) computeCongestionPause(cost time.Duration) time.Duration {
 		return 0
 	}
 	excess := c.now.Sub(c.timers.proposedAt[(c.root.Height+1)%WindowBlocks]) - c.policy.GetCommitDelay() - cost
-	return min(excess/congestionPauseDivisor, 2*cost, maxCongestionPause)
+	return min(max(excess, 0)/congestionPauseDivisor, 2*cost, maxCongestionPause)
 }
 
 // findProposalParent returns the valid block that the leader's next proposal would extend, or nil.

@@ -20,7 +20,8 @@ func TestLeaderPausesOnlyWhileCommitsAreLate(t *testing.T) {
 		stalled.isDiskStalled = true
 	}
 	c.runLoad(45 * time.Millisecond)
-	expectPause(15*time.Millisecond, false, 5*time.Millisecond, 15*time.Millisecond)
+	// Half of what the oldest block has waited (45 ms, give or take a command interval) beyond the network and the cost.
+	expectPause(15*time.Millisecond, false, 3500*time.Microsecond, 6500*time.Microsecond)
 	expectPause(time.Millisecond, false, 2*time.Millisecond, 2*time.Millisecond)
 	expectPause(15*time.Millisecond, true, 0, 0)
 }
