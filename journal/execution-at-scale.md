@@ -63,3 +63,80 @@ The rate is the reconciliation budget times the block rate: the largest setup wa
 limit, at 3.7 for each task and about 1,100 in a report. A budget that grows with the fleet needs a feature level, and on separate machines the
 network's tunnel is already at 90% of its core during the setup, so I left it. The same budget spreads the removal of a very large service over
 several seconds while commands keep arriving.
+
+## With pipelined views
+
+### Problem
+
+The first profiles, on a quiet machine with 4 cores a manager, were single runs:
+
+| load | effect p50 / p99 | cores | where the time went |
+| --- | --- | ---: | --- |
+| Five times the fleet, 12 s | 78 / 265 ms | 2.9 | System calls 19%, execution 15%, marking 12% (almost half of it assists), snapshots 11% |
+| 22,000 commands/s without delay, 6 s | 223 ms / 3.4% refused | 3.4 | Signatures of commands 26% (three quarters of that one at a time), execution 14%, snapshots 12% |
+
+At ten times the fleet on separate machines, pipelining was **twice as slow as the previous release** at p99. I had expected small blocks to shorten the tail.
+
+### Runs at ten times the fleet
+
+Each row is one run of 25 s on seed 600, without a fault. A and B are the two sets of [machines](../docs/machines.md#ten-times-the-fleet), and B was the slower one in every comparison.
+The "first build" has huge pages, the coroutines, the client's batching, the snapshot pauses and the smaller allocations. The "second build" adds the
+congestion pause, half the snapshot rate and rarer scans.
+
+| build | set | profiled | effect p50 / p99, ms | blocks/s |
+| --- | --- | --- | --- | ---: |
+| `741d9ee` | B | no | 206 / 549 | 9 |
+| First, without huge pages | B | yes | 383 / 1,715 | 62 |
+| First | A | yes | 192 / 1,161 | 50 |
+| Second, without the congestion pause | A | no | 245 / 768 | 81 |
+| Second | A | no | 154 / 281 | 23 |
+| Second, without the coroutines | A | yes | 159 / 513 | 28 |
+| Second | B | yes | 185 / 561 | 35 |
+| Second, with the event loop locked to a thread | B | no | 168 / 520 | 22 |
+
+Only the congestion pause has a comparison in which nothing else differs. The others also change the set or the profiler, so they show a direction at most.
+
+**The congestion pause** took p99 from 768 to 281 ms. A leader paced itself by its own execution time, but the third-fastest manager decides when a block commits, and the managers
+differed by a factor of 1.6. The window's backpressure began only at 32 blocks, or half a second. Now the leader pauses for half of the time by which its oldest block is
+overdue, at most 30 ms and twice its last execution. A larger block is cheaper for each command, because commands for one service merge, and a fact in two reports is never stored.
+
+The first version failed at 25,000 commands/s: 5% were refused with managers at 1.6 cores. A block holds 256 commands of one signer, so fewer blocks capped the busiest
+operator. A saturated block now has no such pause, and the leader's own execution does not count as delay. All 150,000 commands then applied, at 56 / 210 ms and 2.1 cores (6 s, shared machine).
+
+**Huge pages.** The costliest line of the runtime was one load from a span's header, at 5%. The machines have transparent huge pages at `madvise`, and Go never gives that advice.
+The manager now grows its heap by 2 GiB of untouched memory, advises it and frees it. Then 94% of its machine's anonymous memory was in huge pages. My first version did that with one allocation.
+In one of eight starts the runtime cleared all of it, and the manager reached 2,440 MiB. Chunks of 8 MiB, allocated before the manager runs, bound that.
+
+**Coroutines instead of the decoders' semaphore.** The semaphore still gave a whole processor to assists, and queued every worker's message behind them. Now a stream's goroutine only waits for its socket.
+Decryption, decoding and handling run on a pool of `iter.Pull` coroutines, so few goroutines pay the 64 KiB minimum. Moving the decoder alone would not do, because `crypto/tls` allocates in each read.
+Assists were 46% of the marking at five times the fleet before, and 3 to 13% at ten times afterwards.
+
+**The client's batching.** With 32 commands in flight, a client collects new ones for a sixteenth of their latency. Under overload, nearly all signature time then went to batches. I rejected
+batching across streams in the manager without building it: a stream's goroutine would wait for each batch, which caps a busy client.
+
+**Snapshots and scans.** At ten times the fleet, snapshots took 9.8 s of CPU time in a run, and 6.2 to 8.1 s at half the rate. That doubles the longest replay at a restart, which I did not measure
+apart. The scan for unresponsive workers took 3.6 s, and now runs every 0.75 s instead of 0.25 s in such a fleet. Together they may account for the step from 1,161 to 768 ms.
+
+**Not measured by themselves:** the pause of 1 ms after each write of a snapshot; shared rows for the common claims; no path copy when a missing key is deleted; no buffer for a table without writes.
+
+**Locking the event loop to a thread**, for warmer caches, changed nothing beyond the noise, and was dropped.
+
+### Other mixes
+
+Peak load at `388a035`, in single runs of 6 s on the shared machine:
+
+| scenario of `scripts/measure` | effect p50 / p99, ms | cores | MiB |
+| --- | --- | ---: | ---: |
+| `bursts`, without a fault | 53 / 73 | 0.81 | 341 |
+| `small-services` | 50 / 69 | 0.79 | 478 |
+| `large-specs` | 52 / 72 | 0.92 | 634 |
+| `unequal-regions,other-round-trips` | 41 / 63 | 0.84 | 345 |
+| `short-jobs` (`8812015`) | 60 / 78 | 0.95 | 348 |
+| `large-services` (`8812015`, under heavy load from other programs) | 232 / 576 | 1.98 | 596 |
+
+`large-services` is open. Each of its 100 reads a second lists thousands of tasks, and a manager sent 85 MB/s. I did not profile it.
+
+### What remains
+
+Execution is flat: facts 36%, reconciliation 34%, commands 14% and sealing 12%. Each fact arrives in four reports, of which two decide. Delaying two of them under load would save an estimated tenth of the
+execution. Reaching 160 ms on such machines needs services to execute in parallel. A larger reconciliation budget would not shorten the setup there, because both execution and the network are near their limits.
