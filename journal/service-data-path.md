@@ -56,3 +56,18 @@ clients run. Programs that advertise their own address, as clustered databases d
 With the overlay, a scale command takes about 140 ms longer than the engine's own create and start on its default bridge ([figures](../docs/containers.md#start-time)),
 where the target is 15 ms. We have not measured which part is the overlay's. The suspect is the engine's setup of its embedded DNS server, which only a container
 on a user-defined network gets. The update of the packet filter overlaps the container's creation.
+
+## One refused connection in 2,909
+
+The example's test failed once on a busy machine: an ingress port refused one connection during an update. Stale endpoints would have
+refused a series, so the suspect was the replacement of the table. The first guess, that the transaction is not atomic for rules, was
+wrong: a single rule lost none of 1.8 million connections in 529 replacements, whether the table was flushed or deleted. The cause was the anonymous
+map that selected the target. A packet that is still in the old rules finds the old map already empty, and is not translated.
+
+| in a namespace, with 300 rules before the translation and 220 replacements | refused, of 1.08 million connections |
+| --- | ---: |
+| `numgen random mod 2 map { … }` | 103 |
+| one rule for each target | 0 |
+| an anonymous set in the match | 0 |
+
+Each target now has its own rule. Only a connection's first packet passes through them.

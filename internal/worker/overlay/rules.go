@@ -55,7 +55,7 @@ func (p *rulesPlan) formatRules() (string, error) {
 			text = append(address.AppendTo(text), ", "...)
 		}
 		return string(text) + "}"
-	}}
+	}, "formatShare": formatShare}
 	for name, value := range map[string]any{
 		"permitMark": permitMark, "ingressMark": ingressMark, "taskRange": taskRange, "serviceRange": serviceRange,
 		"tunnelPort": TunnelPort, "resolverPort": resolverPort,
@@ -65,6 +65,14 @@ func (p *rulesPlan) formatRules() (string, error) {
 	var rules strings.Builder
 	err := template.Must(template.New("rules").Funcs(functions).Parse(rulesSource)).Execute(&rules, p)
 	return rules.String(), err
+}
+
+// formatShare returns the match of rule index among count successive rules that each take an equal share of connections.
+func formatShare(index, count int) string {
+	if index == count-1 {
+		return ""
+	}
+	return fmt.Sprintf("numgen random mod %d 0", count-index)
 }
 
 // listTargets returns every address that the plan translates to.
