@@ -85,21 +85,24 @@ const (
 	ResultCode_RESULT_CODE_EXPIRED           ResultCode = 7
 	ResultCode_RESULT_CODE_WRONG_EPOCH       ResultCode = 8
 	ResultCode_RESULT_CODE_CANCELED          ResultCode = 9
+	// The command holds an AccessChange, which must go through CreateProposal.
+	ResultCode_RESULT_CODE_APPROVAL_REQUIRED ResultCode = 10
 )
 
 // Enum value maps for ResultCode.
 var (
 	ResultCode_name = map[int32]string{
-		0: "RESULT_CODE_UNSPECIFIED",
-		1: "RESULT_CODE_APPLIED",
-		2: "RESULT_CODE_INVALID",
-		3: "RESULT_CODE_NOT_FOUND",
-		4: "RESULT_CODE_CONFLICT",
-		5: "RESULT_CODE_PERMISSION_DENIED",
-		6: "RESULT_CODE_QUOTA_EXCEEDED",
-		7: "RESULT_CODE_EXPIRED",
-		8: "RESULT_CODE_WRONG_EPOCH",
-		9: "RESULT_CODE_CANCELED",
+		0:  "RESULT_CODE_UNSPECIFIED",
+		1:  "RESULT_CODE_APPLIED",
+		2:  "RESULT_CODE_INVALID",
+		3:  "RESULT_CODE_NOT_FOUND",
+		4:  "RESULT_CODE_CONFLICT",
+		5:  "RESULT_CODE_PERMISSION_DENIED",
+		6:  "RESULT_CODE_QUOTA_EXCEEDED",
+		7:  "RESULT_CODE_EXPIRED",
+		8:  "RESULT_CODE_WRONG_EPOCH",
+		9:  "RESULT_CODE_CANCELED",
+		10: "RESULT_CODE_APPROVAL_REQUIRED",
 	}
 	ResultCode_value = map[string]int32{
 		"RESULT_CODE_UNSPECIFIED":       0,
@@ -112,6 +115,7 @@ var (
 		"RESULT_CODE_EXPIRED":           7,
 		"RESULT_CODE_WRONG_EPOCH":       8,
 		"RESULT_CODE_CANCELED":          9,
+		"RESULT_CODE_APPROVAL_REQUIRED": 10,
 	}
 )
 
@@ -330,6 +334,12 @@ type Operation struct {
 	//	*Operation_SetFeatureLevel
 	//	*Operation_UpdateGrant
 	//	*Operation_CancelCommand
+	//	*Operation_UpdateOperator
+	//	*Operation_SuspendOperator
+	//	*Operation_SetApprovalThreshold
+	//	*Operation_CreateProposal
+	//	*Operation_ApproveProposal
+	//	*Operation_WithdrawProposal
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -588,6 +598,60 @@ func (x *Operation) GetCancelCommand() *CancelCommand {
 	return nil
 }
 
+func (x *Operation) GetUpdateOperator() *UpdateOperator {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_UpdateOperator); ok {
+			return x.UpdateOperator
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSuspendOperator() *SuspendOperator {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SuspendOperator); ok {
+			return x.SuspendOperator
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetApprovalThreshold() *SetApprovalThreshold {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetApprovalThreshold); ok {
+			return x.SetApprovalThreshold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetCreateProposal() *CreateProposal {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CreateProposal); ok {
+			return x.CreateProposal
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetApproveProposal() *ApproveProposal {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ApproveProposal); ok {
+			return x.ApproveProposal
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetWithdrawProposal() *WithdrawProposal {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_WithdrawProposal); ok {
+			return x.WithdrawProposal
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -688,6 +752,30 @@ type Operation_CancelCommand struct {
 	CancelCommand *CancelCommand `protobuf:"bytes,31,opt,name=cancel_command,json=cancelCommand,proto3,oneof"`
 }
 
+type Operation_UpdateOperator struct {
+	UpdateOperator *UpdateOperator `protobuf:"bytes,40,opt,name=update_operator,json=updateOperator,proto3,oneof"`
+}
+
+type Operation_SuspendOperator struct {
+	SuspendOperator *SuspendOperator `protobuf:"bytes,41,opt,name=suspend_operator,json=suspendOperator,proto3,oneof"`
+}
+
+type Operation_SetApprovalThreshold struct {
+	SetApprovalThreshold *SetApprovalThreshold `protobuf:"bytes,42,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
+}
+
+type Operation_CreateProposal struct {
+	CreateProposal *CreateProposal `protobuf:"bytes,43,opt,name=create_proposal,json=createProposal,proto3,oneof"`
+}
+
+type Operation_ApproveProposal struct {
+	ApproveProposal *ApproveProposal `protobuf:"bytes,44,opt,name=approve_proposal,json=approveProposal,proto3,oneof"`
+}
+
+type Operation_WithdrawProposal struct {
+	WithdrawProposal *WithdrawProposal `protobuf:"bytes,45,opt,name=withdraw_proposal,json=withdrawProposal,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -735,6 +823,18 @@ func (*Operation_SetFeatureLevel) isOperation_Kind() {}
 func (*Operation_UpdateGrant) isOperation_Kind() {}
 
 func (*Operation_CancelCommand) isOperation_Kind() {}
+
+func (*Operation_UpdateOperator) isOperation_Kind() {}
+
+func (*Operation_SuspendOperator) isOperation_Kind() {}
+
+func (*Operation_SetApprovalThreshold) isOperation_Kind() {}
+
+func (*Operation_CreateProposal) isOperation_Kind() {}
+
+func (*Operation_ApproveProposal) isOperation_Kind() {}
+
+func (*Operation_WithdrawProposal) isOperation_Kind() {}
 
 // DeployService creates a service or replaces its spec.
 type DeployService struct {
@@ -1253,6 +1353,569 @@ func (x *RemoveOperator) GetName() string {
 	return ""
 }
 
+// UpdateOperator changes the fields of an operator that it sets.
+type UpdateOperator struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ExpiresAtMs *int64                 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
+	// Replaces all bounds.
+	Bounds *OperatorBounds `protobuf:"bytes,3,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// Ends a suspension.
+	Resume        bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateOperator) Reset() {
+	*x = UpdateOperator{}
+	mi := &file_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateOperator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateOperator) ProtoMessage() {}
+
+func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
+func (*UpdateOperator) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UpdateOperator) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateOperator) GetExpiresAtMs() int64 {
+	if x != nil && x.ExpiresAtMs != nil {
+		return *x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *UpdateOperator) GetBounds() *OperatorBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *UpdateOperator) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+// SuspendOperator takes all rights from a key until UpdateOperator resumes it.
+type SuspendOperator struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspendOperator) Reset() {
+	*x = SuspendOperator{}
+	mi := &file_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendOperator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendOperator) ProtoMessage() {}
+
+func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
+func (*SuspendOperator) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SuspendOperator) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// SetApprovalThreshold sets the number of administrators that an AccessChange needs.
+type SetApprovalThreshold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Threshold     uint32                 `protobuf:"varint,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetApprovalThreshold) Reset() {
+	*x = SetApprovalThreshold{}
+	mi := &file_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetApprovalThreshold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetApprovalThreshold) ProtoMessage() {}
+
+func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
+func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetApprovalThreshold) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+// AccessChange is an Operation that needs as many administrators as the approval threshold says. The exception is the
+// suspension of an operator below the role admin. Both messages have the same encoding.
+type AccessChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*AccessChange_AddOperator
+	//	*AccessChange_RemoveOperator
+	//	*AccessChange_BeginReplacement
+	//	*AccessChange_CancelReplacement
+	//	*AccessChange_SetFeatureLevel
+	//	*AccessChange_UpdateGrant
+	//	*AccessChange_UpdateOperator
+	//	*AccessChange_SuspendOperator
+	//	*AccessChange_SetApprovalThreshold
+	Kind          isAccessChange_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessChange) Reset() {
+	*x = AccessChange{}
+	mi := &file_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessChange) ProtoMessage() {}
+
+func (x *AccessChange) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
+func (*AccessChange) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AccessChange) GetKind() isAccessChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *AccessChange) GetAddOperator() *Operator {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_AddOperator); ok {
+			return x.AddOperator
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetRemoveOperator() *RemoveOperator {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_RemoveOperator); ok {
+			return x.RemoveOperator
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetBeginReplacement() *BeginReplacement {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_BeginReplacement); ok {
+			return x.BeginReplacement
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetCancelReplacement() *CancelReplacement {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_CancelReplacement); ok {
+			return x.CancelReplacement
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetSetFeatureLevel() *SetFeatureLevel {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_SetFeatureLevel); ok {
+			return x.SetFeatureLevel
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetUpdateGrant() *UpdateGrant {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_UpdateGrant); ok {
+			return x.UpdateGrant
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetUpdateOperator() *UpdateOperator {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_UpdateOperator); ok {
+			return x.UpdateOperator
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetSuspendOperator() *SuspendOperator {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_SuspendOperator); ok {
+			return x.SuspendOperator
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetSetApprovalThreshold() *SetApprovalThreshold {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_SetApprovalThreshold); ok {
+			return x.SetApprovalThreshold
+		}
+	}
+	return nil
+}
+
+type isAccessChange_Kind interface {
+	isAccessChange_Kind()
+}
+
+type AccessChange_AddOperator struct {
+	AddOperator *Operator `protobuf:"bytes,10,opt,name=add_operator,json=addOperator,proto3,oneof"`
+}
+
+type AccessChange_RemoveOperator struct {
+	RemoveOperator *RemoveOperator `protobuf:"bytes,11,opt,name=remove_operator,json=removeOperator,proto3,oneof"`
+}
+
+type AccessChange_BeginReplacement struct {
+	BeginReplacement *BeginReplacement `protobuf:"bytes,17,opt,name=begin_replacement,json=beginReplacement,proto3,oneof"`
+}
+
+type AccessChange_CancelReplacement struct {
+	CancelReplacement *CancelReplacement `protobuf:"bytes,20,opt,name=cancel_replacement,json=cancelReplacement,proto3,oneof"`
+}
+
+type AccessChange_SetFeatureLevel struct {
+	SetFeatureLevel *SetFeatureLevel `protobuf:"bytes,22,opt,name=set_feature_level,json=setFeatureLevel,proto3,oneof"`
+}
+
+type AccessChange_UpdateGrant struct {
+	UpdateGrant *UpdateGrant `protobuf:"bytes,30,opt,name=update_grant,json=updateGrant,proto3,oneof"`
+}
+
+type AccessChange_UpdateOperator struct {
+	UpdateOperator *UpdateOperator `protobuf:"bytes,40,opt,name=update_operator,json=updateOperator,proto3,oneof"`
+}
+
+type AccessChange_SuspendOperator struct {
+	SuspendOperator *SuspendOperator `protobuf:"bytes,41,opt,name=suspend_operator,json=suspendOperator,proto3,oneof"`
+}
+
+type AccessChange_SetApprovalThreshold struct {
+	SetApprovalThreshold *SetApprovalThreshold `protobuf:"bytes,42,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
+}
+
+func (*AccessChange_AddOperator) isAccessChange_Kind() {}
+
+func (*AccessChange_RemoveOperator) isAccessChange_Kind() {}
+
+func (*AccessChange_BeginReplacement) isAccessChange_Kind() {}
+
+func (*AccessChange_CancelReplacement) isAccessChange_Kind() {}
+
+func (*AccessChange_SetFeatureLevel) isAccessChange_Kind() {}
+
+func (*AccessChange_UpdateGrant) isAccessChange_Kind() {}
+
+func (*AccessChange_UpdateOperator) isAccessChange_Kind() {}
+
+func (*AccessChange_SuspendOperator) isAccessChange_Kind() {}
+
+func (*AccessChange_SetApprovalThreshold) isAccessChange_Kind() {}
+
+// CreateProposal stores changes for other administrators to approve. The proposal's ID is that of the command.
+type CreateProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*AccessChange        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateProposal) Reset() {
+	*x = CreateProposal{}
+	mi := &file_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateProposal) ProtoMessage() {}
+
+func (x *CreateProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
+func (*CreateProposal) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CreateProposal) GetChanges() []*AccessChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// ApproveProposal adds the signer's approval. The one that reaches the threshold applies the changes atomically.
+type ApproveProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveProposal) Reset() {
+	*x = ApproveProposal{}
+	mi := &file_command_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveProposal) ProtoMessage() {}
+
+func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
+func (*ApproveProposal) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ApproveProposal) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// WithdrawProposal takes the signer's approval back. The proposer's withdrawal deletes the proposal.
+type WithdrawProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawProposal) Reset() {
+	*x = WithdrawProposal{}
+	mi := &file_command_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawProposal) ProtoMessage() {}
+
+func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
+func (*WithdrawProposal) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WithdrawProposal) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// Proposal is a list of changes that waits for approvals.
+type Proposal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the command that created it, and so a hash of the changes.
+	Id      []byte          `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Changes []*AccessChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The names of the administrators that have approved, the proposer first.
+	Approvers     []string `protobuf:"bytes,3,rep,name=approvers,proto3" json:"approvers,omitempty"`
+	ExpiresAtMs   int64    `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proposal) Reset() {
+	*x = Proposal{}
+	mi := &file_command_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposal) ProtoMessage() {}
+
+func (x *Proposal) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
+func (*Proposal) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Proposal) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Proposal) GetChanges() []*AccessChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Proposal) GetApprovers() []string {
+	if x != nil {
+		return x.Approvers
+	}
+	return nil
+}
+
+func (x *Proposal) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // RevokeJoinToken deletes a join token.
 type RevokeJoinToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1263,7 +1926,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1938,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1951,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -1312,7 +1975,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1987,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +2000,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutSecret) GetName() string {
@@ -1385,7 +2048,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +2060,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +2073,7 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveSecret) GetName() string {
@@ -1434,7 +2097,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +2109,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +2122,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -1501,7 +2164,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +2176,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +2189,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -1554,7 +2217,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +2229,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +2242,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -1599,7 +2262,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +2274,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +2287,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -1643,7 +2306,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +2318,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +2331,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -1683,7 +2346,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +2358,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +2371,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -1735,7 +2398,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +2410,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +2423,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -1782,7 +2445,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2457,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2470,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -1842,7 +2505,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2517,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2530,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -1889,7 +2552,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2564,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2577,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogGrant) GetService() string {
@@ -1957,7 +2620,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2632,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2645,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -2045,7 +2708,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2720,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2733,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Payload) GetReports() []*SignedReport {
@@ -2100,7 +2763,7 @@ type SignedReport struct {
 
 func (x *SignedReport) Reset() {
 	*x = SignedReport{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2775,7 @@ func (x *SignedReport) String() string {
 func (*SignedReport) ProtoMessage() {}
 
 func (x *SignedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2788,7 @@ func (x *SignedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReport.ProtoReflect.Descriptor instead.
 func (*SignedReport) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignedReport) GetSigner() uint32 {
@@ -2171,7 +2834,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2846,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2859,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -2274,7 +2937,7 @@ type WorkerCondition struct {
 
 func (x *WorkerCondition) Reset() {
 	*x = WorkerCondition{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2949,7 @@ func (x *WorkerCondition) String() string {
 func (*WorkerCondition) ProtoMessage() {}
 
 func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2962,7 @@ func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerCondition.ProtoReflect.Descriptor instead.
 func (*WorkerCondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WorkerCondition) GetWorkerKey() []byte {
@@ -2377,7 +3040,7 @@ type TaskFact struct {
 
 func (x *TaskFact) Reset() {
 	*x = TaskFact{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +3052,7 @@ func (x *TaskFact) String() string {
 func (*TaskFact) ProtoMessage() {}
 
 func (x *TaskFact) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +3065,7 @@ func (x *TaskFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFact.ProtoReflect.Descriptor instead.
 func (*TaskFact) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TaskFact) GetTaskId() uint64 {
@@ -2470,7 +3133,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +3145,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +3158,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Gossip) GetReport() *SignedReport {
@@ -2549,7 +3212,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\x8a\r\n" +
+	"operations\"\xd3\x10\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2578,7 +3241,13 @@ const file_command_proto_rawDesc = "" +
 	"\x10grant_log_access\x18\x15 \x01(\v2\x1a.quorate.v1.GrantLogAccessH\x00R\x0egrantLogAccess\x12I\n" +
 	"\x11set_feature_level\x18\x16 \x01(\v2\x1b.quorate.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevel\x12<\n" +
 	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrant\x12B\n" +
-	"\x0ecancel_command\x18\x1f \x01(\v2\x19.quorate.v1.CancelCommandH\x00R\rcancelCommandB\x06\n" +
+	"\x0ecancel_command\x18\x1f \x01(\v2\x19.quorate.v1.CancelCommandH\x00R\rcancelCommand\x12E\n" +
+	"\x0fupdate_operator\x18( \x01(\v2\x1a.quorate.v1.UpdateOperatorH\x00R\x0eupdateOperator\x12H\n" +
+	"\x10suspend_operator\x18) \x01(\v2\x1b.quorate.v1.SuspendOperatorH\x00R\x0fsuspendOperator\x12X\n" +
+	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThreshold\x12E\n" +
+	"\x0fcreate_proposal\x18+ \x01(\v2\x1a.quorate.v1.CreateProposalH\x00R\x0ecreateProposal\x12H\n" +
+	"\x10approve_proposal\x18, \x01(\v2\x1b.quorate.v1.ApproveProposalH\x00R\x0fapproveProposal\x12K\n" +
+	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposalB\x06\n" +
 	"\x04kind\"\x92\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -2610,7 +3279,40 @@ const file_command_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"$\n" +
 	"\x0eRemoveOperator\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"%\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xab\x01\n" +
+	"\x0eUpdateOperator\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03H\x00R\vexpiresAtMs\x88\x01\x01\x122\n" +
+	"\x06bounds\x18\x03 \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resumeB\x10\n" +
+	"\x0e_expires_at_ms\"%\n" +
+	"\x0fSuspendOperator\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
+	"\x14SetApprovalThreshold\x12\x1c\n" +
+	"\tthreshold\x18\x01 \x01(\rR\tthreshold\"\xa9\x05\n" +
+	"\fAccessChange\x129\n" +
+	"\fadd_operator\x18\n" +
+	" \x01(\v2\x14.quorate.v1.OperatorH\x00R\vaddOperator\x12E\n" +
+	"\x0fremove_operator\x18\v \x01(\v2\x1a.quorate.v1.RemoveOperatorH\x00R\x0eremoveOperator\x12K\n" +
+	"\x11begin_replacement\x18\x11 \x01(\v2\x1c.quorate.v1.BeginReplacementH\x00R\x10beginReplacement\x12N\n" +
+	"\x12cancel_replacement\x18\x14 \x01(\v2\x1d.quorate.v1.CancelReplacementH\x00R\x11cancelReplacement\x12I\n" +
+	"\x11set_feature_level\x18\x16 \x01(\v2\x1b.quorate.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevel\x12<\n" +
+	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrant\x12E\n" +
+	"\x0fupdate_operator\x18( \x01(\v2\x1a.quorate.v1.UpdateOperatorH\x00R\x0eupdateOperator\x12H\n" +
+	"\x10suspend_operator\x18) \x01(\v2\x1b.quorate.v1.SuspendOperatorH\x00R\x0fsuspendOperator\x12X\n" +
+	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThresholdB\x06\n" +
+	"\x04kind\"D\n" +
+	"\x0eCreateProposal\x122\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.quorate.v1.AccessChangeR\achanges\"!\n" +
+	"\x0fApproveProposal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\"\n" +
+	"\x10WithdrawProposal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\x90\x01\n" +
+	"\bProposal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x122\n" +
+	"\achanges\x18\x02 \x03(\v2\x18.quorate.v1.AccessChangeR\achanges\x12\x1c\n" +
+	"\tapprovers\x18\x03 \x03(\tR\tapprovers\x12\"\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x03R\vexpiresAtMs\"%\n" +
 	"\x0fRevokeJoinToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xdc\x01\n" +
 	"\tPutSecret\x12\x12\n" +
@@ -2708,7 +3410,7 @@ const file_command_proto_rawDesc = "" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
-	"\x11WRITE_MODE_UPDATE\x10\x02*\xa3\x02\n" +
+	"\x11WRITE_MODE_UPDATE\x10\x02*\xc6\x02\n" +
 	"\n" +
 	"ResultCode\x12\x1b\n" +
 	"\x17RESULT_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2720,7 +3422,9 @@ const file_command_proto_rawDesc = "" +
 	"\x1aRESULT_CODE_QUOTA_EXCEEDED\x10\x06\x12\x17\n" +
 	"\x13RESULT_CODE_EXPIRED\x10\a\x12\x1b\n" +
 	"\x17RESULT_CODE_WRONG_EPOCH\x10\b\x12\x18\n" +
-	"\x14RESULT_CODE_CANCELED\x10\tB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x14RESULT_CODE_CANCELED\x10\t\x12!\n" +
+	"\x1dRESULT_CODE_APPROVAL_REQUIRED\x10\n" +
+	"B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -2735,54 +3439,63 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_command_proto_goTypes = []any{
-	(WriteMode)(0),              // 0: quorate.v1.WriteMode
-	(ResultCode)(0),             // 1: quorate.v1.ResultCode
-	(*SignedCommand)(nil),       // 2: quorate.v1.SignedCommand
-	(*Command)(nil),             // 3: quorate.v1.Command
-	(*Operation)(nil),           // 4: quorate.v1.Operation
-	(*DeployService)(nil),       // 5: quorate.v1.DeployService
-	(*ScaleService)(nil),        // 6: quorate.v1.ScaleService
-	(*RemoveService)(nil),       // 7: quorate.v1.RemoveService
-	(*RollbackService)(nil),     // 8: quorate.v1.RollbackService
-	(*RebalanceService)(nil),    // 9: quorate.v1.RebalanceService
-	(*AddWorker)(nil),           // 10: quorate.v1.AddWorker
-	(*JoinWorker)(nil),          // 11: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),        // 12: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),        // 13: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),      // 14: quorate.v1.RemoveOperator
-	(*RevokeJoinToken)(nil),     // 15: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),           // 16: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),        // 17: quorate.v1.RemoveSecret
-	(*ReshareSecret)(nil),       // 18: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),    // 19: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),     // 20: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil), // 21: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),   // 22: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),      // 23: quorate.v1.GrantLogAccess
-	(*SetFeatureLevel)(nil),     // 24: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),         // 25: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),       // 26: quorate.v1.CancelCommand
-	(*LogGrant)(nil),            // 27: quorate.v1.LogGrant
-	(*Result)(nil),              // 28: quorate.v1.Result
-	(*Payload)(nil),             // 29: quorate.v1.Payload
-	(*SignedReport)(nil),        // 30: quorate.v1.SignedReport
-	(*Report)(nil),              // 31: quorate.v1.Report
-	(*WorkerCondition)(nil),     // 32: quorate.v1.WorkerCondition
-	(*TaskFact)(nil),            // 33: quorate.v1.TaskFact
-	(*Gossip)(nil),              // 34: quorate.v1.Gossip
-	(*Operator)(nil),            // 35: quorate.v1.Operator
-	(*JoinToken)(nil),           // 36: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),         // 37: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),          // 38: quorate.v1.WorkerSpec
-	(Availability)(0),           // 39: quorate.v1.Availability
-	(*Label)(nil),               // 40: quorate.v1.Label
-	(*SecretPayload)(nil),       // 41: quorate.v1.SecretPayload
-	(*SecretShares)(nil),        // 42: quorate.v1.SecretShares
-	(*Manager)(nil),             // 43: quorate.v1.Manager
-	(*KeyOffer)(nil),            // 44: quorate.v1.KeyOffer
-	(Runtime)(0),                // 45: quorate.v1.Runtime
+	(WriteMode)(0),               // 0: quorate.v1.WriteMode
+	(ResultCode)(0),              // 1: quorate.v1.ResultCode
+	(*SignedCommand)(nil),        // 2: quorate.v1.SignedCommand
+	(*Command)(nil),              // 3: quorate.v1.Command
+	(*Operation)(nil),            // 4: quorate.v1.Operation
+	(*DeployService)(nil),        // 5: quorate.v1.DeployService
+	(*ScaleService)(nil),         // 6: quorate.v1.ScaleService
+	(*RemoveService)(nil),        // 7: quorate.v1.RemoveService
+	(*RollbackService)(nil),      // 8: quorate.v1.RollbackService
+	(*RebalanceService)(nil),     // 9: quorate.v1.RebalanceService
+	(*AddWorker)(nil),            // 10: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 11: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 12: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 13: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 14: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 15: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 16: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 17: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 18: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 19: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 20: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 21: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 22: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 23: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 24: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 25: quorate.v1.RemoveSecret
+	(*ReshareSecret)(nil),        // 26: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 27: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 28: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 29: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 30: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 31: quorate.v1.GrantLogAccess
+	(*SetFeatureLevel)(nil),      // 32: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 33: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 34: quorate.v1.CancelCommand
+	(*LogGrant)(nil),             // 35: quorate.v1.LogGrant
+	(*Result)(nil),               // 36: quorate.v1.Result
+	(*Payload)(nil),              // 37: quorate.v1.Payload
+	(*SignedReport)(nil),         // 38: quorate.v1.SignedReport
+	(*Report)(nil),               // 39: quorate.v1.Report
+	(*WorkerCondition)(nil),      // 40: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),             // 41: quorate.v1.TaskFact
+	(*Gossip)(nil),               // 42: quorate.v1.Gossip
+	(*Operator)(nil),             // 43: quorate.v1.Operator
+	(*JoinToken)(nil),            // 44: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),          // 45: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 46: quorate.v1.WorkerSpec
+	(Availability)(0),            // 47: quorate.v1.Availability
+	(*Label)(nil),                // 48: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 49: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 50: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 51: quorate.v1.SecretShares
+	(*Manager)(nil),              // 52: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 53: quorate.v1.KeyOffer
+	(Runtime)(0),                 // 54: quorate.v1.Runtime
 }
 var file_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -2795,48 +3508,66 @@ var file_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	35, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	43, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	36, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	15, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	16, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	17, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	18, // 16: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	19, // 17: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	20, // 18: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	21, // 19: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	22, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	23, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	24, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	25, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	26, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	37, // 25: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 26: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	38, // 27: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	38, // 28: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	39, // 29: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	40, // 30: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	0,  // 31: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	41, // 32: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	42, // 33: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	40, // 34: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	42, // 35: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	43, // 36: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	44, // 37: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 38: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	27, // 39: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	30, // 40: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	2,  // 41: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	33, // 42: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
-	32, // 43: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	45, // 44: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	30, // 45: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	2,  // 46: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	44, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	23, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	24, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	25, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	26, // 16: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	27, // 17: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	28, // 18: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	29, // 19: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	30, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	31, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	32, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	33, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	34, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	15, // 25: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	16, // 26: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	17, // 27: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	19, // 28: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	20, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	21, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	45, // 31: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 32: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	46, // 33: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	46, // 34: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	47, // 35: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	48, // 36: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	49, // 37: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	43, // 38: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	14, // 39: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	27, // 40: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	30, // 41: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	32, // 42: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	33, // 43: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	15, // 44: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	16, // 45: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	17, // 46: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	18, // 47: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	18, // 48: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 49: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	50, // 50: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	51, // 51: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	48, // 52: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	51, // 53: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	52, // 54: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	53, // 55: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 56: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	35, // 57: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	38, // 58: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
+	2,  // 59: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
+	41, // 60: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
+	40, // 61: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	54, // 62: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
+	38, // 63: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	2,  // 64: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2871,16 +3602,34 @@ func file_command_proto_init() {
 		(*Operation_SetFeatureLevel)(nil),
 		(*Operation_UpdateGrant)(nil),
 		(*Operation_CancelCommand)(nil),
+		(*Operation_UpdateOperator)(nil),
+		(*Operation_SuspendOperator)(nil),
+		(*Operation_SetApprovalThreshold)(nil),
+		(*Operation_CreateProposal)(nil),
+		(*Operation_ApproveProposal)(nil),
+		(*Operation_WithdrawProposal)(nil),
 	}
 	file_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_command_proto_msgTypes[30].OneofWrappers = []any{}
+	file_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_command_proto_msgTypes[16].OneofWrappers = []any{
+		(*AccessChange_AddOperator)(nil),
+		(*AccessChange_RemoveOperator)(nil),
+		(*AccessChange_BeginReplacement)(nil),
+		(*AccessChange_CancelReplacement)(nil),
+		(*AccessChange_SetFeatureLevel)(nil),
+		(*AccessChange_UpdateGrant)(nil),
+		(*AccessChange_UpdateOperator)(nil),
+		(*AccessChange_SuspendOperator)(nil),
+		(*AccessChange_SetApprovalThreshold)(nil),
+	}
+	file_command_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

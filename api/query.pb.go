@@ -48,6 +48,8 @@ const (
 	QueryKind_QUERY_KIND_ENDPOINTS QueryKind = 11
 	// QueryResult.grants, optionally of Query.service. From feature level 2.
 	QueryKind_QUERY_KIND_GRANTS QueryKind = 12
+	// QueryResult.proposals, optionally only the one with the ID Query.command_id. From feature level 2.
+	QueryKind_QUERY_KIND_PROPOSALS QueryKind = 40
 )
 
 // Enum value maps for QueryKind.
@@ -66,6 +68,7 @@ var (
 		10: "QUERY_KIND_COMMAND",
 		11: "QUERY_KIND_ENDPOINTS",
 		12: "QUERY_KIND_GRANTS",
+		40: "QUERY_KIND_PROPOSALS",
 	}
 	QueryKind_value = map[string]int32{
 		"QUERY_KIND_UNSPECIFIED": 0,
@@ -81,6 +84,7 @@ var (
 		"QUERY_KIND_COMMAND":     10,
 		"QUERY_KIND_ENDPOINTS":   11,
 		"QUERY_KIND_GRANTS":      12,
+		"QUERY_KIND_PROPOSALS":   40,
 	}
 )
 
@@ -522,6 +526,7 @@ type QueryResult struct {
 	CommandResult *Result        `protobuf:"bytes,12,opt,name=command_result,json=commandResult,proto3" json:"command_result,omitempty"`
 	Endpoints     []*Endpoint    `protobuf:"bytes,13,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	Grants        []*Grant       `protobuf:"bytes,20,rep,name=grants,proto3" json:"grants,omitempty"`
+	Proposals     []*Proposal    `protobuf:"bytes,40,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +659,13 @@ func (x *QueryResult) GetGrants() []*Grant {
 	return nil
 }
 
+func (x *QueryResult) GetProposals() []*Proposal {
+	if x != nil {
+		return x.Proposals
+	}
+	return nil
+}
+
 // ClusterInfo summarizes the cluster.
 type ClusterInfo struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -663,11 +675,13 @@ type ClusterInfo struct {
 	Replacement  *Replacement           `protobuf:"bytes,4,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	FeatureLevel uint32                 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// By manager index, from the newest committed report.
-	Reporters     []*ReporterInfo `protobuf:"bytes,6,rep,name=reporters,proto3" json:"reporters,omitempty"`
-	Fleet         *FleetSummary   `protobuf:"bytes,7,opt,name=fleet,proto3" json:"fleet,omitempty"`
-	CommandCount  uint64          `protobuf:"varint,8,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reporters    []*ReporterInfo `protobuf:"bytes,6,rep,name=reporters,proto3" json:"reporters,omitempty"`
+	Fleet        *FleetSummary   `protobuf:"bytes,7,opt,name=fleet,proto3" json:"fleet,omitempty"`
+	CommandCount uint64          `protobuf:"varint,8,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
+	// The number of administrators that an AccessChange needs. From feature level 2.
+	ApprovalThreshold uint32 `protobuf:"varint,40,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -752,6 +766,13 @@ func (x *ClusterInfo) GetFleet() *FleetSummary {
 func (x *ClusterInfo) GetCommandCount() uint64 {
 	if x != nil {
 		return x.CommandCount
+	}
+	return 0
+}
+
+func (x *ClusterInfo) GetApprovalThreshold() uint32 {
+	if x != nil {
+		return x.ApprovalThreshold
 	}
 	return 0
 }
@@ -2059,7 +2080,7 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\fR\tpageToken\x12%\n" +
 	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\x122\n" +
 	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\x122\n" +
-	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\"\xa4\x05\n" +
+	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\"\xd8\x05\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -2076,7 +2097,8 @@ const file_query_proto_rawDesc = "" +
 	"\x06events\x18\v \x03(\v2\x11.quorate.v1.EventR\x06events\x129\n" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
 	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
-	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\"\xea\x02\n" +
+	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
+	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\x99\x03\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -2085,7 +2107,8 @@ const file_query_proto_rawDesc = "" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x126\n" +
 	"\treporters\x18\x06 \x03(\v2\x18.quorate.v1.ReporterInfoR\treporters\x12.\n" +
 	"\x05fleet\x18\a \x01(\v2\x18.quorate.v1.FleetSummaryR\x05fleet\x12#\n" +
-	"\rcommand_count\x18\b \x01(\x04R\fcommandCount\"t\n" +
+	"\rcommand_count\x18\b \x01(\x04R\fcommandCount\x12-\n" +
+	"\x12approval_threshold\x18( \x01(\rR\x11approvalThreshold\"t\n" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2208,7 +2231,7 @@ const file_query_proto_rawDesc = "" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
-	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xcc\x02\n" +
+	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xe6\x02\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -2223,7 +2246,8 @@ const file_query_proto_rawDesc = "" +
 	"\x12QUERY_KIND_COMMAND\x10\n" +
 	"\x12\x18\n" +
 	"\x14QUERY_KIND_ENDPOINTS\x10\v\x12\x15\n" +
-	"\x11QUERY_KIND_GRANTS\x10\f*\xdb\x01\n" +
+	"\x11QUERY_KIND_GRANTS\x10\f\x12\x18\n" +
+	"\x14QUERY_KIND_PROPOSALS\x10(*\xdb\x01\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -2295,14 +2319,15 @@ var file_query_proto_goTypes = []any{
 	(*JoinToken)(nil),         // 22: quorate.v1.JoinToken
 	(*Result)(nil),            // 23: quorate.v1.Result
 	(*Grant)(nil),             // 24: quorate.v1.Grant
-	(*ManagerSet)(nil),        // 25: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 26: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 27: quorate.v1.ServiceSpec
-	(Runtime)(0),              // 28: quorate.v1.Runtime
-	(*WorkerSpec)(nil),        // 29: quorate.v1.WorkerSpec
-	(Availability)(0),         // 30: quorate.v1.Availability
-	(*Label)(nil),             // 31: quorate.v1.Label
-	(*Port)(nil),              // 32: quorate.v1.Port
+	(*Proposal)(nil),          // 25: quorate.v1.Proposal
+	(*ManagerSet)(nil),        // 26: quorate.v1.ManagerSet
+	(*Manager)(nil),           // 27: quorate.v1.Manager
+	(*ServiceSpec)(nil),       // 28: quorate.v1.ServiceSpec
+	(Runtime)(0),              // 29: quorate.v1.Runtime
+	(*WorkerSpec)(nil),        // 30: quorate.v1.WorkerSpec
+	(Availability)(0),         // 31: quorate.v1.Availability
+	(*Label)(nil),             // 32: quorate.v1.Label
+	(*Port)(nil),              // 33: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
@@ -2318,32 +2343,33 @@ var file_query_proto_depIdxs = []int32{
 	23, // 10: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
 	19, // 11: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
 	24, // 12: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	25, // 13: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	10, // 14: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	8,  // 15: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	9,  // 16: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	26, // 17: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	25, // 18: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	27, // 19: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 20: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	12, // 21: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	27, // 22: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 23: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 24: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 25: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	13, // 26: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	28, // 27: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	29, // 28: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	30, // 29: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	31, // 30: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	17, // 31: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	20, // 32: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	32, // 33: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	25, // 13: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	26, // 14: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	10, // 15: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	8,  // 16: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	9,  // 17: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	27, // 18: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	26, // 19: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	28, // 20: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 21: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	12, // 22: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	28, // 23: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 24: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 25: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 26: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	13, // 27: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	29, // 28: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	30, // 29: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	31, // 30: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	32, // 31: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	17, // 32: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	20, // 33: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	33, // 34: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

@@ -133,6 +133,13 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.Grants = tmpContainer
 	}
+	if rhs := m.Proposals; rhs != nil {
+		tmpContainer := make([]*Proposal, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Proposals = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +162,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.FeatureLevel = m.FeatureLevel
 	r.Fleet = m.Fleet.CloneVT()
 	r.CommandCount = m.CommandCount
+	r.ApprovalThreshold = m.ApprovalThreshold
 	if rhs := m.RecoveryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -751,6 +759,23 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 			}
 		}
 	}
+	if len(this.Proposals) != len(that.Proposals) {
+		return false
+	}
+	for i, vx := range this.Proposals {
+		vy := that.Proposals[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Proposal{}
+			}
+			if q == nil {
+				q = &Proposal{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -803,6 +828,9 @@ func (this *ClusterInfo) EqualVT(that *ClusterInfo) bool {
 		return false
 	}
 	if this.CommandCount != that.CommandCount {
+		return false
+	}
+	if this.ApprovalThreshold != that.ApprovalThreshold {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1528,6 +1556,20 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Proposals) > 0 {
+		for iNdEx := len(m.Proposals) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Proposals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.Grants) > 0 {
 		for iNdEx := len(m.Grants) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Grants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1709,6 +1751,13 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ApprovalThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovalThreshold))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CommandCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommandCount))
@@ -2966,6 +3015,12 @@ func (m *QueryResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Proposals) > 0 {
+		for _, e := range m.Proposals {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3006,6 +3061,9 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.CommandCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommandCount))
+	}
+	if m.ApprovalThreshold != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApprovalThreshold))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4363,6 +4421,40 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Proposals", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Proposals = append(m.Proposals, &Proposal{})
+			if err := m.Proposals[len(m.Proposals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4643,6 +4735,25 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommandCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovalThreshold", wireType)
+			}
+			m.ApprovalThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApprovalThreshold |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

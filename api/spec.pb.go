@@ -2024,6 +2024,14 @@ type Operator struct {
 	Role  Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=quorate.v1.Role" json:"role,omitempty"`
 	// If set, the operator sees and changes only services and secrets whose names start with it.
 	ServicePrefix string `protobuf:"bytes,4,opt,name=service_prefix,json=servicePrefix,proto3" json:"service_prefix,omitempty"`
+	// The cluster time from which the key has no rights. 0 means never.
+	ExpiresAtMs int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The key has no rights until UpdateOperator resumes it.
+	Suspended bool `protobuf:"varint,6,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// The key has no role, and may only take backups.
+	BackupOnly bool `protobuf:"varint,7,opt,name=backup_only,json=backupOnly,proto3" json:"backup_only,omitempty"`
+	// Only for a scaler or a deployer.
+	Bounds        *OperatorBounds `protobuf:"bytes,8,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2086,6 +2094,140 @@ func (x *Operator) GetServicePrefix() string {
 	return ""
 }
 
+func (x *Operator) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Operator) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Operator) GetBackupOnly() bool {
+	if x != nil {
+		return x.BackupOnly
+	}
+	return false
+}
+
+func (x *Operator) GetBounds() *OperatorBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+// OperatorBounds restricts the commands of one key.
+type OperatorBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The quotas are for all services and secrets with the operator's prefix together. The key cannot raise a sum above its
+	// quota. 0 selects the default, which is none for an operator without a prefix.
+	ReplicaQuota uint64 `protobuf:"varint,1,opt,name=replica_quota,json=replicaQuota,proto3" json:"replica_quota,omitempty"`
+	ServiceQuota uint64 `protobuf:"varint,2,opt,name=service_quota,json=serviceQuota,proto3" json:"service_quota,omitempty"`
+	SecretQuota  uint64 `protobuf:"varint,3,opt,name=secret_quota,json=secretQuota,proto3" json:"secret_quota,omitempty"`
+	// For the reservations of all replicas.
+	CpuMillisQuota uint64 `protobuf:"varint,4,opt,name=cpu_millis_quota,json=cpuMillisQuota,proto3" json:"cpu_millis_quota,omitempty"`
+	MemoryMibQuota uint64 `protobuf:"varint,5,opt,name=memory_mib_quota,json=memoryMibQuota,proto3" json:"memory_mib_quota,omitempty"`
+	// Placement constraints that select the workers on which the key may start tasks. Each deploy gets them added.
+	Constraints []string `protobuf:"bytes,6,rep,name=constraints,proto3" json:"constraints,omitempty"`
+	// The range of the replica counts that a scaler may set. A max_replicas of 0 means no limit.
+	MinReplicas   uint32 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
+	MaxReplicas   uint32 `protobuf:"varint,8,opt,name=max_replicas,json=maxReplicas,proto3" json:"max_replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperatorBounds) Reset() {
+	*x = OperatorBounds{}
+	mi := &file_spec_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperatorBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperatorBounds) ProtoMessage() {}
+
+func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_spec_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperatorBounds.ProtoReflect.Descriptor instead.
+func (*OperatorBounds) Descriptor() ([]byte, []int) {
+	return file_spec_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *OperatorBounds) GetReplicaQuota() uint64 {
+	if x != nil {
+		return x.ReplicaQuota
+	}
+	return 0
+}
+
+func (x *OperatorBounds) GetServiceQuota() uint64 {
+	if x != nil {
+		return x.ServiceQuota
+	}
+	return 0
+}
+
+func (x *OperatorBounds) GetSecretQuota() uint64 {
+	if x != nil {
+		return x.SecretQuota
+	}
+	return 0
+}
+
+func (x *OperatorBounds) GetCpuMillisQuota() uint64 {
+	if x != nil {
+		return x.CpuMillisQuota
+	}
+	return 0
+}
+
+func (x *OperatorBounds) GetMemoryMibQuota() uint64 {
+	if x != nil {
+		return x.MemoryMibQuota
+	}
+	return 0
+}
+
+func (x *OperatorBounds) GetConstraints() []string {
+	if x != nil {
+		return x.Constraints
+	}
+	return nil
+}
+
+func (x *OperatorBounds) GetMinReplicas() uint32 {
+	if x != nil {
+		return x.MinReplicas
+	}
+	return 0
+}
+
+func (x *OperatorBounds) GetMaxReplicas() uint32 {
+	if x != nil {
+		return x.MaxReplicas
+	}
+	return 0
+}
+
 // JoinToken is the public half of a token that enrols workers.
 type JoinToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2104,7 +2246,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_spec_proto_msgTypes[17]
+	mi := &file_spec_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2258,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[17]
+	mi := &file_spec_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2271,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{17}
+	return file_spec_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinToken) GetName() string {
@@ -2189,7 +2331,7 @@ type SecretPayload struct {
 
 func (x *SecretPayload) Reset() {
 	*x = SecretPayload{}
-	mi := &file_spec_proto_msgTypes[18]
+	mi := &file_spec_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2343,7 @@ func (x *SecretPayload) String() string {
 func (*SecretPayload) ProtoMessage() {}
 
 func (x *SecretPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[18]
+	mi := &file_spec_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2356,7 @@ func (x *SecretPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretPayload.ProtoReflect.Descriptor instead.
 func (*SecretPayload) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{18}
+	return file_spec_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SecretPayload) GetFormatVersion() uint32 {
@@ -2258,7 +2400,7 @@ type SecretShares struct {
 
 func (x *SecretShares) Reset() {
 	*x = SecretShares{}
-	mi := &file_spec_proto_msgTypes[19]
+	mi := &file_spec_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2412,7 @@ func (x *SecretShares) String() string {
 func (*SecretShares) ProtoMessage() {}
 
 func (x *SecretShares) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[19]
+	mi := &file_spec_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2425,7 @@ func (x *SecretShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretShares.ProtoReflect.Descriptor instead.
 func (*SecretShares) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{19}
+	return file_spec_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SecretShares) GetEpoch() uint64 {
@@ -2492,12 +2634,26 @@ const file_spec_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x06 \x01(\rR\tmemoryMib\x12)\n" +
 	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12-\n" +
-	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"}\n" +
+	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\x94\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12$\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x10.quorate.v1.RoleR\x04role\x12%\n" +
-	"\x0eservice_prefix\x18\x04 \x01(\tR\rservicePrefix\"\xbf\x01\n" +
+	"\x0eservice_prefix\x18\x04 \x01(\tR\rservicePrefix\x12\"\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
+	"\tsuspended\x18\x06 \x01(\bR\tsuspended\x12\x1f\n" +
+	"\vbackup_only\x18\a \x01(\bR\n" +
+	"backupOnly\x122\n" +
+	"\x06bounds\x18\b \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\"\xb9\x02\n" +
+	"\x0eOperatorBounds\x12#\n" +
+	"\rreplica_quota\x18\x01 \x01(\x04R\freplicaQuota\x12#\n" +
+	"\rservice_quota\x18\x02 \x01(\x04R\fserviceQuota\x12!\n" +
+	"\fsecret_quota\x18\x03 \x01(\x04R\vsecretQuota\x12(\n" +
+	"\x10cpu_millis_quota\x18\x04 \x01(\x04R\x0ecpuMillisQuota\x12(\n" +
+	"\x10memory_mib_quota\x18\x05 \x01(\x04R\x0ememoryMibQuota\x12 \n" +
+	"\vconstraints\x18\x06 \x03(\tR\vconstraints\x12!\n" +
+	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\x12!\n" +
+	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\"\xbf\x01\n" +
 	"\tJoinToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\"\n" +
@@ -2556,7 +2712,7 @@ func file_spec_proto_rawDescGZIP() []byte {
 }
 
 var file_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_spec_proto_goTypes = []any{
 	(Runtime)(0),              // 0: quorate.v1.Runtime
 	(MountType)(0),            // 1: quorate.v1.MountType
@@ -2581,9 +2737,10 @@ var file_spec_proto_goTypes = []any{
 	(*RestartPolicy)(nil),     // 20: quorate.v1.RestartPolicy
 	(*WorkerSpec)(nil),        // 21: quorate.v1.WorkerSpec
 	(*Operator)(nil),          // 22: quorate.v1.Operator
-	(*JoinToken)(nil),         // 23: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 24: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 25: quorate.v1.SecretShares
+	(*OperatorBounds)(nil),    // 23: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 24: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 25: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 26: quorate.v1.SecretShares
 }
 var file_spec_proto_depIdxs = []int32{
 	6,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
@@ -2610,12 +2767,13 @@ var file_spec_proto_depIdxs = []int32{
 	6,  // 21: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
 	0,  // 22: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
 	5,  // 23: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	6,  // 24: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 24: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	6,  // 25: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_spec_proto_init() }
@@ -2633,7 +2791,7 @@ func file_spec_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spec_proto_rawDesc), len(file_spec_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

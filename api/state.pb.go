@@ -126,9 +126,11 @@ type Membership struct {
 	FeatureLevel uint32                 `protobuf:"varint,4,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	Replacement  *Replacement           `protobuf:"bytes,5,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Set by CompleteReplacement: replacement.staged_managers is the next manager set.
-	EpochEnded    bool `protobuf:"varint,6,opt,name=epoch_ended,json=epochEnded,proto3" json:"epoch_ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochEnded bool `protobuf:"varint,6,opt,name=epoch_ended,json=epochEnded,proto3" json:"epoch_ended,omitempty"`
+	// 0 means 1.
+	ApprovalThreshold uint32 `protobuf:"varint,7,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -201,6 +203,13 @@ func (x *Membership) GetEpochEnded() bool {
 		return x.EpochEnded
 	}
 	return false
+}
+
+func (x *Membership) GetApprovalThreshold() uint32 {
+	if x != nil {
+		return x.ApprovalThreshold
+	}
+	return 0
 }
 
 // RetiredKey marks a signing or sealing key of an earlier epoch.
@@ -742,7 +751,7 @@ const file_state_proto_rawDesc = "" +
 	"eventCount\x12!\n" +
 	"\fclaim_cursor\x18\x05 \x01(\x04R\vclaimCursor\x12#\n" +
 	"\rsecret_cursor\x18\x06 \x01(\tR\fsecretCursor\x12!\n" +
-	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\x83\x02\n" +
+	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\xb2\x02\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -752,7 +761,8 @@ const file_state_proto_rawDesc = "" +
 	"\rfeature_level\x18\x04 \x01(\rR\ffeatureLevel\x129\n" +
 	"\vreplacement\x18\x05 \x01(\v2\x17.quorate.v1.ReplacementR\vreplacement\x12\x1f\n" +
 	"\vepoch_ended\x18\x06 \x01(\bR\n" +
-	"epochEnded\"\"\n" +
+	"epochEnded\x12-\n" +
+	"\x12approval_threshold\x18\a \x01(\rR\x11approvalThreshold\"\"\n" +
 	"\n" +
 	"RetiredKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"k\n" +

@@ -51,6 +51,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.FeatureLevel = m.FeatureLevel
 	r.Replacement = m.Replacement.CloneVT()
 	r.EpochEnded = m.EpochEnded
+	r.ApprovalThreshold = m.ApprovalThreshold
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -340,6 +341,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 		return false
 	}
 	if this.EpochEnded != that.EpochEnded {
+		return false
+	}
+	if this.ApprovalThreshold != that.ApprovalThreshold {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -746,6 +750,11 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ApprovalThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovalThreshold))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.EpochEnded {
 		i--
@@ -1340,6 +1349,9 @@ func (m *Membership) SizeVT() (n int) {
 	if m.EpochEnded {
 		n += 2
 	}
+	if m.ApprovalThreshold != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApprovalThreshold))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1932,6 +1944,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EpochEnded = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovalThreshold", wireType)
+			}
+			m.ApprovalThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApprovalThreshold |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

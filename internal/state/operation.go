@@ -84,6 +84,18 @@ func describeOperation(operation *api.Operation) description {
 		return description{"grant.update", kind.UpdateGrant.GetService(), admin, eventClassAccess}
 	case *api.Operation_CancelCommand:
 		return description{"command.cancel", fmt.Sprintf("%.32x", kind.CancelCommand.GetCommandId()), scaler, eventClassRoutine}
+	case *api.Operation_UpdateOperator:
+		return description{"operator.update", kind.UpdateOperator.GetName(), admin, eventClassAccess}
+	case *api.Operation_SuspendOperator:
+		return description{"operator.suspend", kind.SuspendOperator.GetName(), admin, eventClassAccess}
+	case *api.Operation_SetApprovalThreshold:
+		return description{"cluster.approval-threshold", "", admin, eventClassAccess}
+	case *api.Operation_CreateProposal:
+		return description{"proposal.create", "", admin, eventClassAccess}
+	case *api.Operation_ApproveProposal:
+		return description{"proposal.approve", fmt.Sprintf("%.32x", kind.ApproveProposal.GetId()), admin, eventClassAccess}
+	case *api.Operation_WithdrawProposal:
+		return description{"proposal.withdraw", fmt.Sprintf("%.32x", kind.WithdrawProposal.GetId()), admin, eventClassAccess}
 	default:
 		return description{"unknown", "", admin, eventClassRoutine}
 	}
