@@ -40,8 +40,11 @@ const (
 	QueryKind_QUERY_KIND_JOIN_TOKENS QueryKind = 7
 	// QueryResult.secrets, optionally only Query.secret.
 	QueryKind_QUERY_KIND_SECRETS QueryKind = 8
-	// The newest Query.limit events, or with Query.after_event the ones after it; oldest first.
+	// The newest Query.limit events that match all filters, or with Query.after_event or Query.from_oldest the oldest
+	// ones; oldest first.
 	QueryKind_QUERY_KIND_EVENTS QueryKind = 9
+	// QueryResult.event_history. From feature level 2.
+	QueryKind_QUERY_KIND_EVENT_HISTORY QueryKind = 15
 	// QueryResult.command_result of Query.command_id.
 	QueryKind_QUERY_KIND_COMMAND QueryKind = 10
 	// QueryResult.endpoints, optionally of Query.service.
@@ -65,26 +68,28 @@ var (
 		7:  "QUERY_KIND_JOIN_TOKENS",
 		8:  "QUERY_KIND_SECRETS",
 		9:  "QUERY_KIND_EVENTS",
+		15: "QUERY_KIND_EVENT_HISTORY",
 		10: "QUERY_KIND_COMMAND",
 		11: "QUERY_KIND_ENDPOINTS",
 		12: "QUERY_KIND_GRANTS",
 		40: "QUERY_KIND_PROPOSALS",
 	}
 	QueryKind_value = map[string]int32{
-		"QUERY_KIND_UNSPECIFIED": 0,
-		"QUERY_KIND_CLUSTER":     1,
-		"QUERY_KIND_SERVICES":    2,
-		"QUERY_KIND_SERVICE":     3,
-		"QUERY_KIND_TASKS":       4,
-		"QUERY_KIND_WORKERS":     5,
-		"QUERY_KIND_OPERATORS":   6,
-		"QUERY_KIND_JOIN_TOKENS": 7,
-		"QUERY_KIND_SECRETS":     8,
-		"QUERY_KIND_EVENTS":      9,
-		"QUERY_KIND_COMMAND":     10,
-		"QUERY_KIND_ENDPOINTS":   11,
-		"QUERY_KIND_GRANTS":      12,
-		"QUERY_KIND_PROPOSALS":   40,
+		"QUERY_KIND_UNSPECIFIED":   0,
+		"QUERY_KIND_CLUSTER":       1,
+		"QUERY_KIND_SERVICES":      2,
+		"QUERY_KIND_SERVICE":       3,
+		"QUERY_KIND_TASKS":         4,
+		"QUERY_KIND_WORKERS":       5,
+		"QUERY_KIND_OPERATORS":     6,
+		"QUERY_KIND_JOIN_TOKENS":   7,
+		"QUERY_KIND_SECRETS":       8,
+		"QUERY_KIND_EVENTS":        9,
+		"QUERY_KIND_EVENT_HISTORY": 15,
+		"QUERY_KIND_COMMAND":       10,
+		"QUERY_KIND_ENDPOINTS":     11,
+		"QUERY_KIND_GRANTS":        12,
+		"QUERY_KIND_PROPOSALS":     40,
 	}
 )
 
@@ -361,6 +366,69 @@ func (CauseKind) EnumDescriptor() ([]byte, []int) {
 	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
+// EventStream is a hash chain of events with its own retention.
+type EventStream int32
+
+const (
+	EventStream_EVENT_STREAM_UNSPECIFIED EventStream = 0
+	// Applied changes of keys, grants and managers.
+	EventStream_EVENT_STREAM_ACCESS EventStream = 1
+	// All other applied operations.
+	EventStream_EVENT_STREAM_COMMANDS   EventStream = 2
+	EventStream_EVENT_STREAM_REJECTIONS EventStream = 3
+	// What the cluster observed or did by itself.
+	EventStream_EVENT_STREAM_CLUSTER EventStream = 4
+	// The changes of single tasks.
+	EventStream_EVENT_STREAM_TASKS EventStream = 5
+)
+
+// Enum value maps for EventStream.
+var (
+	EventStream_name = map[int32]string{
+		0: "EVENT_STREAM_UNSPECIFIED",
+		1: "EVENT_STREAM_ACCESS",
+		2: "EVENT_STREAM_COMMANDS",
+		3: "EVENT_STREAM_REJECTIONS",
+		4: "EVENT_STREAM_CLUSTER",
+		5: "EVENT_STREAM_TASKS",
+	}
+	EventStream_value = map[string]int32{
+		"EVENT_STREAM_UNSPECIFIED": 0,
+		"EVENT_STREAM_ACCESS":      1,
+		"EVENT_STREAM_COMMANDS":    2,
+		"EVENT_STREAM_REJECTIONS":  3,
+		"EVENT_STREAM_CLUSTER":     4,
+		"EVENT_STREAM_TASKS":       5,
+	}
+)
+
+func (x EventStream) Enum() *EventStream {
+	p := new(EventStream)
+	*p = x
+	return p
+}
+
+func (x EventStream) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EventStream) Descriptor() protoreflect.EnumDescriptor {
+	return file_query_proto_enumTypes[5].Descriptor()
+}
+
+func (EventStream) Type() protoreflect.EnumType {
+	return &file_query_proto_enumTypes[5]
+}
+
+func (x EventStream) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EventStream.Descriptor instead.
+func (EventStream) EnumDescriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{5}
+}
+
 // Query is a read of the committed state.
 type Query struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -371,6 +439,17 @@ type Query struct {
 	Secret     string                 `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
 	CommandId  []byte                 `protobuf:"bytes,6,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	AfterEvent uint64                 `protobuf:"varint,7,opt,name=after_event,json=afterEvent,proto3" json:"after_event,omitempty"`
+	// Further filters of events, from feature level 2. The time range includes since_ms and excludes until_ms.
+	BeforeEvent uint64 `protobuf:"varint,60,opt,name=before_event,json=beforeEvent,proto3" json:"before_event,omitempty"`
+	FromOldest  bool   `protobuf:"varint,61,opt,name=from_oldest,json=fromOldest,proto3" json:"from_oldest,omitempty"`
+	SinceMs     int64  `protobuf:"varint,62,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	UntilMs     int64  `protobuf:"varint,63,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Signer      string `protobuf:"bytes,64,opt,name=signer,proto3" json:"signer,omitempty"`
+	Action      string `protobuf:"bytes,65,opt,name=action,proto3" json:"action,omitempty"`
+	// FIELD selects the events that changed the field, and FIELD=VALUE those that changed it to the value.
+	Change string `protobuf:"bytes,66,opt,name=change,proto3" json:"change,omitempty"`
+	// Unspecified selects all streams but EVENT_STREAM_TASKS.
+	Stream EventStream `protobuf:"varint,67,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
 	// The most items to return. 0 selects the page size.
 	Limit     uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	OmitTasks bool   `protobuf:"varint,9,opt,name=omit_tasks,json=omitTasks,proto3" json:"omit_tasks,omitempty"`
@@ -465,6 +544,62 @@ func (x *Query) GetAfterEvent() uint64 {
 	return 0
 }
 
+func (x *Query) GetBeforeEvent() uint64 {
+	if x != nil {
+		return x.BeforeEvent
+	}
+	return 0
+}
+
+func (x *Query) GetFromOldest() bool {
+	if x != nil {
+		return x.FromOldest
+	}
+	return false
+}
+
+func (x *Query) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Query) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Query) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *Query) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Query) GetChange() string {
+	if x != nil {
+		return x.Change
+	}
+	return ""
+}
+
+func (x *Query) GetStream() EventStream {
+	if x != nil {
+		return x.Stream
+	}
+	return EventStream_EVENT_STREAM_UNSPECIFIED
+}
+
 func (x *Query) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
@@ -523,6 +658,7 @@ type QueryResult struct {
 	JoinTokens    []*JoinToken   `protobuf:"bytes,9,rep,name=join_tokens,json=joinTokens,proto3" json:"join_tokens,omitempty"`
 	Secrets       []*SecretInfo  `protobuf:"bytes,10,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	Events        []*Event       `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
+	EventHistory  *EventHistory  `protobuf:"bytes,60,opt,name=event_history,json=eventHistory,proto3" json:"event_history,omitempty"`
 	CommandResult *Result        `protobuf:"bytes,12,opt,name=command_result,json=commandResult,proto3" json:"command_result,omitempty"`
 	Endpoints     []*Endpoint    `protobuf:"bytes,13,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	Grants        []*Grant       `protobuf:"bytes,20,rep,name=grants,proto3" json:"grants,omitempty"`
@@ -634,6 +770,13 @@ func (x *QueryResult) GetSecrets() []*SecretInfo {
 func (x *QueryResult) GetEvents() []*Event {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *QueryResult) GetEventHistory() *EventHistory {
+	if x != nil {
+		return x.EventHistory
 	}
 	return nil
 }
@@ -1870,9 +2013,16 @@ type Event struct {
 	CommandId []byte     `protobuf:"bytes,5,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	Code      ResultCode `protobuf:"varint,6,opt,name=code,proto3,enum=quorate.v1.ResultCode" json:"code,omitempty"`
 	// For example service.scale or worker.down.
-	Action        string `protobuf:"bytes,7,opt,name=action,proto3" json:"action,omitempty"`
-	Target        string `protobuf:"bytes,8,opt,name=target,proto3" json:"target,omitempty"`
-	Message       string `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
+	Action  string      `protobuf:"bytes,7,opt,name=action,proto3" json:"action,omitempty"`
+	Target  string      `protobuf:"bytes,8,opt,name=target,proto3" json:"target,omitempty"`
+	Message string      `protobuf:"bytes,9,opt,name=message,proto3" json:"message,omitempty"`
+	Stream  EventStream `protobuf:"varint,10,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
+	// The position in the stream. It starts at 1 and has no gaps.
+	Sequence uint64 `protobuf:"varint,11,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The values that differ after the event. A command that repeats the current values has none.
+	Changes []*Change `protobuf:"bytes,12,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The workers that the event concerns, other than its target.
+	Workers       []string `protobuf:"bytes,13,rep,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1970,6 +2120,297 @@ func (x *Event) GetMessage() string {
 	return ""
 }
 
+func (x *Event) GetStream() EventStream {
+	if x != nil {
+		return x.Stream
+	}
+	return EventStream_EVENT_STREAM_UNSPECIFIED
+}
+
+func (x *Event) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Event) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Event) GetWorkers() []string {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+// Change is the old and the new value of a field. An empty value means that the field is absent.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	OldValue      string                 `protobuf:"bytes,2,opt,name=old_value,json=oldValue,proto3" json:"old_value,omitempty"`
+	NewValue      string                 `protobuf:"bytes,3,opt,name=new_value,json=newValue,proto3" json:"new_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_query_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Change) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+func (x *Change) GetOldValue() string {
+	if x != nil {
+		return x.OldValue
+	}
+	return ""
+}
+
+func (x *Change) GetNewValue() string {
+	if x != nil {
+		return x.NewValue
+	}
+	return ""
+}
+
+// StreamPosition identifies the prefix of a stream that ends with one event. All fields are zero for the empty prefix.
+type StreamPosition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Number   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	TimeMs   int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// certificate.ExtendEventChain over all events of the prefix.
+	ChainHash     []byte `protobuf:"bytes,4,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPosition) Reset() {
+	*x = StreamPosition{}
+	mi := &file_query_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPosition) ProtoMessage() {}
+
+func (x *StreamPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
+func (*StreamPosition) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StreamPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *StreamPosition) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StreamPosition) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *StreamPosition) GetChainHash() []byte {
+	if x != nil {
+		return x.ChainHash
+	}
+	return nil
+}
+
+// StreamInfo describes the retained events of a stream.
+type StreamInfo struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream EventStream            `protobuf:"varint,1,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
+	// The newest event, and the newest one that is no longer retained.
+	Head          *StreamPosition `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	Expired       *StreamPosition `protobuf:"bytes,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	RetainedBytes uint64          `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamInfo) Reset() {
+	*x = StreamInfo{}
+	mi := &file_query_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamInfo) ProtoMessage() {}
+
+func (x *StreamInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
+func (*StreamInfo) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StreamInfo) GetStream() EventStream {
+	if x != nil {
+		return x.Stream
+	}
+	return EventStream_EVENT_STREAM_UNSPECIFIED
+}
+
+func (x *StreamInfo) GetHead() *StreamPosition {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *StreamInfo) GetExpired() *StreamPosition {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *StreamInfo) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+// EventHistory describes all streams, and links their heads to the state hash. See certificate.HashState.
+type EventHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of EventStream.
+	Streams       []*StreamInfo `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	WritesHash    []byte        `protobuf:"bytes,2,opt,name=writes_hash,json=writesHash,proto3" json:"writes_hash,omitempty"`
+	TimeMs        int64         `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventHistory) Reset() {
+	*x = EventHistory{}
+	mi := &file_query_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventHistory) ProtoMessage() {}
+
+func (x *EventHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
+func (*EventHistory) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EventHistory) GetStreams() []*StreamInfo {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *EventHistory) GetWritesHash() []byte {
+	if x != nil {
+		return x.WritesHash
+	}
+	return nil
+}
+
+func (x *EventHistory) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // Endpoint is a running, healthy task.
 type Endpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1985,7 +2426,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2438,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2451,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Endpoint) GetService() string {
@@ -2061,7 +2502,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\xb5\x03\n" +
+	"spec.proto\"\xa8\x05\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -2071,7 +2512,16 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"command_id\x18\x06 \x01(\fR\tcommandId\x12\x1f\n" +
 	"\vafter_event\x18\a \x01(\x04R\n" +
-	"afterEvent\x12\x14\n" +
+	"afterEvent\x12!\n" +
+	"\fbefore_event\x18< \x01(\x04R\vbeforeEvent\x12\x1f\n" +
+	"\vfrom_oldest\x18= \x01(\bR\n" +
+	"fromOldest\x12\x19\n" +
+	"\bsince_ms\x18> \x01(\x03R\asinceMs\x12\x19\n" +
+	"\buntil_ms\x18? \x01(\x03R\auntilMs\x12\x16\n" +
+	"\x06signer\x18@ \x01(\tR\x06signer\x12\x16\n" +
+	"\x06action\x18A \x01(\tR\x06action\x12\x16\n" +
+	"\x06change\x18B \x01(\tR\x06change\x12/\n" +
+	"\x06stream\x18C \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12\x14\n" +
 	"\x05limit\x18\b \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"omit_tasks\x18\t \x01(\bR\tomitTasks\x12\x1d\n" +
@@ -2080,7 +2530,7 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\fR\tpageToken\x12%\n" +
 	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\x122\n" +
 	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\x122\n" +
-	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\"\xd8\x05\n" +
+	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\"\x97\x06\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -2094,7 +2544,8 @@ const file_query_proto_rawDesc = "" +
 	"joinTokens\x120\n" +
 	"\asecrets\x18\n" +
 	" \x03(\v2\x16.quorate.v1.SecretInfoR\asecrets\x12)\n" +
-	"\x06events\x18\v \x03(\v2\x11.quorate.v1.EventR\x06events\x129\n" +
+	"\x06events\x18\v \x03(\v2\x11.quorate.v1.EventR\x06events\x12=\n" +
+	"\revent_history\x18< \x01(\v2\x18.quorate.v1.EventHistoryR\feventHistory\x129\n" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
 	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
 	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
@@ -2213,7 +2664,7 @@ const file_query_proto_rawDesc = "" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x12%\n" +
 	"\x0ekey_commitment\x18\x04 \x01(\fR\rkeyCommitment\x12.\n" +
 	"\x13recovery_sealed_key\x18\x05 \x01(\fR\x11recoverySealedKey\x12,\n" +
-	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\"\xfd\x01\n" +
+	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\"\x92\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
@@ -2224,14 +2675,40 @@ const file_query_proto_rawDesc = "" +
 	"\x04code\x18\x06 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x16\n" +
 	"\x06action\x18\a \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\b \x01(\tR\x06target\x12\x18\n" +
-	"\amessage\x18\t \x01(\tR\amessage\"\xaf\x01\n" +
+	"\amessage\x18\t \x01(\tR\amessage\x12/\n" +
+	"\x06stream\x18\n" +
+	" \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12\x1a\n" +
+	"\bsequence\x18\v \x01(\x04R\bsequence\x12,\n" +
+	"\achanges\x18\f \x03(\v2\x12.quorate.v1.ChangeR\achanges\x12\x18\n" +
+	"\aworkers\x18\r \x03(\tR\aworkers\"X\n" +
+	"\x06Change\x12\x14\n" +
+	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1b\n" +
+	"\told_value\x18\x02 \x01(\tR\boldValue\x12\x1b\n" +
+	"\tnew_value\x18\x03 \x01(\tR\bnewValue\"|\n" +
+	"\x0eStreamPosition\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"chain_hash\x18\x04 \x01(\fR\tchainHash\"\xca\x01\n" +
+	"\n" +
+	"StreamInfo\x12/\n" +
+	"\x06stream\x18\x01 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12.\n" +
+	"\x04head\x18\x02 \x01(\v2\x1a.quorate.v1.StreamPositionR\x04head\x124\n" +
+	"\aexpired\x18\x03 \x01(\v2\x1a.quorate.v1.StreamPositionR\aexpired\x12%\n" +
+	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\"z\n" +
+	"\fEventHistory\x120\n" +
+	"\astreams\x18\x01 \x03(\v2\x16.quorate.v1.StreamInfoR\astreams\x12\x1f\n" +
+	"\vwrites_hash\x18\x02 \x01(\fR\n" +
+	"writesHash\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xaf\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x17\n" +
 	"\atask_id\x18\x02 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
-	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xe6\x02\n" +
+	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\x84\x03\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -2242,7 +2719,8 @@ const file_query_proto_rawDesc = "" +
 	"\x14QUERY_KIND_OPERATORS\x10\x06\x12\x1a\n" +
 	"\x16QUERY_KIND_JOIN_TOKENS\x10\a\x12\x16\n" +
 	"\x12QUERY_KIND_SECRETS\x10\b\x12\x15\n" +
-	"\x11QUERY_KIND_EVENTS\x10\t\x12\x16\n" +
+	"\x11QUERY_KIND_EVENTS\x10\t\x12\x1c\n" +
+	"\x18QUERY_KIND_EVENT_HISTORY\x10\x0f\x12\x16\n" +
 	"\x12QUERY_KIND_COMMAND\x10\n" +
 	"\x12\x18\n" +
 	"\x14QUERY_KIND_ENDPOINTS\x10\v\x12\x15\n" +
@@ -2277,7 +2755,14 @@ const file_query_proto_rawDesc = "" +
 	"\x17CAUSE_KIND_CONTINUATION\x10\x02\x12\x18\n" +
 	"\x14CAUSE_KIND_TASK_EXIT\x10\x03\x12\x1a\n" +
 	"\x16CAUSE_KIND_WORKER_DOWN\x10\x04\x12\x18\n" +
-	"\x14CAUSE_KIND_WORKER_UP\x10\x05B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x14CAUSE_KIND_WORKER_UP\x10\x05*\xae\x01\n" +
+	"\vEventStream\x12\x1c\n" +
+	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +
+	"\x15EVENT_STREAM_COMMANDS\x10\x02\x12\x1b\n" +
+	"\x17EVENT_STREAM_REJECTIONS\x10\x03\x12\x18\n" +
+	"\x14EVENT_STREAM_CLUSTER\x10\x04\x12\x16\n" +
+	"\x12EVENT_STREAM_TASKS\x10\x05B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -2291,85 +2776,98 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_query_proto_goTypes = []any{
 	(QueryKind)(0),            // 0: quorate.v1.QueryKind
 	(RolloutState)(0),         // 1: quorate.v1.RolloutState
 	(RevisionOutcome)(0),      // 2: quorate.v1.RevisionOutcome
 	(TaskState)(0),            // 3: quorate.v1.TaskState
 	(CauseKind)(0),            // 4: quorate.v1.CauseKind
-	(*Query)(nil),             // 5: quorate.v1.Query
-	(*QueryResult)(nil),       // 6: quorate.v1.QueryResult
-	(*ClusterInfo)(nil),       // 7: quorate.v1.ClusterInfo
-	(*ReporterInfo)(nil),      // 8: quorate.v1.ReporterInfo
-	(*FleetSummary)(nil),      // 9: quorate.v1.FleetSummary
-	(*Replacement)(nil),       // 10: quorate.v1.Replacement
-	(*ServiceInfo)(nil),       // 11: quorate.v1.ServiceInfo
-	(*Revision)(nil),          // 12: quorate.v1.Revision
-	(*Cause)(nil),             // 13: quorate.v1.Cause
-	(*TaskInfo)(nil),          // 14: quorate.v1.TaskInfo
-	(*WorkerInfo)(nil),        // 15: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),        // 16: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil), // 17: quorate.v1.SecretVersionInfo
-	(*Event)(nil),             // 18: quorate.v1.Event
-	(*Endpoint)(nil),          // 19: quorate.v1.Endpoint
-	(ResultCode)(0),           // 20: quorate.v1.ResultCode
-	(*Operator)(nil),          // 21: quorate.v1.Operator
-	(*JoinToken)(nil),         // 22: quorate.v1.JoinToken
-	(*Result)(nil),            // 23: quorate.v1.Result
-	(*Grant)(nil),             // 24: quorate.v1.Grant
-	(*Proposal)(nil),          // 25: quorate.v1.Proposal
-	(*ManagerSet)(nil),        // 26: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 27: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 28: quorate.v1.ServiceSpec
-	(Runtime)(0),              // 29: quorate.v1.Runtime
-	(*WorkerSpec)(nil),        // 30: quorate.v1.WorkerSpec
-	(Availability)(0),         // 31: quorate.v1.Availability
-	(*Label)(nil),             // 32: quorate.v1.Label
-	(*Port)(nil),              // 33: quorate.v1.Port
+	(EventStream)(0),          // 5: quorate.v1.EventStream
+	(*Query)(nil),             // 6: quorate.v1.Query
+	(*QueryResult)(nil),       // 7: quorate.v1.QueryResult
+	(*ClusterInfo)(nil),       // 8: quorate.v1.ClusterInfo
+	(*ReporterInfo)(nil),      // 9: quorate.v1.ReporterInfo
+	(*FleetSummary)(nil),      // 10: quorate.v1.FleetSummary
+	(*Replacement)(nil),       // 11: quorate.v1.Replacement
+	(*ServiceInfo)(nil),       // 12: quorate.v1.ServiceInfo
+	(*Revision)(nil),          // 13: quorate.v1.Revision
+	(*Cause)(nil),             // 14: quorate.v1.Cause
+	(*TaskInfo)(nil),          // 15: quorate.v1.TaskInfo
+	(*WorkerInfo)(nil),        // 16: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),        // 17: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil), // 18: quorate.v1.SecretVersionInfo
+	(*Event)(nil),             // 19: quorate.v1.Event
+	(*Change)(nil),            // 20: quorate.v1.Change
+	(*StreamPosition)(nil),    // 21: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),        // 22: quorate.v1.StreamInfo
+	(*EventHistory)(nil),      // 23: quorate.v1.EventHistory
+	(*Endpoint)(nil),          // 24: quorate.v1.Endpoint
+	(ResultCode)(0),           // 25: quorate.v1.ResultCode
+	(*Operator)(nil),          // 26: quorate.v1.Operator
+	(*JoinToken)(nil),         // 27: quorate.v1.JoinToken
+	(*Result)(nil),            // 28: quorate.v1.Result
+	(*Grant)(nil),             // 29: quorate.v1.Grant
+	(*Proposal)(nil),          // 30: quorate.v1.Proposal
+	(*ManagerSet)(nil),        // 31: quorate.v1.ManagerSet
+	(*Manager)(nil),           // 32: quorate.v1.Manager
+	(*ServiceSpec)(nil),       // 33: quorate.v1.ServiceSpec
+	(Runtime)(0),              // 34: quorate.v1.Runtime
+	(*WorkerSpec)(nil),        // 35: quorate.v1.WorkerSpec
+	(Availability)(0),         // 36: quorate.v1.Availability
+	(*Label)(nil),             // 37: quorate.v1.Label
+	(*Port)(nil),              // 38: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
-	20, // 1: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
-	7,  // 2: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
-	11, // 3: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
-	14, // 4: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	15, // 5: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	21, // 6: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	22, // 7: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	16, // 8: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	18, // 9: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	23, // 10: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	19, // 11: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	24, // 12: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	25, // 13: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	26, // 14: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	10, // 15: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	8,  // 16: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	9,  // 17: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	27, // 18: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	26, // 19: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	28, // 20: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 21: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	12, // 22: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	28, // 23: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 24: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 25: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 26: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	13, // 27: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	29, // 28: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	30, // 29: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	31, // 30: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	32, // 31: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	17, // 32: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	20, // 33: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	33, // 34: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
+	25, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	8,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
+	12, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
+	15, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
+	16, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	26, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	27, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	17, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	19, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	23, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	28, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	24, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	29, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	30, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	31, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	11, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	9,  // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	10, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	32, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	31, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	33, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 23: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	13, // 24: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	33, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 26: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 27: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 28: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	14, // 29: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	34, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	35, // 31: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	36, // 32: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	37, // 33: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	18, // 34: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	25, // 35: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	5,  // 36: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	20, // 37: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	5,  // 38: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	21, // 39: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	21, // 40: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	22, // 41: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	38, // 42: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2385,8 +2883,8 @@ func file_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   15,
+			NumEnums:      6,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
