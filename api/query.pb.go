@@ -53,6 +53,9 @@ const (
 	QueryKind_QUERY_KIND_GRANTS QueryKind = 12
 	// QueryResult.proposals, optionally only the one with the ID Query.command_id. From feature level 2.
 	QueryKind_QUERY_KIND_PROPOSALS QueryKind = 40
+	// QueryResult.tasks: the tasks that have left their assignments, newest first, each with TaskInfo.end. Optionally of
+	// Query.service, Query.slot, Query.worker or Query.task_id. From feature level 2.
+	QueryKind_QUERY_KIND_TASK_HISTORY QueryKind = 20
 )
 
 // Enum value maps for QueryKind.
@@ -73,6 +76,7 @@ var (
 		11: "QUERY_KIND_ENDPOINTS",
 		12: "QUERY_KIND_GRANTS",
 		40: "QUERY_KIND_PROPOSALS",
+		20: "QUERY_KIND_TASK_HISTORY",
 	}
 	QueryKind_value = map[string]int32{
 		"QUERY_KIND_UNSPECIFIED":   0,
@@ -90,6 +94,7 @@ var (
 		"QUERY_KIND_ENDPOINTS":     11,
 		"QUERY_KIND_GRANTS":        12,
 		"QUERY_KIND_PROPOSALS":     40,
+		"QUERY_KIND_TASK_HISTORY":  20,
 	}
 )
 
@@ -366,6 +371,90 @@ func (CauseKind) EnumDescriptor() ([]byte, []int) {
 	return file_query_proto_rawDescGZIP(), []int{4}
 }
 
+// EndReason says why a task left its assignment.
+type EndReason int32
+
+const (
+	EndReason_END_REASON_UNSPECIFIED EndReason = 0
+	// The task exited by itself.
+	EndReason_END_REASON_EXITED          EndReason = 1
+	EndReason_END_REASON_SCALED_DOWN     EndReason = 2
+	EndReason_END_REASON_SERVICE_REMOVED EndReason = 3
+	// A rolling update or a rollback replaced the task.
+	EndReason_END_REASON_UPDATED EndReason = 4
+	EndReason_END_REASON_DRAINED EndReason = 5
+	// The task's worker was down.
+	EndReason_END_REASON_EVICTED        EndReason = 6
+	EndReason_END_REASON_WORKER_REMOVED EndReason = 7
+	// The placement constraints no longer admit the task's worker.
+	EndReason_END_REASON_CONSTRAINT_VIOLATED EndReason = 8
+	// The task's worker could not start it, for lack of a lease or a container engine.
+	EndReason_END_REASON_WORKER_UNAVAILABLE EndReason = 9
+	// The replacement of a move became ready after the worker's condition had ended, or a rebalance moved the task.
+	EndReason_END_REASON_MOVED EndReason = 10
+	// The task was a replacement that its slot no longer needs.
+	EndReason_END_REASON_CANCELED EndReason = 11
+)
+
+// Enum value maps for EndReason.
+var (
+	EndReason_name = map[int32]string{
+		0:  "END_REASON_UNSPECIFIED",
+		1:  "END_REASON_EXITED",
+		2:  "END_REASON_SCALED_DOWN",
+		3:  "END_REASON_SERVICE_REMOVED",
+		4:  "END_REASON_UPDATED",
+		5:  "END_REASON_DRAINED",
+		6:  "END_REASON_EVICTED",
+		7:  "END_REASON_WORKER_REMOVED",
+		8:  "END_REASON_CONSTRAINT_VIOLATED",
+		9:  "END_REASON_WORKER_UNAVAILABLE",
+		10: "END_REASON_MOVED",
+		11: "END_REASON_CANCELED",
+	}
+	EndReason_value = map[string]int32{
+		"END_REASON_UNSPECIFIED":         0,
+		"END_REASON_EXITED":              1,
+		"END_REASON_SCALED_DOWN":         2,
+		"END_REASON_SERVICE_REMOVED":     3,
+		"END_REASON_UPDATED":             4,
+		"END_REASON_DRAINED":             5,
+		"END_REASON_EVICTED":             6,
+		"END_REASON_WORKER_REMOVED":      7,
+		"END_REASON_CONSTRAINT_VIOLATED": 8,
+		"END_REASON_WORKER_UNAVAILABLE":  9,
+		"END_REASON_MOVED":               10,
+		"END_REASON_CANCELED":            11,
+	}
+)
+
+func (x EndReason) Enum() *EndReason {
+	p := new(EndReason)
+	*p = x
+	return p
+}
+
+func (x EndReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EndReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_query_proto_enumTypes[5].Descriptor()
+}
+
+func (EndReason) Type() protoreflect.EnumType {
+	return &file_query_proto_enumTypes[5]
+}
+
+func (x EndReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EndReason.Descriptor instead.
+func (EndReason) EnumDescriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{5}
+}
+
 // EventStream is a hash chain of events with its own retention.
 type EventStream int32
 
@@ -413,11 +502,11 @@ func (x EventStream) String() string {
 }
 
 func (EventStream) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[5].Descriptor()
+	return file_query_proto_enumTypes[6].Descriptor()
 }
 
 func (EventStream) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[5]
+	return &file_query_proto_enumTypes[6]
 }
 
 func (x EventStream) Number() protoreflect.EnumNumber {
@@ -426,7 +515,7 @@ func (x EventStream) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EventStream.Descriptor instead.
 func (EventStream) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_query_proto_rawDescGZIP(), []int{6}
 }
 
 // Query is a read of the committed state.
@@ -461,8 +550,12 @@ type Query struct {
 	IncludeStoppedTasks bool `protobuf:"varint,20,opt,name=include_stopped_tasks,json=includeStoppedTasks,proto3" json:"include_stopped_tasks,omitempty"`
 	// With secret: selects the services whose default rollback target uses the secret, instead of their current spec.
 	MatchRollbackTarget bool `protobuf:"varint,12,opt,name=match_rollback_target,json=matchRollbackTarget,proto3" json:"match_rollback_target,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For the task history: only the task with this ID, and the task that it replaced.
+	TaskId uint64 `protobuf:"varint,40,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	// For the task history, with service: only the tasks of this slot.
+	Slot          uint32 `protobuf:"varint,41,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -640,6 +733,20 @@ func (x *Query) GetMatchRollbackTarget() bool {
 		return x.MatchRollbackTarget
 	}
 	return false
+}
+
+func (x *Query) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
+func (x *Query) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
 }
 
 // QueryResult is one page of an answer. It depends only on the state, the query and the reader's rights,
@@ -1571,10 +1678,12 @@ type TaskInfo struct {
 	Assigned bool  `protobuf:"varint,8,opt,name=assigned,proto3" json:"assigned,omitempty"`
 	ExitCode int32 `protobuf:"varint,9,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Why the task is pending or has exited.
-	Message       string  `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
-	Cause         *Cause  `protobuf:"bytes,11,opt,name=cause,proto3" json:"cause,omitempty"`
-	UpdatedAtMs   int64   `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
-	Runtime       Runtime `protobuf:"varint,20,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
+	Message     string  `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
+	Cause       *Cause  `protobuf:"bytes,11,opt,name=cause,proto3" json:"cause,omitempty"`
+	UpdatedAtMs int64   `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
+	Runtime     Runtime `protobuf:"varint,20,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
+	// Set in the task history only. There, cause and updated_at_ms are those of the task's end.
+	End           *TaskEnd `protobuf:"bytes,40,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1809,102 @@ func (x *TaskInfo) GetRuntime() Runtime {
 	return Runtime_RUNTIME_STAND_IN
 }
 
+func (x *TaskInfo) GetEnd() *TaskEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// TaskEnd describes the end of a task.
+type TaskEnd struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason EndReason              `protobuf:"varint,1,opt,name=reason,proto3,enum=quorate.v1.EndReason" json:"reason,omitempty"`
+	// When the task was reported as started or, with a health check, as healthy. 0 if it never started.
+	StartedAtMs int64 `protobuf:"varint,2,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	// The task that took over the slot. 0 if there is none, or none yet.
+	ReplacementId     uint64 `protobuf:"varint,3,opt,name=replacement_id,json=replacementId,proto3" json:"replacement_id,omitempty"`
+	ReplacementWorker string `protobuf:"bytes,4,opt,name=replacement_worker,json=replacementWorker,proto3" json:"replacement_worker,omitempty"`
+	// Event.signer and Event.action of the command in TaskInfo.cause. Empty if there is none, or if the reader may not
+	// see its event.
+	Signer        string `protobuf:"bytes,5,opt,name=signer,proto3" json:"signer,omitempty"`
+	Action        string `protobuf:"bytes,6,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskEnd) Reset() {
+	*x = TaskEnd{}
+	mi := &file_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskEnd) ProtoMessage() {}
+
+func (x *TaskEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskEnd.ProtoReflect.Descriptor instead.
+func (*TaskEnd) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TaskEnd) GetReason() EndReason {
+	if x != nil {
+		return x.Reason
+	}
+	return EndReason_END_REASON_UNSPECIFIED
+}
+
+func (x *TaskEnd) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *TaskEnd) GetReplacementId() uint64 {
+	if x != nil {
+		return x.ReplacementId
+	}
+	return 0
+}
+
+func (x *TaskEnd) GetReplacementWorker() string {
+	if x != nil {
+		return x.ReplacementWorker
+	}
+	return ""
+}
+
+func (x *TaskEnd) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *TaskEnd) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 // WorkerInfo describes a worker.
 type WorkerInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1726,7 +1931,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1943,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1956,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkerInfo) GetSpec() *WorkerSpec {
@@ -1853,7 +2058,7 @@ type SecretInfo struct {
 
 func (x *SecretInfo) Reset() {
 	*x = SecretInfo{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2070,7 @@ func (x *SecretInfo) String() string {
 func (*SecretInfo) ProtoMessage() {}
 
 func (x *SecretInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2083,7 @@ func (x *SecretInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretInfo.ProtoReflect.Descriptor instead.
 func (*SecretInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SecretInfo) GetName() string {
@@ -1932,7 +2137,7 @@ type SecretVersionInfo struct {
 
 func (x *SecretVersionInfo) Reset() {
 	*x = SecretVersionInfo{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2149,7 @@ func (x *SecretVersionInfo) String() string {
 func (*SecretVersionInfo) ProtoMessage() {}
 
 func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2162,7 @@ func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersionInfo.ProtoReflect.Descriptor instead.
 func (*SecretVersionInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SecretVersionInfo) GetVersion() uint64 {
@@ -2029,7 +2234,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2246,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2259,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -2160,7 +2365,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2377,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2390,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetField() string {
@@ -2223,7 +2428,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2440,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2453,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -2293,7 +2498,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2510,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2523,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -2362,7 +2567,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2579,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2592,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -2426,7 +2631,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2643,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2656,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Endpoint) GetService() string {
@@ -2502,7 +2707,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\xa8\x05\n" +
+	"spec.proto\"\xd5\x05\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -2530,7 +2735,9 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\fR\tpageToken\x12%\n" +
 	"\x0eservice_prefix\x18\v \x01(\tR\rservicePrefix\x122\n" +
 	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\x122\n" +
-	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\"\x97\x06\n" +
+	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\x12\x17\n" +
+	"\atask_id\x18( \x01(\x04R\x06taskId\x12\x12\n" +
+	"\x04slot\x18) \x01(\rR\x04slot\"\x97\x06\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -2619,7 +2826,7 @@ const file_query_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x02 \x01(\fR\tcommandId\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\x8e\x03\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xb5\x03\n" +
 	"\bTaskInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -2634,7 +2841,15 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\tR\amessage\x12'\n" +
 	"\x05cause\x18\v \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
-	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xd4\x03\n" +
+	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12%\n" +
+	"\x03end\x18( \x01(\v2\x13.quorate.v1.TaskEndR\x03end\"\xe2\x01\n" +
+	"\aTaskEnd\x12-\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
+	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
+	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\x12\x16\n" +
+	"\x06signer\x18\x05 \x01(\tR\x06signer\x12\x16\n" +
+	"\x06action\x18\x06 \x01(\tR\x06action\"\xd4\x03\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -2708,7 +2923,7 @@ const file_query_proto_rawDesc = "" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
-	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\x84\x03\n" +
+	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xa1\x03\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -2725,7 +2940,8 @@ const file_query_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14QUERY_KIND_ENDPOINTS\x10\v\x12\x15\n" +
 	"\x11QUERY_KIND_GRANTS\x10\f\x12\x18\n" +
-	"\x14QUERY_KIND_PROPOSALS\x10(*\xdb\x01\n" +
+	"\x14QUERY_KIND_PROPOSALS\x10(\x12\x1b\n" +
+	"\x17QUERY_KIND_TASK_HISTORY\x10\x14*\xdb\x01\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -2755,7 +2971,21 @@ const file_query_proto_rawDesc = "" +
 	"\x17CAUSE_KIND_CONTINUATION\x10\x02\x12\x18\n" +
 	"\x14CAUSE_KIND_TASK_EXIT\x10\x03\x12\x1a\n" +
 	"\x16CAUSE_KIND_WORKER_DOWN\x10\x04\x12\x18\n" +
-	"\x14CAUSE_KIND_WORKER_UP\x10\x05*\xae\x01\n" +
+	"\x14CAUSE_KIND_WORKER_UP\x10\x05*\xd7\x02\n" +
+	"\tEndReason\x12\x1a\n" +
+	"\x16END_REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11END_REASON_EXITED\x10\x01\x12\x1a\n" +
+	"\x16END_REASON_SCALED_DOWN\x10\x02\x12\x1e\n" +
+	"\x1aEND_REASON_SERVICE_REMOVED\x10\x03\x12\x16\n" +
+	"\x12END_REASON_UPDATED\x10\x04\x12\x16\n" +
+	"\x12END_REASON_DRAINED\x10\x05\x12\x16\n" +
+	"\x12END_REASON_EVICTED\x10\x06\x12\x1d\n" +
+	"\x19END_REASON_WORKER_REMOVED\x10\a\x12\"\n" +
+	"\x1eEND_REASON_CONSTRAINT_VIOLATED\x10\b\x12!\n" +
+	"\x1dEND_REASON_WORKER_UNAVAILABLE\x10\t\x12\x14\n" +
+	"\x10END_REASON_MOVED\x10\n" +
+	"\x12\x17\n" +
+	"\x13END_REASON_CANCELED\x10\v*\xae\x01\n" +
 	"\vEventStream\x12\x1c\n" +
 	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +
@@ -2776,98 +3006,102 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_query_proto_goTypes = []any{
 	(QueryKind)(0),            // 0: quorate.v1.QueryKind
 	(RolloutState)(0),         // 1: quorate.v1.RolloutState
 	(RevisionOutcome)(0),      // 2: quorate.v1.RevisionOutcome
 	(TaskState)(0),            // 3: quorate.v1.TaskState
 	(CauseKind)(0),            // 4: quorate.v1.CauseKind
-	(EventStream)(0),          // 5: quorate.v1.EventStream
-	(*Query)(nil),             // 6: quorate.v1.Query
-	(*QueryResult)(nil),       // 7: quorate.v1.QueryResult
-	(*ClusterInfo)(nil),       // 8: quorate.v1.ClusterInfo
-	(*ReporterInfo)(nil),      // 9: quorate.v1.ReporterInfo
-	(*FleetSummary)(nil),      // 10: quorate.v1.FleetSummary
-	(*Replacement)(nil),       // 11: quorate.v1.Replacement
-	(*ServiceInfo)(nil),       // 12: quorate.v1.ServiceInfo
-	(*Revision)(nil),          // 13: quorate.v1.Revision
-	(*Cause)(nil),             // 14: quorate.v1.Cause
-	(*TaskInfo)(nil),          // 15: quorate.v1.TaskInfo
-	(*WorkerInfo)(nil),        // 16: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),        // 17: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil), // 18: quorate.v1.SecretVersionInfo
-	(*Event)(nil),             // 19: quorate.v1.Event
-	(*Change)(nil),            // 20: quorate.v1.Change
-	(*StreamPosition)(nil),    // 21: quorate.v1.StreamPosition
-	(*StreamInfo)(nil),        // 22: quorate.v1.StreamInfo
-	(*EventHistory)(nil),      // 23: quorate.v1.EventHistory
-	(*Endpoint)(nil),          // 24: quorate.v1.Endpoint
-	(ResultCode)(0),           // 25: quorate.v1.ResultCode
-	(*Operator)(nil),          // 26: quorate.v1.Operator
-	(*JoinToken)(nil),         // 27: quorate.v1.JoinToken
-	(*Result)(nil),            // 28: quorate.v1.Result
-	(*Grant)(nil),             // 29: quorate.v1.Grant
-	(*Proposal)(nil),          // 30: quorate.v1.Proposal
-	(*ManagerSet)(nil),        // 31: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 32: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 33: quorate.v1.ServiceSpec
-	(Runtime)(0),              // 34: quorate.v1.Runtime
-	(*WorkerSpec)(nil),        // 35: quorate.v1.WorkerSpec
-	(Availability)(0),         // 36: quorate.v1.Availability
-	(*Label)(nil),             // 37: quorate.v1.Label
-	(*Port)(nil),              // 38: quorate.v1.Port
+	(EndReason)(0),            // 5: quorate.v1.EndReason
+	(EventStream)(0),          // 6: quorate.v1.EventStream
+	(*Query)(nil),             // 7: quorate.v1.Query
+	(*QueryResult)(nil),       // 8: quorate.v1.QueryResult
+	(*ClusterInfo)(nil),       // 9: quorate.v1.ClusterInfo
+	(*ReporterInfo)(nil),      // 10: quorate.v1.ReporterInfo
+	(*FleetSummary)(nil),      // 11: quorate.v1.FleetSummary
+	(*Replacement)(nil),       // 12: quorate.v1.Replacement
+	(*ServiceInfo)(nil),       // 13: quorate.v1.ServiceInfo
+	(*Revision)(nil),          // 14: quorate.v1.Revision
+	(*Cause)(nil),             // 15: quorate.v1.Cause
+	(*TaskInfo)(nil),          // 16: quorate.v1.TaskInfo
+	(*TaskEnd)(nil),           // 17: quorate.v1.TaskEnd
+	(*WorkerInfo)(nil),        // 18: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),        // 19: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil), // 20: quorate.v1.SecretVersionInfo
+	(*Event)(nil),             // 21: quorate.v1.Event
+	(*Change)(nil),            // 22: quorate.v1.Change
+	(*StreamPosition)(nil),    // 23: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),        // 24: quorate.v1.StreamInfo
+	(*EventHistory)(nil),      // 25: quorate.v1.EventHistory
+	(*Endpoint)(nil),          // 26: quorate.v1.Endpoint
+	(ResultCode)(0),           // 27: quorate.v1.ResultCode
+	(*Operator)(nil),          // 28: quorate.v1.Operator
+	(*JoinToken)(nil),         // 29: quorate.v1.JoinToken
+	(*Result)(nil),            // 30: quorate.v1.Result
+	(*Grant)(nil),             // 31: quorate.v1.Grant
+	(*Proposal)(nil),          // 32: quorate.v1.Proposal
+	(*ManagerSet)(nil),        // 33: quorate.v1.ManagerSet
+	(*Manager)(nil),           // 34: quorate.v1.Manager
+	(*ServiceSpec)(nil),       // 35: quorate.v1.ServiceSpec
+	(Runtime)(0),              // 36: quorate.v1.Runtime
+	(*WorkerSpec)(nil),        // 37: quorate.v1.WorkerSpec
+	(Availability)(0),         // 38: quorate.v1.Availability
+	(*Label)(nil),             // 39: quorate.v1.Label
+	(*Port)(nil),              // 40: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
-	5,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
-	25, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
-	8,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
-	12, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
-	15, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	16, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	26, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	27, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	17, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	19, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	23, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
-	28, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	24, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	29, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	30, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	31, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	11, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	9,  // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	10, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	32, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	31, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	33, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
+	27, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	9,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
+	13, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
+	16, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
+	18, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	28, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	29, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	19, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	21, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	25, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	30, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	26, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	31, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	32, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	33, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	12, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	10, // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	11, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	34, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	33, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	35, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
 	1,  // 23: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	13, // 24: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	33, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	14, // 24: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	35, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
 	2,  // 26: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
 	4,  // 27: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
 	3,  // 28: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	14, // 29: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	34, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	35, // 31: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	36, // 32: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	37, // 33: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	18, // 34: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	25, // 35: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	5,  // 36: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	20, // 37: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	5,  // 38: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	21, // 39: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	21, // 40: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	22, // 41: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	38, // 42: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	15, // 29: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	36, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	17, // 31: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 32: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	37, // 33: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	38, // 34: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	39, // 35: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	20, // 36: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	27, // 37: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 38: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	22, // 39: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	6,  // 40: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	23, // 41: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	23, // 42: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	24, // 43: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	40, // 44: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -2883,8 +3117,8 @@ func file_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   19,
+			NumEnums:      7,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
