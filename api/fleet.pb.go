@@ -577,7 +577,9 @@ type SlotRecord struct {
 	// The revision of the slot's current or next task.
 	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// No update is to blame if the slot's next task fits on no worker.
-	Exempt        bool `protobuf:"varint,11,opt,name=exempt,proto3" json:"exempt,omitempty"`
+	Exempt bool `protobuf:"varint,11,opt,name=exempt,proto3" json:"exempt,omitempty"`
+	// The slot's last task, while it has none. From feature level 2.
+	LastTaskId    uint64 `protobuf:"varint,40,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *SlotRecord) GetExempt() bool {
 		return x.Exempt
 	}
 	return false
+}
+
+func (x *SlotRecord) GetLastTaskId() uint64 {
+	if x != nil {
+		return x.LastTaskId
+	}
+	return 0
 }
 
 // RestartRecord is the history of a slot's exits.
@@ -1397,7 +1406,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
 	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
 	"\aaddress\x18\x1e \x01(\aR\aaddress\x12\x12\n" +
-	"\x04held\x18\x0f \x01(\bR\x04held\"\xdd\x02\n" +
+	"\x04held\x18\x0f \x01(\bR\x04held\"\xff\x02\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1412,7 +1421,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\arestart\x18\t \x01(\v2\x19.quorate.v1.RestartRecordR\arestart\x12\x1a\n" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x12\x16\n" +
-	"\x06exempt\x18\v \x01(\bR\x06exempt\"\x91\x02\n" +
+	"\x06exempt\x18\v \x01(\bR\x06exempt\x12 \n" +
+	"\flast_task_id\x18( \x01(\x04R\n" +
+	"lastTaskId\"\x91\x02\n" +
 	"\rRestartRecord\x12 \n" +
 	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
 	"dueClockMs\x12&\n" +

@@ -155,6 +155,7 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Restart = m.Restart.CloneVT()
 	r.Revision = m.Revision
 	r.Exempt = m.Exempt
+	r.LastTaskId = m.LastTaskId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +595,9 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 		return false
 	}
 	if this.Exempt != that.Exempt {
+		return false
+	}
+	if this.LastTaskId != that.LastTaskId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1432,6 +1436,13 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastTaskId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTaskId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Exempt {
 		i--
@@ -2348,6 +2359,9 @@ func (m *SlotRecord) SizeVT() (n int) {
 	}
 	if m.Exempt {
 		n += 2
+	}
+	if m.LastTaskId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTaskId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4099,6 +4113,25 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Exempt = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTaskId", wireType)
+			}
+			m.LastTaskId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTaskId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1336,7 +1336,8 @@ type ServiceInfo struct {
 	Revisions      []*Revision  `protobuf:"bytes,13,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// Told to stop, on a worker that is up.
 	StoppingTasks uint32 `protobuf:"varint,14,opt,name=stopping_tasks,json=stoppingTasks,proto3" json:"stopping_tasks,omitempty"`
-	// The cause of the newest task failure of this revision.
+	// The cause of the newest task failure of this revision. From feature level 2 it is empty once each replica that
+	// failed has run again, unless a rollout is paused.
 	LastFailure string `protobuf:"bytes,15,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	// A rebalance has not ended, or a task is being moved.
 	Rebalancing bool `protobuf:"varint,16,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
@@ -1816,6 +1817,142 @@ func (x *TaskInfo) GetEnd() *TaskEnd {
 	return nil
 }
 
+// TaskEvent describes the end of a task or, without a reason, the start of a replacement for a task that has ended.
+type TaskEvent struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Slot   uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Reason EndReason              `protobuf:"varint,3,opt,name=reason,proto3,enum=quorate.v1.EndReason" json:"reason,omitempty"`
+	// As in TaskEnd. The end of a task names a replacement only if that has started before.
+	ReplacementId     uint64 `protobuf:"varint,4,opt,name=replacement_id,json=replacementId,proto3" json:"replacement_id,omitempty"`
+	ReplacementWorker string `protobuf:"bytes,5,opt,name=replacement_worker,json=replacementWorker,proto3" json:"replacement_worker,omitempty"`
+	StartedAtMs       int64  `protobuf:"varint,6,opt,name=started_at_ms,json=startedAtMs,proto3" json:"started_at_ms,omitempty"`
+	Revision          uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Without its digest.
+	Image    string  `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	Runtime  Runtime `protobuf:"varint,9,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
+	ExitCode int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Cause.kind and Cause.worker. Cause.command_id is in the event.
+	CauseKind     CauseKind `protobuf:"varint,11,opt,name=cause_kind,json=causeKind,proto3,enum=quorate.v1.CauseKind" json:"cause_kind,omitempty"`
+	CauseWorker   string    `protobuf:"bytes,12,opt,name=cause_worker,json=causeWorker,proto3" json:"cause_worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskEvent) Reset() {
+	*x = TaskEvent{}
+	mi := &file_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskEvent) ProtoMessage() {}
+
+func (x *TaskEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskEvent.ProtoReflect.Descriptor instead.
+func (*TaskEvent) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TaskEvent) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TaskEvent) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *TaskEvent) GetReason() EndReason {
+	if x != nil {
+		return x.Reason
+	}
+	return EndReason_END_REASON_UNSPECIFIED
+}
+
+func (x *TaskEvent) GetReplacementId() uint64 {
+	if x != nil {
+		return x.ReplacementId
+	}
+	return 0
+}
+
+func (x *TaskEvent) GetReplacementWorker() string {
+	if x != nil {
+		return x.ReplacementWorker
+	}
+	return ""
+}
+
+func (x *TaskEvent) GetStartedAtMs() int64 {
+	if x != nil {
+		return x.StartedAtMs
+	}
+	return 0
+}
+
+func (x *TaskEvent) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TaskEvent) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *TaskEvent) GetRuntime() Runtime {
+	if x != nil {
+		return x.Runtime
+	}
+	return Runtime_RUNTIME_STAND_IN
+}
+
+func (x *TaskEvent) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *TaskEvent) GetCauseKind() CauseKind {
+	if x != nil {
+		return x.CauseKind
+	}
+	return CauseKind_CAUSE_KIND_UNSPECIFIED
+}
+
+func (x *TaskEvent) GetCauseWorker() string {
+	if x != nil {
+		return x.CauseWorker
+	}
+	return ""
+}
+
 // TaskEnd describes the end of a task.
 type TaskEnd struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1835,7 +1972,7 @@ type TaskEnd struct {
 
 func (x *TaskEnd) Reset() {
 	*x = TaskEnd{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1984,7 @@ func (x *TaskEnd) String() string {
 func (*TaskEnd) ProtoMessage() {}
 
 func (x *TaskEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1997,7 @@ func (x *TaskEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnd.ProtoReflect.Descriptor instead.
 func (*TaskEnd) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskEnd) GetReason() EndReason {
@@ -1931,7 +2068,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2080,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2093,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkerInfo) GetSpec() *WorkerSpec {
@@ -2058,7 +2195,7 @@ type SecretInfo struct {
 
 func (x *SecretInfo) Reset() {
 	*x = SecretInfo{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2207,7 @@ func (x *SecretInfo) String() string {
 func (*SecretInfo) ProtoMessage() {}
 
 func (x *SecretInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2220,7 @@ func (x *SecretInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretInfo.ProtoReflect.Descriptor instead.
 func (*SecretInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SecretInfo) GetName() string {
@@ -2137,7 +2274,7 @@ type SecretVersionInfo struct {
 
 func (x *SecretVersionInfo) Reset() {
 	*x = SecretVersionInfo{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2286,7 @@ func (x *SecretVersionInfo) String() string {
 func (*SecretVersionInfo) ProtoMessage() {}
 
 func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2299,7 @@ func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersionInfo.ProtoReflect.Descriptor instead.
 func (*SecretVersionInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SecretVersionInfo) GetVersion() uint64 {
@@ -2227,14 +2364,16 @@ type Event struct {
 	// The values that differ after the event. A command that repeats the current values has none.
 	Changes []*Change `protobuf:"bytes,12,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The workers that the event concerns, other than its target.
-	Workers       []string `protobuf:"bytes,13,rep,name=workers,proto3" json:"workers,omitempty"`
+	Workers []string `protobuf:"bytes,13,rep,name=workers,proto3" json:"workers,omitempty"`
+	// Set in EVENT_STREAM_TASKS. The target is the task's service, and the only element of workers its worker.
+	Task          *TaskEvent `protobuf:"bytes,40,opt,name=task,proto3" json:"task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2385,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2398,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -2353,6 +2492,13 @@ func (x *Event) GetWorkers() []string {
 	return nil
 }
 
+func (x *Event) GetTask() *TaskEvent {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
 // Change is the old and the new value of a field. An empty value means that the field is absent.
 type Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2365,7 +2511,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2523,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2536,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetField() string {
@@ -2428,7 +2574,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2586,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2599,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -2498,7 +2644,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2656,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2669,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -2567,7 +2713,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2725,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2738,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -2631,7 +2777,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2789,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2802,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Endpoint) GetService() string {
@@ -2842,7 +2988,22 @@ const file_query_proto_rawDesc = "" +
 	"\x05cause\x18\v \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
 	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12%\n" +
-	"\x03end\x18( \x01(\v2\x13.quorate.v1.TaskEndR\x03end\"\xe2\x01\n" +
+	"\x03end\x18( \x01(\v2\x13.quorate.v1.TaskEndR\x03end\"\xaf\x03\n" +
+	"\tTaskEvent\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12-\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12%\n" +
+	"\x0ereplacement_id\x18\x04 \x01(\x04R\rreplacementId\x12-\n" +
+	"\x12replacement_worker\x18\x05 \x01(\tR\x11replacementWorker\x12\"\n" +
+	"\rstarted_at_ms\x18\x06 \x01(\x03R\vstartedAtMs\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12\x14\n" +
+	"\x05image\x18\b \x01(\tR\x05image\x12-\n" +
+	"\aruntime\x18\t \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12\x1b\n" +
+	"\texit_code\x18\n" +
+	" \x01(\x05R\bexitCode\x124\n" +
+	"\n" +
+	"cause_kind\x18\v \x01(\x0e2\x15.quorate.v1.CauseKindR\tcauseKind\x12!\n" +
+	"\fcause_worker\x18\f \x01(\tR\vcauseWorker\"\xe2\x01\n" +
 	"\aTaskEnd\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
@@ -2879,7 +3040,7 @@ const file_query_proto_rawDesc = "" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x12%\n" +
 	"\x0ekey_commitment\x18\x04 \x01(\fR\rkeyCommitment\x12.\n" +
 	"\x13recovery_sealed_key\x18\x05 \x01(\fR\x11recoverySealedKey\x12,\n" +
-	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\"\x92\x03\n" +
+	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\"\xbd\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
@@ -2895,7 +3056,8 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12\x1a\n" +
 	"\bsequence\x18\v \x01(\x04R\bsequence\x12,\n" +
 	"\achanges\x18\f \x03(\v2\x12.quorate.v1.ChangeR\achanges\x12\x18\n" +
-	"\aworkers\x18\r \x03(\tR\aworkers\"X\n" +
+	"\aworkers\x18\r \x03(\tR\aworkers\x12)\n" +
+	"\x04task\x18( \x01(\v2\x15.quorate.v1.TaskEventR\x04task\"X\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1b\n" +
 	"\told_value\x18\x02 \x01(\tR\boldValue\x12\x1b\n" +
@@ -3007,7 +3169,7 @@ func file_query_proto_rawDescGZIP() []byte {
 }
 
 var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_query_proto_goTypes = []any{
 	(QueryKind)(0),            // 0: quorate.v1.QueryKind
 	(RolloutState)(0),         // 1: quorate.v1.RolloutState
@@ -3026,82 +3188,87 @@ var file_query_proto_goTypes = []any{
 	(*Revision)(nil),          // 14: quorate.v1.Revision
 	(*Cause)(nil),             // 15: quorate.v1.Cause
 	(*TaskInfo)(nil),          // 16: quorate.v1.TaskInfo
-	(*TaskEnd)(nil),           // 17: quorate.v1.TaskEnd
-	(*WorkerInfo)(nil),        // 18: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),        // 19: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil), // 20: quorate.v1.SecretVersionInfo
-	(*Event)(nil),             // 21: quorate.v1.Event
-	(*Change)(nil),            // 22: quorate.v1.Change
-	(*StreamPosition)(nil),    // 23: quorate.v1.StreamPosition
-	(*StreamInfo)(nil),        // 24: quorate.v1.StreamInfo
-	(*EventHistory)(nil),      // 25: quorate.v1.EventHistory
-	(*Endpoint)(nil),          // 26: quorate.v1.Endpoint
-	(ResultCode)(0),           // 27: quorate.v1.ResultCode
-	(*Operator)(nil),          // 28: quorate.v1.Operator
-	(*JoinToken)(nil),         // 29: quorate.v1.JoinToken
-	(*Result)(nil),            // 30: quorate.v1.Result
-	(*Grant)(nil),             // 31: quorate.v1.Grant
-	(*Proposal)(nil),          // 32: quorate.v1.Proposal
-	(*ManagerSet)(nil),        // 33: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 34: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 35: quorate.v1.ServiceSpec
-	(Runtime)(0),              // 36: quorate.v1.Runtime
-	(*WorkerSpec)(nil),        // 37: quorate.v1.WorkerSpec
-	(Availability)(0),         // 38: quorate.v1.Availability
-	(*Label)(nil),             // 39: quorate.v1.Label
-	(*Port)(nil),              // 40: quorate.v1.Port
+	(*TaskEvent)(nil),         // 17: quorate.v1.TaskEvent
+	(*TaskEnd)(nil),           // 18: quorate.v1.TaskEnd
+	(*WorkerInfo)(nil),        // 19: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),        // 20: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil), // 21: quorate.v1.SecretVersionInfo
+	(*Event)(nil),             // 22: quorate.v1.Event
+	(*Change)(nil),            // 23: quorate.v1.Change
+	(*StreamPosition)(nil),    // 24: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),        // 25: quorate.v1.StreamInfo
+	(*EventHistory)(nil),      // 26: quorate.v1.EventHistory
+	(*Endpoint)(nil),          // 27: quorate.v1.Endpoint
+	(ResultCode)(0),           // 28: quorate.v1.ResultCode
+	(*Operator)(nil),          // 29: quorate.v1.Operator
+	(*JoinToken)(nil),         // 30: quorate.v1.JoinToken
+	(*Result)(nil),            // 31: quorate.v1.Result
+	(*Grant)(nil),             // 32: quorate.v1.Grant
+	(*Proposal)(nil),          // 33: quorate.v1.Proposal
+	(*ManagerSet)(nil),        // 34: quorate.v1.ManagerSet
+	(*Manager)(nil),           // 35: quorate.v1.Manager
+	(*ServiceSpec)(nil),       // 36: quorate.v1.ServiceSpec
+	(Runtime)(0),              // 37: quorate.v1.Runtime
+	(*WorkerSpec)(nil),        // 38: quorate.v1.WorkerSpec
+	(Availability)(0),         // 39: quorate.v1.Availability
+	(*Label)(nil),             // 40: quorate.v1.Label
+	(*Port)(nil),              // 41: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
 	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
-	27, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	28, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
 	9,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
 	13, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
 	16, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	18, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	28, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	29, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	19, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	21, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	25, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
-	30, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	26, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	31, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	32, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	33, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	19, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	29, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	30, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	20, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	22, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	26, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	31, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	27, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	32, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	33, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	34, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
 	12, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
 	10, // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
 	11, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	34, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	33, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	35, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	35, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	34, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	36, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
 	1,  // 23: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
 	14, // 24: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	35, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	36, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
 	2,  // 26: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
 	4,  // 27: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
 	3,  // 28: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
 	15, // 29: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	36, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	17, // 31: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 32: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	37, // 33: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	38, // 34: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	39, // 35: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	20, // 36: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	27, // 37: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 38: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	22, // 39: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	6,  // 40: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	23, // 41: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	23, // 42: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	24, // 43: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	40, // 44: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	37, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	18, // 31: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 32: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	37, // 33: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 34: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	5,  // 35: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	38, // 36: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	39, // 37: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	40, // 38: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	21, // 39: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	28, // 40: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 41: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	23, // 42: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	17, // 43: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 44: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	24, // 45: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	24, // 46: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	25, // 47: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	41, // 48: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -3118,7 +3285,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

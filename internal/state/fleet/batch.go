@@ -263,11 +263,11 @@ func (f *Fleet) retireTask(s *service, current slot) slot {
 	cause := s.rollout.cause
 	current.restart = nil
 	if current.taskID == 0 || current.predecessorID != 0 {
-		f.stopTask(current.taskID, cause)
+		f.stopTask(current.taskID, cause, reasonUpdated)
 		return *current.vacate(cause)
 	}
 	if !f.workers.Get(getWorkerIndex(current.taskID)).canAct() && (s.isGlobal() || !s.getRolloutPolicy().GetStartFirst()) {
-		f.stopTask(current.taskID, cause)
+		f.stopTask(current.taskID, cause, reasonUpdated)
 		current.exempt = true
 		return *current.vacate(cause)
 	}
@@ -277,6 +277,6 @@ func (f *Fleet) retireTask(s *service, current slot) slot {
 	if f.pullsBeforeStop(s, current.taskID) {
 		return *current.demote(cause)
 	}
-	f.stopTask(current.taskID, cause)
+	f.stopTask(current.taskID, cause, reasonUpdated)
 	return slot{phase: phaseAwaitingExit, predecessorID: current.taskID, cause: deferCause(cause)}
 }

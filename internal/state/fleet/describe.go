@@ -12,13 +12,39 @@ func (f *Fleet) describeService(s *service) *api.ServiceInfo {
 		RolloutState: s.rollout.state, RolloutMessage: s.rollout.message,
 		RunningTasks: uint32(s.tasks.running), UpdatedTasks: s.getUpdatedCount(), StartingTasks: uint32(s.tasks.starting),
 		StoppingTasks: f.getStoppingCount(s.tasks), LostTasks: uint32(s.tasks.lost), RestartingTasks: s.phaseCounts[phaseDelayed],
-		CompletedTasks: s.getCompletedCount(), FailedTasks: s.failedCount, LastFailure: s.lastFailure,
+		CompletedTasks: s.getCompletedCount(), FailedTasks: s.failedCount, LastFailure: f.getUnresolvedFailure(s),
 		Rebalancing: !s.isGlobal() && s.scan.cause != nil,
 	}
 	if !s.isGlobal() {
 		info.Spec.Replicas = new(s.replicas)
 	}
 	return info
+}
+
+// getUnresolvedFailure returns the last failure of a service, unless each slot that failed has had a ready task since.
+func (f *Fleet) getUnresolvedFailure(s *service) string {
+	if s.lastFailure == "" || s.failedCount > 0 || s.rollout.isPaused() || f.isLevel1() {
+		return s.lastFailure
+	}
+	remaining := maxFailureSearchSlots
+	for key := range s.unreadySlots.All() {
+		sl := s.getSlot(getSlotNumber(key))
+		cause := sl.cause
+		if sl.taskID != 0 {
+			t := f.findTask(sl.taskID)
+			if cause = t.cause; t.isReady() {
+				// The task has run, and its worker is down.
+				cause = nil
+			}
+		}
+		if cause.GetKind() == api.CauseKind_CAUSE_KIND_TASK_EXIT && sl.restart != nil && sl.restart.failed {
+			return s.lastFailure
+		}
+		if remaining--; remaining == 0 {
+			break
+		}
+	}
+	return ""
 }
 
 func (f *Fleet) describeTask(t *task) *api.TaskInfo {

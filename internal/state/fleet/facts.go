@@ -50,7 +50,7 @@ func (f *Fleet) completeSlot(s *service, t *task) {
 	if next.taskID != t.id || next.predecessorID == 0 && next.rollout == 0 {
 		return
 	}
-	f.stopTask(next.predecessorID, deferCause(t.cause))
+	f.stopTask(next.predecessorID, deferCause(t.cause), getReplacementReason(t))
 	f.recordProgress(s, &next, true)
 	next.predecessorID, next.moving, next.rollout = 0, false, 0
 	if next.phase == phaseStarting {
@@ -66,7 +66,7 @@ func (f *Fleet) applyExit(t *task, fact *api.TaskFact) {
 	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: f.workers.Get(getWorkerIndex(t.id)).spec.GetName()}
 	description := f.recordExit(s, t, fact)
 	f.writeTask(t, nil)
-	f.recordChange(t, false, cause)
+	f.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.exits[len(s.exits)-1]
 	f.enqueueService(s)
 
 	// A task that is meant to run to completion has not failed by doing so.
@@ -86,7 +86,7 @@ func (f *Fleet) applyExit(t *task, fact *api.TaskFact) {
 	next.moving = next.moving && next.phase == phaseDelayed
 	if !f.isLevel1() {
 		if next.phase == phaseFinished && next.predecessorID != 0 && (completed || f.workers.Get(getWorkerIndex(next.predecessorID)).evicted) {
-			f.stopTask(next.predecessorID, cause)
+			f.stopTask(next.predecessorID, cause, reasonOfWorker)
 			next.predecessorID = 0
 		}
 		s.proven = s.proven || !s.rollout.isActive() && !s.rollout.isPaused() && f.provesRevision(s, t)

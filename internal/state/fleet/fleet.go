@@ -119,15 +119,6 @@ type Effects struct {
 	Events         []Event
 }
 
-// TaskChange says that a task entered or left an assignment.
-type TaskChange struct {
-	TaskID          uint64
-	Service, Worker string
-	Start           bool
-	// Cause is shared with the state and must not be modified.
-	Cause *api.Cause
-}
-
 // Event is something that the fleet did by itself, such as rollout.paused or worker.down.
 type Event struct{ Action, Target, Message string }
 

@@ -57,7 +57,7 @@ func (f *Fleet) toggleGlobalSlot(s *service, w *worker, cause *api.Cause) {
 	if s.getSlot(w.index+1) == nil {
 		f.placeGlobalSlot(s, w.index+1, slot{cause: cause, revision: s.getNewSlotRevision().revision})
 	} else {
-		f.removeSlot(s, w.index+1, cause)
+		f.removeSlot(s, w.index+1, cause, reasonOfWorker)
 	}
 }
 

@@ -113,22 +113,22 @@ func (f *Fleet) endHold(s *service, t *task) {
 		f.releaseTask(t)
 	case predecessor.id == t.id:
 		// The held task is itself being moved.
-		f.expelTask(t, cause)
+		f.expelTask(t, cause, reasonOfWorker)
 	case predecessor.isServing() && f.canReinstate(vacant) && !f.canStopPredecessor(s, current):
 		// The service has changed during the pull. The rollout takes the slot again when it may.
-		f.stopTask(t.id, cause)
+		f.stopTask(t.id, cause, reasonCanceled)
 		s.rollout.batchRemaining += uint32(countIf(s.rollout.waitsFor(current) && s.rollout.batchRemaining < spec.GetBatchSize(s.getRolloutPolicy())))
 		f.writeSlot(s, t.slot, f.reinstate(vacant))
 		f.revisitSlot(s, t.slot, cause)
 	case getWorkerIndex(predecessor.id) == getWorkerIndex(t.id):
 		// The worker starts a task only after the previous one of its slot has exited.
-		f.stopTask(predecessor.id, cause)
+		f.stopTask(predecessor.id, cause, reasonUpdated)
 		f.releaseTask(t)
 		f.dropPredecessor(s, t.slot)
 	case f.canReinstate(vacant):
 		// Another worker cannot wait for that exit. The slot's next task finds the image where t was.
-		f.stopTask(predecessor.id, cause)
-		f.stopTask(t.id, cause)
+		f.stopTask(predecessor.id, cause, reasonUpdated)
+		f.stopTask(t.id, cause, reasonCanceled)
 		f.writeSlot(s, t.slot, &slot{
 			phase: phaseAwaitingExit, predecessorID: predecessor.id, cause: cause, revision: current.revision, rollout: current.rollout,
 		})

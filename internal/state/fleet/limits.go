@@ -28,6 +28,8 @@ const (
 	maxRetainedRevisions = 8
 	// maxSampledSlots is the number of slots that are read to decide whether a revision with a failure has succeeded.
 	maxSampledSlots = 64
+	// maxFailureSearchSlots is the number of unready slots that a query searches for a failure. Delayed ones come early.
+	maxFailureSearchSlots = 256
 	// maxFailedWorkers is the number of workers that the restart of a failing slot avoids.
 	maxFailedWorkers = 16
 	// maxExits is the number of exited tasks that a service keeps.

@@ -296,12 +296,12 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 				}
 			}
 			for key, _, found := current.unsteadySlots.Min(); found; key, _, found = current.unsteadySlots.Min() {
-				f.removeSlot(current, getSlotNumber(key), nil)
+				f.removeSlot(current, getSlotNumber(key), nil, reasonOfWorker)
 			}
 			crowded := f.newRemovalSelector(current)
 			for range rapid.IntRange(1, 100).Draw(t, "stops") {
 				if w := requireAgreement(crowded); w != nil {
-					f.removeSlot(current, f.selectSlotOnWorker(current, w, nil), nil)
+					f.removeSlot(current, f.selectSlotOnWorker(current, w, nil), nil, reasonOfWorker)
 				}
 			}
 		}

@@ -60,7 +60,7 @@ func parseTaskRecord(record *api.TaskRecord) *task {
 func fillSlotRecord(record *api.SlotRecord, serviceID uint64, number uint32, sl *slot) {
 	*record = api.SlotRecord{
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.phase), TaskId: sl.taskID, PredecessorId: sl.predecessorID,
-		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause, Revision: sl.revision, Exempt: sl.exempt,
+		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause, Revision: sl.revision, Exempt: sl.exempt, LastTaskId: sl.lastTaskID,
 	}
 	if restart := sl.restart; restart != nil {
 		record.Restart = &api.RestartRecord{
@@ -74,6 +74,7 @@ func parseSlotRecord(record *api.SlotRecord) *slot {
 	sl := &slot{
 		phase: phase(record.GetPhase()), taskID: record.GetTaskId(), predecessorID: record.GetPredecessorId(),
 		moving: record.GetMoving(), rollout: record.GetRollout(), cause: record.GetCause(), revision: record.GetRevision(), exempt: record.GetExempt(),
+		lastTaskID: record.GetLastTaskId(),
 	}
 	if restart := record.GetRestart(); restart != nil {
 		sl.restart = &restartState{

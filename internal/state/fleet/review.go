@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -55,6 +56,9 @@ func (f *Fleet) evictWorkers() {
 		f.evictionQueue.Delete(w.getEvictionKey())
 		w = f.editWorker(w.index)
 		w.evicted = true
+		if !f.isLevel1() {
+			f.emitEvent("worker.evicted", w.spec.GetName(), fmt.Sprintf("assigned tasks: %d", w.assignedCount))
+		}
 		f.reviewWorker(w, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.spec.GetName()})
 	}
 }
@@ -72,7 +76,7 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 				f.releaseAwaitingSlot(t)
 			}
 		case !w.canAct() && !t.started:
-			f.expelTask(t, cause)
+			f.expelTask(t, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.template.global:
 		case w.relabeled && !s.config.placement.Admits(w.terms):
 			f.reviewExcludedTask(w, t, cause)
@@ -127,7 +131,7 @@ func (f *Fleet) reviewExcludedTask(w *worker, t *task, cause *api.Cause) {
 	case t.isServing() && f.isExcluded(w, t):
 		f.reviewTask(w, t, cause)
 	default:
-		f.expelTask(t, cause)
+		f.expelTask(t, cause, api.EndReason_END_REASON_CONSTRAINT_VIOLATED)
 	}
 }
 
@@ -150,7 +154,7 @@ func (f *Fleet) reviewTask(w *worker, t *task, cause *api.Cause) {
 	case isCurrent && (w.evicted || mustMove) && (current.predecessorID != 0 || f.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
-		f.stopTask(t.id, cause)
+		f.stopTask(t.id, cause, reasonOfWorker)
 		next = *current.vacate(cause)
 		next.exempt, reinstates = w.evicted && !f.canReinstate(&next), !s.rollout.waitsFor(&next) && f.shouldReinstate(s, &next)
 	case isCurrent && w.evicted:
@@ -194,9 +198,9 @@ func (f *Fleet) shouldReinstate(s *service, sl *slot) bool {
 }
 
 // expelTask stops an assigned task at once, without waiting for a replacement.
-func (f *Fleet) expelTask(t *task, cause *api.Cause) {
+func (f *Fleet) expelTask(t *task, cause *api.Cause, reason api.EndReason) {
 	s := f.editServiceOf(t)
-	f.stopTask(t.id, cause)
+	f.stopTask(t.id, cause, reason)
 	if current := s.getSlot(t.slot); current.taskID == t.id {
 		next := current.vacate(cause)
 		next.exempt = !f.canReinstate(next)

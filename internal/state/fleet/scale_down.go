@@ -29,7 +29,7 @@ func (f *Fleet) removeExcessSlots(s *service) {
 			crowded.advance()
 			number = f.selectSlotOnWorker(s, f.workers.Get(workerIndex), canary)
 		}
-		f.removeSlot(s, number, s.resizes[0].cause)
+		f.removeSlot(s, number, s.resizes[0].cause, s.getScaleDownReason())
 		s.finishResizeStep()
 	}
 }

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
 )
@@ -33,6 +35,8 @@ type slot struct {
 	taskID uint64
 	// predecessorID is the task that stays assigned until taskID is ready or, in phaseAwaitingExit, the stopping one.
 	predecessorID uint64
+	// lastTaskID is the task that the next one replaces, while taskID is 0. writeSlot maintains it.
+	lastTaskID uint64
 	// cause is why the slot needs another task.
 	cause   *api.Cause
 	restart *restartState
@@ -67,6 +71,14 @@ func (sl slot) vacate(cause *api.Cause) *slot {
 func (sl slot) demote(cause *api.Cause) *slot {
 	sl.predecessorID = sl.taskID
 	return sl.vacate(cause)
+}
+
+// getNewestTaskID returns the ID of the slot's task or else of its last one, and 0 for a nil slot.
+func (sl *slot) getNewestTaskID() uint64 {
+	if sl == nil {
+		return 0
+	}
+	return cmp.Or(sl.taskID, sl.lastTaskID)
 }
 
 // canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
@@ -121,6 +133,11 @@ func (f *Fleet) writeSlot(s *service, number uint32, next *slot) {
 		s.indexSlot(number, previous, -1)
 	}
 	if next != nil {
+		if next.taskID != 0 || f.isLevel1() {
+			next.lastTaskID = 0
+		} else if previous != nil {
+			next.lastTaskID = previous.getNewestTaskID()
+		}
 		after = *next
 		s.indexSlot(number, next, 1)
 	}
@@ -165,15 +182,15 @@ func indexKey(set *table.Map[uint64, struct{}], key uint64, delta int) {
 }
 
 // removeSlot stops the tasks of a slot and deletes it.
-func (f *Fleet) removeSlot(s *service, number uint32, cause *api.Cause) {
+func (f *Fleet) removeSlot(s *service, number uint32, cause *api.Cause, reason api.EndReason) {
 	sl := s.getSlot(number)
-	f.stopTask(sl.taskID, cause)
-	f.stopTask(sl.predecessorID, cause)
+	f.stopTask(sl.taskID, cause, reason)
+	f.stopTask(sl.predecessorID, cause, reason)
 	f.writeSlot(s, number, nil)
 }
 
 func (f *Fleet) removeSlotAndSchedule(s *service, number uint32, cause *api.Cause) {
-	f.removeSlot(s, number, cause)
+	f.removeSlot(s, number, cause, reasonOfWorker)
 	f.scheduleService(s, cause)
 }
 

@@ -133,7 +133,7 @@ func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint
 		held:    f.holdsSuccessor(s, next.predecessorID, r),
 	}
 	f.writeTask(nil, t)
-	f.recordChange(t, true, t.cause)
+	f.recordStart(t, s.getSlot(number).getNewestTaskID())
 	next.taskID, next.revision, next.exempt = t.id, r.revision, false
 	f.writeSlot(s, number, next.settle())
 	if r != s.config.parsedRevision {
@@ -142,7 +142,7 @@ func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint
 }
 
 // stopTask takes a task out of its assignment. It ignores ID 0 and a task that is already stopping.
-func (f *Fleet) stopTask(id uint64, cause *api.Cause) {
+func (f *Fleet) stopTask(id uint64, cause *api.Cause, reason api.EndReason) {
 	t := f.findTask(id)
 	if t == nil || t.isStopping() {
 		return
@@ -153,7 +153,7 @@ func (f *Fleet) stopTask(id uint64, cause *api.Cause) {
 	next.removedAt, next.cause, next.updatedAtMs = w.changeCounter, cause, f.timeMs
 	next.lost = t.lost || !w.canAct()
 	f.writeTask(t, &next)
-	f.recordChange(t, false, cause)
+	f.recordEnd(t, cause, reason)
 }
 
 // forgetTask deletes a stopping task, and releases the slot that waited for its exit.
@@ -161,14 +161,6 @@ func (f *Fleet) forgetTask(id uint64) {
 	t := f.findTask(id)
 	f.writeTask(t, nil)
 	f.releaseAwaitingSlot(t)
-}
-
-func (f *Fleet) recordChange(t *task, start bool, cause *api.Cause) {
-	f.block.spent += taskChangeCost - slotWriteCost
-	f.block.effects.TaskChanges = append(f.block.effects.TaskChanges, TaskChange{
-		TaskID: t.id, Service: t.template.serviceName, Worker: f.workers.Get(getWorkerIndex(t.id)).spec.GetName(),
-		Start: start, Cause: cause,
-	})
 }
 
 // TaskProgress is what the state has confirmed about a task.

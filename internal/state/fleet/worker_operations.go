@@ -106,7 +106,7 @@ func (f *Fleet) RemoveWorker(commandID certificate.Hash, operation *api.RemoveWo
 	w = f.editWorker(w.index)
 	for _, t := range slices.Clone(w.tasks) {
 		if !t.isStopping() {
-			f.expelTask(t, cause)
+			f.expelTask(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
 		}
 		f.forgetTask(t.id)
 	}
