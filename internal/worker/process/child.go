@@ -6,11 +6,11 @@ import (
 	"os/signal"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/process/supervisor"
 )
 
 // exit is the outcome of a process.
@@ -79,7 +79,7 @@ func (r *reaper) watchChild(pid int, onExit func(exit)) *child {
 
 func (r *reaper) reapExitedChildren() {
 	for {
-		pid, err := findExitedChild(unix.P_ALL, 0)
+		pid, err := supervisor.FindExitedChild(unix.P_ALL, 0)
 		if err == nil && pid == 0 {
 			return
 		}
@@ -102,7 +102,7 @@ func (r *reaper) reapExitedChildren() {
 
 // reapChild does nothing if c still runs.
 func (r *reaper) reapChild(c *child) {
-	pid, err := findExitedChild(unix.P_PID, c.pid)
+	pid, err := supervisor.FindExitedChild(unix.P_PID, c.pid)
 	if err == nil && pid == 0 {
 		return
 	}
@@ -121,19 +121,4 @@ func (r *reaper) reapChild(c *child) {
 		close(r.signals)
 	}
 	go c.onExit(outcome)
-}
-
-// findExitedChild returns the PID of a zombie child without reaping it, or 0 if there is none. It does not block.
-func findExitedChild(idType, id int) (int, error) {
-	var info unix.Siginfo
-	if err := unix.Waitid(idType, id, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil); err != nil {
-		return 0, err
-	}
-	// unix.Siginfo hides si_pid. It is the first member of a pointer-aligned union that follows three integers.
-	fields := (*struct {
-		_   [3]int32
-		_   [0]uintptr
-		pid int32
-	})(unsafe.Pointer(&info))
-	return int(fields.pid), nil
 }

@@ -136,6 +136,32 @@ func TestExitEndsDescendants(t *testing.T) {
 	waitUntil(t, "the descendant exits", func() bool { return !isRunning(f.waitForLine(1)) })
 }
 
+func TestTaskEndsWithTheProcessesThatLeftItsGroup(t *testing.T) {
+	// A daemon in a session of its own, without the task's token, whose child is in a further session.
+	const startDaemon = `(env -i setsid sh -c 'setsid sleep 1000 & echo $$ $!; wait' &); `
+	for name, endTask := range map[string]func(*fixture){"stop": func(f *fixture) { f.Stop(1) }, "crash": func(f *fixture) { f.CrashTasks() }} {
+		t.Run(name, func(t *testing.T) {
+			f := openFixture(t, Config{AllowCommands: true})
+			f.startTask(1, createScriptSpec(startDaemon+"exec sleep 1000"))
+			pids := strings.Fields(f.waitForLine(1))
+			endTask(f)
+			waitUntil(t, "the task exits", func() bool { return len(f.ListRunning()) == 0 })
+			for _, pid := range pids {
+				if isRunning(pid) {
+					t.Errorf("process %s runs after the exit of its task", pid)
+					require.NoError(t, syscall.Kill(require.Value(strconv.Atoi(pid)), syscall.SIGKILL))
+				}
+			}
+		})
+	}
+}
+
+func TestOrphanIsReapedAndDoesNotEndItsTask(t *testing.T) {
+	f := openFixture(t, Config{AllowCommands: true})
+	f.startTask(1, createScriptSpec(`pid=$(sh -c 'sleep 0.05; exit 3' >/dev/null & echo $!); while [ -e /proc/$pid ]; do sleep 0.01; done; exit 7`))
+	f.expectExit(1, 7, "")
+}
+
 func TestOtherChildrenOfTheProcessAreLeftAlone(t *testing.T) {
 	foreign := exec.Command("sh", "-c", "exit 5")
 	require.NoError(t, foreign.Start())

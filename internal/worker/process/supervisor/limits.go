@@ -8,6 +8,8 @@ const (
 	// readBufferBytes is the default capacity of a pipe.
 	readBufferBytes = 64 << 10
 	// drainTimeout bounds the wait for the end of the output after the main process has exited. Only a process that has
-	// left the task's group can keep the pipe open that long.
+	// survived killDescendants, or was passed the descriptor, can keep the pipe open that long.
 	drainTimeout = time.Second
+	// killTimeout bounds the wait for the task's remaining processes. One that has changed its user cannot be killed.
+	killTimeout = 2 * time.Second
 )

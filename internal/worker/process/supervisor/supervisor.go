@@ -154,6 +154,9 @@ func (s *supervisor) startCommand() (err error) {
 		// The agent locks the same files, and logs a failure.
 		_, _ = memlock.LockDirectory(s.SecretsPath)
 	}
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl PR_SET_CHILD_SUBREAPER", err)
+	}
 	// A task that opens /dev/stderr with O_TRUNC would truncate a file, but not a pipe.
 	reader, writer, err := os.Pipe()
 	if err != nil {
@@ -166,10 +169,10 @@ func (s *supervisor) startCommand() (err error) {
 	return err
 }
 
-// forwardSignalsUntilExit kills what the main process leaves behind in its group.
+// forwardSignalsUntilExit kills what the main process leaves behind.
 func (s *supervisor) forwardSignalsUntilExit(signals <-chan os.Signal) (status syscall.WaitStatus) {
 	// The main process is reaped last, so its PID names the task's group in every call of Kill.
-	for !s.hasExited() || len(signals) > 0 {
+	for !reapOrphans(s.pid) || len(signals) > 0 {
 		switch <-signals {
 		case syscall.SIGTERM:
 			s.isShuttingDown = true
@@ -181,12 +184,8 @@ func (s *supervisor) forwardSignalsUntilExit(signals <-chan os.Signal) (status s
 	}
 	_ = syscall.Kill(-s.pid, syscall.SIGKILL)
 	_, _ = syscall.Wait4(s.pid, &status, syscall.WNOHANG, nil)
+	killDescendants(signals)
 	return status
-}
-
-func (s *supervisor) hasExited() bool {
-	var info unix.Siginfo
-	return unix.Waitid(unix.P_PID, s.pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
 }
 
 // ReadExit returns the status that a supervisor has written to path, its Command.ExitPath.
