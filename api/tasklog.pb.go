@@ -253,8 +253,10 @@ type LogChunk struct {
 	Offset int64  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data   []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Whether data reaches the end of the output so far.
-	AtEnd         bool   `protobuf:"varint,3,opt,name=at_end,json=atEnd,proto3" json:"at_end,omitempty"`
-	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	AtEnd bool   `protobuf:"varint,3,opt,name=at_end,json=atEnd,proto3" json:"at_end,omitempty"`
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// Set with error if the worker is still collecting the output, so that the same cursor will succeed later.
+	IsPending     bool `protobuf:"varint,5,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *LogChunk) GetError() string {
 	return ""
 }
 
+func (x *LogChunk) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 var File_tasklog_proto protoreflect.FileDescriptor
 
 const file_tasklog_proto_rawDesc = "" +
@@ -336,12 +345,14 @@ const file_tasklog_proto_rawDesc = "" +
 	"\rsealed_chunks\x18\x01 \x01(\fR\fsealedChunks\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"9\n" +
 	"\tLogChunks\x12,\n" +
-	"\x06chunks\x18\x01 \x03(\v2\x14.quorate.v1.LogChunkR\x06chunks\"c\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x14.quorate.v1.LogChunkR\x06chunks\"\x82\x01\n" +
 	"\bLogChunk\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x15\n" +
 	"\x06at_end\x18\x03 \x01(\bR\x05atEnd\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05errorB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x05 \x01(\bR\tisPendingB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_tasklog_proto_rawDescOnce sync.Once

@@ -124,6 +124,7 @@ func (m *LogChunk) CloneVT() *LogChunk {
 	r.Offset = m.Offset
 	r.AtEnd = m.AtEnd
 	r.Error = m.Error
+	r.IsPending = m.IsPending
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -275,6 +276,9 @@ func (this *LogChunk) EqualVT(that *LogChunk) bool {
 		return false
 	}
 	if this.Error != that.Error {
+		return false
+	}
+	if this.IsPending != that.IsPending {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -519,6 +523,16 @@ func (m *LogChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPending {
+		i--
+		if m.IsPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -647,6 +661,9 @@ func (m *LogChunk) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPending {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1255,6 +1272,26 @@ func (m *LogChunk) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,6 +109,8 @@ const (
 	logGrantRenewalInterval = 5 * time.Minute
 	// logRelayTimeout is the time after which another manager is tried as the relay.
 	logRelayTimeout = 3 * time.Second
+	// logPendingTimeout is how long a request is repeated while a worker is still collecting a task's output.
+	logPendingTimeout = time.Minute
 	// logRequestsPerSecond is below the rate that a worker accepts from one manager.
 	logRequestsPerSecond = 40
 	// maxConcurrentLogWorkers is the most workers that are read at once.

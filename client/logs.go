@@ -200,6 +200,7 @@ func (r *logReader) readWorkers(ctx context.Context) error {
 // readTasks reads to the current end of each task's output. The number of requests is bounded, because a task may
 // write faster than it is read.
 func (r *logReader) readTasks(ctx context.Context, worker string, tasks []*loggedTask, limiter *rate.Limiter) error {
+	pendingDeadline := time.Now().Add(logPendingTimeout)
 	for remaining := len(tasks) * 2 * tasklog.MaxBacklogBytes / tasklog.MaxReplyDataBytes; remaining > 0 && len(tasks) > 0; remaining-- {
 		if err := waitForLimiter(ctx, limiter); err != nil {
 			return err
@@ -208,6 +209,10 @@ func (r *logReader) readTasks(ctx context.Context, worker string, tasks []*logge
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		retriesPending := slices.ContainsFunc(chunks, (*api.LogChunk).GetIsPending) && time.Now().Before(pendingDeadline)
+		if retriesPending {
+			remaining++
+		}
 		var unfinished []*loggedTask
 		for index, task := range tasks {
 			var err error
@@ -215,6 +220,7 @@ func (r *logReader) readTasks(ctx context.Context, worker string, tasks []*logge
 			switch {
 			case requestError != nil:
 				atEnd, err = true, r.reportFailure(task, requestError)
+			case chunks[index].IsPending && retriesPending:
 			case chunks[index].Error != "":
 				atEnd, err = true, r.reportFailure(task, errors.New("the worker says "+link.QuoteRemoteText(chunks[index].Error)))
 			default:

@@ -114,7 +114,7 @@ func (e *Engine) Start() error {
 
 // Stop shuts the engine down. Its containers keep running only with --live-restore.
 func (e *Engine) Stop() error {
-	if err := e.process.Process.Signal(syscall.SIGTERM); err != nil && !errors.Is(err, os.ErrProcessDone) {
+	if err := e.Signal(syscall.SIGTERM); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return err
 	}
 	if wait.Sleep(e.exitContext, engineTimeout) == nil {
@@ -122,6 +122,9 @@ func (e *Engine) Stop() error {
 	}
 	return nil
 }
+
+// Signal sends a signal to dockerd, such as SIGSTOP.
+func (e *Engine) Signal(signal syscall.Signal) error { return e.process.Process.Signal(signal) }
 
 // Close removes the engine with its containers and images.
 func (e *Engine) Close() (err error) {

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -17,6 +18,9 @@ import (
 )
 
 const formatVersion = 1
+
+// ErrPending is the error of a Source that is still collecting the output. A later call succeeds.
+var ErrPending = errors.New("the output is still being collected")
 
 // Source holds the output of tasks. Every task driver is one.
 type Source interface {
@@ -43,16 +47,7 @@ func AnswerRequest(
 	if err != nil {
 		return nil, err
 	}
-	chunks := &api.LogChunks{}
-	for _, cursor := range request.Cursors {
-		maxBytes := MaxReplyDataBytes / len(request.Cursors)
-		data, offset, err := source.ReadLog(grant.Service, cursor.TaskId, cursor.Offset, maxBytes)
-		chunk := &api.LogChunk{Offset: offset, Data: data, AtEnd: len(data) < maxBytes}
-		if err != nil {
-			chunk = &api.LogChunk{Error: err.Error()}
-		}
-		chunks.Chunks = append(chunks.Chunks, chunk)
-	}
+	chunks := readChunks(source, grant.Service, request.Cursors)
 	requestHash := hashRequest(encodedRequest)
 	sealed, err := secret.SealTo(grant.ReaderKey, getSealingInfo(requestHash, workerKey.Public()), api.Encode(chunks))
 	if err != nil {
@@ -60,6 +55,22 @@ func AnswerRequest(
 	}
 	signature := workerKey.Sign(getScope(managers.ClusterID()), append(requestHash[:], sealed...))
 	return api.Encode(&api.LogReply{SealedChunks: sealed, Signature: signature}), nil
+}
+
+// readChunks leaves the cursors pending that it has not reached within ReadTimeout.
+func readChunks(source Source, service string, cursors []*api.LogCursor) *api.LogChunks {
+	chunks, startedAt := &api.LogChunks{}, time.Now()
+	for _, cursor := range cursors {
+		chunk, maxBytes, err := &api.LogChunk{}, MaxReplyDataBytes/len(cursors), ErrPending
+		if time.Since(startedAt) < ReadTimeout {
+			chunk.Data, chunk.Offset, err = source.ReadLog(service, cursor.TaskId, cursor.Offset, maxBytes)
+		}
+		if chunk.AtEnd = len(chunk.Data) < maxBytes; err != nil {
+			chunk = &api.LogChunk{Error: err.Error(), IsPending: errors.Is(err, ErrPending)}
+		}
+		chunks.Chunks = append(chunks.Chunks, chunk)
+	}
+	return chunks
 }
 
 // OpenReply returns one chunk for each cursor of encodedRequest, if workerKey signed encodedReply for that request.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -27,6 +29,25 @@ func (s textSource) ReadLog(service string, taskID uint64, offset int64, maxByte
 	}
 	offset = min(offset, int64(len(s)))
 	return []byte(s[offset:min(int(offset)+maxBytes, len(s))]), offset, nil
+}
+
+// slowSource takes 40% of ReadTimeout for each read.
+type slowSource struct{ textSource }
+
+func (s slowSource) ReadLog(service string, taskID uint64, offset int64, maxBytes int) ([]byte, int64, error) {
+	time.Sleep(ReadTimeout * 2 / 5)
+	return s.textSource.ReadLog(service, taskID, offset, maxBytes)
+}
+
+func TestCursorsAfterTheTimeoutArePending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for index, chunk := range readChunks(slowSource{output}, "web", slices.Repeat([]*api.LogCursor{{TaskId: 1}}, 5)).Chunks {
+			// A client of the first release knows only the error.
+			if isRead := index < 3; chunk.AtEnd != isRead || chunk.IsPending == isRead || (chunk.Error == "") != isRead {
+				t.Errorf("chunk %d is %v", index, chunk)
+			}
+		}
+	})
 }
 
 func createKey(seed byte) *certificate.PrivateKey { return certificate.NewKeyFromSeed([32]byte{seed}) }

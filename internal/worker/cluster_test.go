@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/tasklog"
 	"github.com/quorate/quorate/internal/testcluster"
 	"github.com/quorate/quorate/internal/transport"
 )
@@ -48,6 +49,33 @@ func waitForLines(c *testcluster.Cluster, service string, lineCount int) (lines 
 		return err
 	})
 	return lines
+}
+
+// pendingLogDriver has one line of output for each task, after it has returned tasklog.ErrPending pendingCount times.
+type pendingLogDriver struct {
+	testcluster.Driver
+	pendingCount atomic.Int32
+}
+
+func (d *pendingLogDriver) ReadLog(string, uint64, int64, int) ([]byte, int64, error) {
+	if d.pendingCount.Add(-1) >= 0 {
+		return nil, 0, tasklog.ErrPending
+	}
+	return []byte("collected\n"), 0, nil
+}
+
+func TestReadLogsWaitsForPendingOutput(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Workers: 1})
+	source := &pendingLogDriver{Driver: c.Workers[0].Driver}
+	c.Workers[0].Driver = source
+	c.Workers[0].Start()
+	deployScript(c, "web", 1, "", &api.TaskSpec{})
+	waitForLines(c, "web", 1)
+	source.pendingCount.Store(3)
+	if lines, err := readLogs(t.Context(), c.Client, "web"); err != nil || len(lines) != 1 || lines[0] != "collected" {
+		t.Errorf("ReadLogs gave %q and %v, expected the line", lines, err)
+	}
 }
 
 func TestSecretReachesOnlyItsTasksAndNoDisk(t *testing.T) {

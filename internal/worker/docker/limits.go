@@ -20,8 +20,6 @@ const (
 	// maxProbeOutputBytes is how much of a failed health check's output the task's status holds.
 	maxProbeOutputBytes = 128
 
-	// readLogTimeout is short, because a manager's stream is not read while its log request is answered.
-	readLogTimeout = 3 * time.Second
 	// maxMessageBytes is the length at which the engine splits a line of output.
 	maxMessageBytes = 16 << 10
 	// streamSkew bounds how much later than a message of stdout an earlier one of stderr is stored, and the reverse.

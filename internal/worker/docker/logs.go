@@ -10,13 +10,16 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/containerd/errdefs"
 	"github.com/moby/moby/api/pkg/stdcopy"
 	"github.com/moby/moby/client"
+	"golang.org/x/sync/singleflight"
 
+	"github.com/quorate/quorate/internal/tasklog"
 	"github.com/quorate/quorate/internal/worker/logstore"
 )
 
@@ -32,7 +35,8 @@ type streamPosition struct {
 
 // outputCursor is how much of a container's output this Driver has copied.
 type outputCursor struct {
-	mutex sync.Mutex
+	copies singleflight.Group
+	mutex  sync.Mutex
 	// hasCopied is false until the log file has been started afresh.
 	hasCopied bool
 	// positions holds those of stdout and stderr.
@@ -46,15 +50,26 @@ func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes i
 	d.mutex.Lock()
 	t := cmp.Or(d.tasks[taskID], d.removedTasks[taskID])
 	hasOutput := t != nil && t.Service == service && t.status.Started
+	hasExited := hasOutput && t.status.Exited
 	d.mutex.Unlock()
 	// A reader that is behind the copy needs nothing from the engine.
 	if data, dataOffset, err := d.logs.Read(service, taskID, offset, maxBytes); !hasOutput || offset > 0 && len(data) == maxBytes {
 		return data, dataOffset, err
 	}
-	ctx, cancel := context.WithTimeout(d.ctx, readLogTimeout)
-	defer cancel()
-	if err := d.copyOutput(ctx, t); err != nil {
-		return nil, 0, err
+	// The copy outlasts this call, and a repeated call waits for the same one. A copy that began before the exit may lack
+	// the last lines, so the key differs afterwards.
+	copied := t.output.copies.DoChan(strconv.FormatBool(hasExited), func() (any, error) {
+		ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
+		defer cancel()
+		return nil, d.copyOutput(ctx, t)
+	})
+	select {
+	case result := <-copied:
+		if result.Err != nil {
+			return nil, 0, result.Err
+		}
+	case <-time.After(tasklog.ReadTimeout):
+		return nil, 0, tasklog.ErrPending
 	}
 	return d.logs.Read(service, taskID, offset, maxBytes)
 }

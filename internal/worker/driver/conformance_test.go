@@ -210,7 +210,7 @@ func TestOutputIsCompleteAndOutlastsTheTask(t *testing.T) {
 			}
 			f.restartAgent()
 		}
-		if tail, _, err := f.ReadLog("web", 1, -5, 3); string(tail) != "las" {
+		if tail, _, err := f.readLog(1, -5, 3); string(tail) != "las" {
 			t.Errorf("3 of the last 5 bytes are %q, with the error %v", tail, err)
 		}
 		if foreign, _, _ := f.ReadLog("other", 1, 0, 100); len(foreign) > 0 {

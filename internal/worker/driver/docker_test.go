@@ -23,6 +23,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/tasklog"
 	"github.com/quorate/quorate/internal/worker/docker"
 )
 
@@ -363,6 +364,20 @@ func TestDockerReportsALostEngineAndTheExitsDuringItsAbsence(t *testing.T) {
 	f.waitUntil("the return of the engine", func() bool { return !lacksEngine.Load() })
 	f.Stop(2)
 	f.expectExit(2, 9, "")
+}
+
+func TestDockerOutputIsPendingWhileTheEngineIsSlow(t *testing.T) {
+	f := newDockerFixture(t)
+	f.launchContainer(1, nil, "print=first", "print=last")
+	f.waitForExit(1)
+	require.NoError(t, shared.engine.Signal(syscall.SIGSTOP))
+	for range 2 {
+		if data, _, err := f.ReadLog("web", 1, 0, 1000); !errors.Is(err, tasklog.ErrPending) {
+			t.Errorf("ReadLog returned %q and %v, expected ErrPending", data, err)
+		}
+	}
+	require.NoError(t, shared.engine.Signal(syscall.SIGCONT))
+	f.expectOutput(1, "first", "last")
 }
 
 func TestDockerKeepsLongAndUnterminatedLinesOfATerminal(t *testing.T) {

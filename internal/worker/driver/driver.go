@@ -32,6 +32,7 @@ type Driver interface {
 	Remove(taskID uint64)
 	// ReadLog returns at most maxBytes of the output of a task of service, and their offset in that output.
 	// It starts at offset or at the oldest byte that is retained. A negative offset counts from the end.
+	// The error may be tasklog.ErrPending.
 	ReadLog(service string, taskID uint64, offset int64, maxBytes int) (data []byte, dataOffset int64, err error)
 }
 

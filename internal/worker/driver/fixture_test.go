@@ -2,6 +2,7 @@ package driver_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/tasklog"
 	"github.com/quorate/quorate/internal/wait"
 	"github.com/quorate/quorate/internal/worker/docker"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -226,10 +228,20 @@ func (f *fixture) expectOutput(taskID uint64, expectedLines ...string) {
 	}
 }
 
+// readLog repeats ReadLog while the output is pending, as a client does.
+func (f *fixture) readLog(taskID uint64, offset int64, maxBytes int) (data []byte, dataOffset int64, err error) {
+	f.t.Helper()
+	f.waitUntil("the output is collected", func() bool {
+		data, dataOffset, err = f.ReadLog("web", taskID, offset, maxBytes)
+		return !errors.Is(err, tasklog.ErrPending)
+	})
+	return data, dataOffset, err
+}
+
 // readOutput returns the task's retained output. It checks and removes the timestamps of a container's lines.
 func (f *fixture) readOutput(taskID uint64) string {
 	f.t.Helper()
-	data, offset, err := f.ReadLog("web", taskID, 0, 16<<20)
+	data, offset, err := f.readLog(taskID, 0, 16<<20)
 	require.NoError(f.t, err)
 	text := string(data)
 	if offset > 0 {
