@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -86,10 +87,22 @@ func (c *checker) applyChange(agreed *block, change history.Change) {
 		known.removed = agreed
 		if c.isInFinalState(agreed.Height) && !c.hasCause(agreed, change) {
 			c.report.TasksMovedWithoutCause++
-			c.addViolation(RuleUncausedMove, "height %d stops task %d of %s on %s with %v, which no command or fault explains",
-				agreed.Height, change.ID, change.Service, c.getWorkerName(change.Worker), change.Cause)
+			c.addViolation(RuleUncausedMove, "height %d stops task %d of %s on %s for %s",
+				agreed.Height, change.ID, change.Service, c.getWorkerName(change.Worker), c.describeCause(change))
 		}
 	}
+}
+
+func (c *checker) describeCause(change history.Change) string {
+	switch sent := c.byID[change.Command]; {
+	case sent != nil:
+		return sent.String() + ", which does not concern it"
+	case change.Command != 0:
+		return fmt.Sprintf("the unknown command %v", change.Command)
+	case change.Cause == api.CauseKind_CAUSE_KIND_WORKER_UP:
+		return fmt.Sprintf("the return or the lost lease of %s that no fault explains", c.getWorkerName(change.CauseWorker))
+	}
+	return fmt.Sprintf("%v of %s that no fault explains", change.Cause, c.getWorkerName(change.CauseWorker))
 }
 
 // hasCause reports whether the cause that the managers give for a stop is real, and concerns the task.

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/lab/clock"
 	"github.com/quorate/quorate/internal/lab/trace"
+	"github.com/quorate/quorate/internal/state/fleet"
 )
 
 // Record is one observation. Besides Time, exactly one field is set.
@@ -256,6 +257,18 @@ type Change struct {
 	// Command is set for a cause that is a command or its continuation, and CauseWorker for the other causes.
 	Command     ID  `json:"command,omitempty"`
 	CauseWorker int `json:"cause_worker,omitempty"`
+}
+
+// NewChange converts a change of the state machine.
+func NewChange(change fleet.TaskChange, workers trace.WorkerIndexes) Change {
+	converted := Change{
+		Task:    Task{ID: change.TaskID, Service: change.Service, Worker: workers.Find(change.Worker)},
+		IsStart: change.Start, Cause: change.Cause.GetKind(), Command: NewID(change.Cause.GetCommandId()),
+	}
+	if name := change.Cause.GetWorker(); name != "" {
+		converted.CauseWorker = workers.Find(name)
+	}
+	return converted
 }
 
 // ComputeDigest hashes the block's content, so that the accounts of two managers can be compared.

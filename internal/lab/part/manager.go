@@ -151,13 +151,7 @@ func (m *managerPart) recordCommit(commit manager.Commit) {
 		}
 		block.Changes = make([]history.Change, len(effects.TaskChanges))
 		for i, change := range effects.TaskChanges {
-			block.Changes[i] = history.Change{
-				Task:    history.Task{ID: change.TaskID, Service: change.Service, Worker: m.workerIndexes.Find(change.Worker)},
-				IsStart: change.Start, Cause: change.Cause.GetKind(), Command: history.NewID(change.Cause.GetCommandId()),
-			}
-			if name := change.Cause.GetWorker(); name != "" {
-				block.Changes[i].CauseWorker = m.workerIndexes.Find(name)
-			}
+			block.Changes[i] = history.NewChange(change, m.workerIndexes)
 		}
 	}
 	block.Digest = block.ComputeDigest()

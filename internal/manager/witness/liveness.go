@@ -42,7 +42,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 			observed.firstScanAt = now
 		}
 		// A manager that the cluster does not hear either is no fault of the worker. Otherwise a faulty manager could
-		// evict any worker, by withholding its replies while an honest manager is down.
+		// evict any worker, or exclude it from placement, by withholding its replies while an honest manager is down.
 		if permitsLease(observed.unresponsiveManagers & reporterMask) {
 			observed.reachedQuorumAt = now
 		}
@@ -60,7 +60,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < api.MaxReportConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == api.SilenceTimeout &&
-				min(observedAge, observed.heardAt.Sub(observed.leaseLostAt)) >= missingLeaseTimeout
+				min(observedAge, observed.heardAt.Sub(observed.leaseLostAt), observed.heardAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
 				result.Conditions = append(result.Conditions, condition)
 			}

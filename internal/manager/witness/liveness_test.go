@@ -87,7 +87,7 @@ func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
 	}
 }
 
-func TestWorkerWithoutALeaseIsSilentOnlyIfTheMissingManagersReport(t *testing.T) {
+func TestWorkerWithoutALeaseIsExcludedAndSilentOnlyIfTheMissingManagersReport(t *testing.T) {
 	for reporterCount, expectedSilentCount := range map[int]int{4: 1, 3: 0} {
 		f := newScannedFleet(t, 1)
 		var liveness Liveness
@@ -96,7 +96,7 @@ func TestWorkerWithoutALeaseIsSilentOnlyIfTheMissingManagersReport(t *testing.T)
 			liveness = f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{UnresponsiveManagers: 0b1100} })
 		}
 		isSchedulable := f.chain.State.Fleet().NeedsCondition(0, &api.WorkerCondition{LacksLease: true})
-		if len(liveness.SilentWorkers) != expectedSilentCount || isSchedulable {
+		if len(liveness.SilentWorkers) != expectedSilentCount || isSchedulable != (expectedSilentCount == 0) {
 			t.Errorf("with %d reporting managers, workers %v are silent, and isSchedulable is %v", reporterCount, liveness.SilentWorkers, isSchedulable)
 		}
 	}
@@ -104,6 +104,7 @@ func TestWorkerWithoutALeaseIsSilentOnlyIfTheMissingManagersReport(t *testing.T)
 
 func TestOnlyAHeartbeatAfterTheTimeoutShowsAMissingLease(t *testing.T) {
 	f := newScannedFleet(t, 1)
+	f.executeReports(certificate.ManagerCount, nil)
 	for second := range 5 {
 		conditions := f.runSecond(func(int) *api.Heartbeat {
 			if second%2 == 1 {
@@ -112,6 +113,18 @@ func TestOnlyAHeartbeatAfterTheTimeoutShowsAMissingLease(t *testing.T) {
 			return &api.Heartbeat{UnresponsiveManagers: 0b1100}
 		}).Conditions
 		if lacksLease := slices.ContainsFunc(conditions, (*api.WorkerCondition).GetLacksLease); lacksLease != (second == 4) {
+			t.Errorf("after %d s, lacksLease is %v", second, lacksLease)
+		}
+	}
+}
+
+func TestWorkerHasTimeToReconnectToAReturningManager(t *testing.T) {
+	const returnSecond = 10
+	f := newScannedFleet(t, 1)
+	for second := range returnSecond + 3 {
+		f.executeReports(min(certificate.Quorum+second/returnSecond, certificate.ManagerCount), nil)
+		conditions := f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{UnresponsiveManagers: 0b1010} }).Conditions
+		if lacksLease := slices.ContainsFunc(conditions, (*api.WorkerCondition).GetLacksLease); lacksLease != (second == returnSecond+2) {
 			t.Errorf("after %d s, lacksLease is %v", second, lacksLease)
 		}
 	}

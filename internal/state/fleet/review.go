@@ -76,7 +76,8 @@ func (f *Fleet) reviewWorker(w *worker, cause *api.Cause) {
 				f.releaseAwaitingSlot(t)
 			}
 		case !w.canAct() && !t.started:
-			f.expelTask(t, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
+			// cause may be a command, such as an activation, that only shares this review.
+			f.expelTask(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.template.global:
 		case w.relabeled && !s.config.placement.Admits(w.terms):
 			f.reviewExcludedTask(w, t, cause)

@@ -22,6 +22,16 @@ func TestWorkerWithoutALeaseKeepsItsTasksAndGetsNoNewOnes(t *testing.T) {
 	s.requireChanges(s.setCondition(&api.WorkerCondition{}), 2, 0, continuation)
 }
 
+func TestStopForAMissingLeaseIsNotAttributedToACommandOfTheSameBlock(t *testing.T) {
+	s := newRegionalSimulation(t, 1)
+	s.deployService(makeServiceSpec("web", "v1", 1))
+	s.setAvailability("worker-0", pause)
+	s.requireChanges(s.runBlock(func(f *Fleet) {
+		f.SetWorkerCondition(&api.WorkerCondition{WorkerKey: f.GetWorkerSpec(0).GetKey(), LacksLease: true})
+		s.submitAvailability(f, "worker-0", active)
+	}).TaskChanges, 0, 1, api.CauseKind_CAUSE_KIND_WORKER_UP)
+}
+
 func TestCapacityFollowsTheWorkersCondition(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeServiceSpec("web", "v1", 4))
