@@ -16,6 +16,7 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/moby/moby/api/types/events"
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/internal/dockertest"
@@ -37,8 +38,9 @@ type system struct {
 	// prepare, if set, precedes each request and is not measured.
 	prepare func(ctx context.Context) error
 	// scaleUp asks for one more container, which makes replicaCount in all.
-	scaleUp   func(ctx context.Context, replicaCount uint32) error
-	latencies []time.Duration
+	scaleUp func(ctx context.Context, replicaCount uint32) error
+	// createLatencies and startLatencies hold the times from each request to those events of the engine.
+	createLatencies, startLatencies []time.Duration
 }
 
 func main() {
@@ -92,7 +94,7 @@ func compareSystems(ctx context.Context, executable string, sampleCount int) (er
 	if _, err := engine.NetworkCreate(ctx, userNetwork, client.NetworkCreateOptions{Driver: "bridge"}); err != nil {
 		return err
 	}
-	systems := []*system{newEngineSystem(engine, image, "default"), newEngineSystem(engine, image, userNetwork), quorate, swarm}
+	systems := []*system{newEngineSystem(engine, image, userNetwork), newEngineSystem(engine, image, "default"), quorate, swarm}
 	if err := measureSystems(ctx, engine, systems, sampleCount); err != nil {
 		return err
 	}
@@ -104,7 +106,7 @@ func compareSystems(ctx context.Context, executable string, sampleCount int) (er
 func measureSystems(ctx context.Context, engine *dockertest.Engine, systems []*system, sampleCount int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	starts := engine.Events(ctx, client.EventsListOptions{Filters: client.Filters{}.Add("type", "container").Add("event", "start")})
+	stream := engine.Events(ctx, client.EventsListOptions{Filters: client.Filters{}.Add("type", "container").Add("event", "create", "start")})
 	requestedAt := time.Now()
 	for round := range warmUpCount + sampleCount {
 		for _, index := range rand.Perm(len(systems)) {
@@ -122,27 +124,41 @@ func measureSystems(ctx context.Context, engine *dockertest.Engine, systems []*s
 			if err := s.scaleUp(ctx, uint32(round+1)); err != nil {
 				return fmt.Errorf("%s: %w", s.name, err)
 			}
-			select {
-			case event := <-starts.Messages:
-				if owner := event.Actor.Attributes[systemLabel]; owner != s.name {
-					return fmt.Errorf("a container of %q started, expected one of %q", owner, s.name)
-				}
-				if round >= warmUpCount {
-					s.latencies = append(s.latencies, time.Unix(0, event.TimeNano).Sub(requestedAt))
-				}
-			case err := <-starts.Err:
+			createdAt, err := s.waitForEvent(stream, events.ActionCreate)
+			if err != nil {
 				return err
-			case <-time.After(startTimeout):
-				return fmt.Errorf("%s started no container within %v", s.name, startTimeout)
+			}
+			startedAt, err := s.waitForEvent(stream, events.ActionStart)
+			if err != nil {
+				return err
+			}
+			if round >= warmUpCount {
+				s.createLatencies = append(s.createLatencies, createdAt.Sub(requestedAt))
+				s.startLatencies = append(s.startLatencies, startedAt.Sub(requestedAt))
 			}
 		}
 	}
 	return nil
 }
 
+// waitForEvent returns the time of the next event of stream, which must be action on a container of s.
+func (s *system) waitForEvent(stream client.EventsResult, action events.Action) (time.Time, error) {
+	select {
+	case event := <-stream.Messages:
+		if owner := event.Actor.Attributes[systemLabel]; owner != s.name || event.Action != action {
+			return time.Time{}, fmt.Errorf("the engine reports %q of %q, expected %q of %q", event.Action, owner, action, s.name)
+		}
+		return time.Unix(0, event.TimeNano), nil
+	case err := <-stream.Err:
+		return time.Time{}, err
+	case <-time.After(startTimeout):
+		return time.Time{}, fmt.Errorf("the engine reports no %q of %q within %v", action, s.name, startTimeout)
+	}
+}
+
 // getPercentileMs returns a nearest-rank percentile.
-func (s *system) getPercentileMs(percent int) float64 {
-	return slices.Sorted(slices.Values(s.latencies))[(len(s.latencies)*percent+99)/100-1].Seconds() * 1000
+func getPercentileMs(latencies []time.Duration, percent int) float64 {
+	return slices.Sorted(slices.Values(latencies))[(len(latencies)*percent+99)/100-1].Seconds() * 1000
 }
 
 // printTable compares each system with the first.
@@ -151,16 +167,17 @@ func printTable(ctx context.Context, engine *dockertest.Engine, systems []*syste
 	if err != nil {
 		return err
 	}
-	info, sampleCount := result.Info, len(systems[0].latencies)
+	info, sampleCount := result.Info, len(systems[0].startLatencies)
 	if expected := len(systems) * (warmUpCount + sampleCount); info.ContainersRunning != expected {
 		return fmt.Errorf("%d containers run, expected %d", info.ContainersRunning, expected)
 	}
 	fmt.Printf("From a request to the engine's start event, in ms; %d containers each; Docker Engine %s with %s on %d cores:\n\n",
 		sampleCount, info.ServerVersion, info.Driver, info.NCPU)
-	fmt.Println("| | p50 | p90 | maximum | p50 above the engine's |\n| --- | ---: | ---: | ---: | ---: |")
+	fmt.Println("| | p50 | p90 | maximum | p50 above the first row | p50 until the create event |\n| --- | ---: | ---: | ---: | ---: | ---: |")
 	for _, s := range systems {
-		fmt.Printf("| %s | %.1f | %.1f | %.1f | %.1f |\n", s.name, s.getPercentileMs(50), s.getPercentileMs(90), s.getPercentileMs(100),
-			s.getPercentileMs(50)-systems[0].getPercentileMs(50))
+		medianMs := getPercentileMs(s.startLatencies, 50)
+		fmt.Printf("| %s | %.1f | %.1f | %.1f | %.1f | %.1f |\n", s.name, medianMs, getPercentileMs(s.startLatencies, 90),
+			getPercentileMs(s.startLatencies, 100), medianMs-getPercentileMs(systems[0].startLatencies, 50), getPercentileMs(s.createLatencies, 50))
 	}
 	return nil
 }
