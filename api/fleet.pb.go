@@ -578,8 +578,9 @@ type SlotRecord struct {
 	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	// No update is to blame if the slot's next task fits on no worker.
 	Exempt bool `protobuf:"varint,11,opt,name=exempt,proto3" json:"exempt,omitempty"`
-	// The slot's last task, while it has none. From feature level 2.
+	// The slot's last task and its worker, while it has none. From feature level 2.
 	LastTaskId    uint64 `protobuf:"varint,40,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
+	LastWorker    string `protobuf:"bytes,41,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +697,13 @@ func (x *SlotRecord) GetLastTaskId() uint64 {
 		return x.LastTaskId
 	}
 	return 0
+}
+
+func (x *SlotRecord) GetLastWorker() string {
+	if x != nil {
+		return x.LastWorker
+	}
+	return ""
 }
 
 // RestartRecord is the history of a slot's exits.
@@ -1406,7 +1414,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
 	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
 	"\aaddress\x18\x1e \x01(\aR\aaddress\x12\x12\n" +
-	"\x04held\x18\x0f \x01(\bR\x04held\"\xff\x02\n" +
+	"\x04held\x18\x0f \x01(\bR\x04held\"\xa0\x03\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1423,7 +1431,9 @@ const file_fleet_proto_rawDesc = "" +
 	" \x01(\x04R\brevision\x12\x16\n" +
 	"\x06exempt\x18\v \x01(\bR\x06exempt\x12 \n" +
 	"\flast_task_id\x18( \x01(\x04R\n" +
-	"lastTaskId\"\x91\x02\n" +
+	"lastTaskId\x12\x1f\n" +
+	"\vlast_worker\x18) \x01(\tR\n" +
+	"lastWorker\"\x91\x02\n" +
 	"\rRestartRecord\x12 \n" +
 	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
 	"dueClockMs\x12&\n" +

@@ -156,6 +156,7 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Revision = m.Revision
 	r.Exempt = m.Exempt
 	r.LastTaskId = m.LastTaskId
+	r.LastWorker = m.LastWorker
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -598,6 +599,9 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 		return false
 	}
 	if this.LastTaskId != that.LastTaskId {
+		return false
+	}
+	if this.LastWorker != that.LastWorker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1436,6 +1440,15 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastWorker) > 0 {
+		i -= len(m.LastWorker)
+		copy(dAtA[i:], m.LastWorker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastWorker)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.LastTaskId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTaskId))
@@ -2362,6 +2375,10 @@ func (m *SlotRecord) SizeVT() (n int) {
 	}
 	if m.LastTaskId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTaskId))
+	}
+	l = len(m.LastWorker)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4132,6 +4149,38 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWorker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastWorker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,7 +54,7 @@ const (
 	// QueryResult.proposals, optionally only the one with the ID Query.command_id. From feature level 2.
 	QueryKind_QUERY_KIND_PROPOSALS QueryKind = 40
 	// QueryResult.tasks: the tasks that have left their assignments, newest first, each with TaskInfo.end. Optionally of
-	// Query.service, Query.slot, Query.worker or Query.task_id. From feature level 2.
+	// Query.service, slot, worker, task_id, since_ms and until_ms. The default limit is 100. From feature level 2.
 	QueryKind_QUERY_KIND_TASK_HISTORY QueryKind = 20
 )
 
@@ -1608,7 +1608,9 @@ type Cause struct {
 	Kind      CauseKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=quorate.v1.CauseKind" json:"kind,omitempty"`
 	CommandId []byte                 `protobuf:"bytes,2,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	// The worker of an exit, down or up event.
-	Worker        string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	Worker string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The operator or join token that signed the command. From feature level 2.
+	Signer        string `protobuf:"bytes,40,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,6 +1662,13 @@ func (x *Cause) GetCommandId() []byte {
 func (x *Cause) GetWorker() string {
 	if x != nil {
 		return x.Worker
+	}
+	return ""
+}
+
+func (x *Cause) GetSigner() string {
+	if x != nil {
+		return x.Signer
 	}
 	return ""
 }
@@ -1832,7 +1841,7 @@ type TaskEvent struct {
 	Image    string  `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
 	Runtime  Runtime `protobuf:"varint,9,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
 	ExitCode int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	// Cause.kind and Cause.worker. Cause.command_id is in the event.
+	// Cause.kind and Cause.worker. Cause.command_id and Cause.signer are in the event.
 	CauseKind     CauseKind `protobuf:"varint,11,opt,name=cause_kind,json=causeKind,proto3,enum=quorate.v1.CauseKind" json:"cause_kind,omitempty"`
 	CauseWorker   string    `protobuf:"bytes,12,opt,name=cause_worker,json=causeWorker,proto3" json:"cause_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1953,6 +1962,68 @@ func (x *TaskEvent) GetCauseWorker() string {
 	return ""
 }
 
+// TaskHistoryPosition is the page token of the task history.
+type TaskHistoryPosition struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BeforeEvent    uint64                 `protobuf:"varint,1,opt,name=before_event,json=beforeEvent,proto3" json:"before_event,omitempty"`
+	RemainingCount uint32                 `protobuf:"varint,2,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
+	// The replacements that earlier pages have passed, and whose replaced tasks they have not reached.
+	Replacements  []*TaskEvent `protobuf:"bytes,3,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskHistoryPosition) Reset() {
+	*x = TaskHistoryPosition{}
+	mi := &file_query_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskHistoryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskHistoryPosition) ProtoMessage() {}
+
+func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskHistoryPosition.ProtoReflect.Descriptor instead.
+func (*TaskHistoryPosition) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TaskHistoryPosition) GetBeforeEvent() uint64 {
+	if x != nil {
+		return x.BeforeEvent
+	}
+	return 0
+}
+
+func (x *TaskHistoryPosition) GetRemainingCount() uint32 {
+	if x != nil {
+		return x.RemainingCount
+	}
+	return 0
+}
+
+func (x *TaskHistoryPosition) GetReplacements() []*TaskEvent {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
 // TaskEnd describes the end of a task.
 type TaskEnd struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1962,17 +2033,13 @@ type TaskEnd struct {
 	// The task that took over the slot. 0 if there is none, or none yet.
 	ReplacementId     uint64 `protobuf:"varint,3,opt,name=replacement_id,json=replacementId,proto3" json:"replacement_id,omitempty"`
 	ReplacementWorker string `protobuf:"bytes,4,opt,name=replacement_worker,json=replacementWorker,proto3" json:"replacement_worker,omitempty"`
-	// Event.signer and Event.action of the command in TaskInfo.cause. Empty if there is none, or if the reader may not
-	// see its event.
-	Signer        string `protobuf:"bytes,5,opt,name=signer,proto3" json:"signer,omitempty"`
-	Action        string `protobuf:"bytes,6,opt,name=action,proto3" json:"action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskEnd) Reset() {
 	*x = TaskEnd{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2051,7 @@ func (x *TaskEnd) String() string {
 func (*TaskEnd) ProtoMessage() {}
 
 func (x *TaskEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2064,7 @@ func (x *TaskEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnd.ProtoReflect.Descriptor instead.
 func (*TaskEnd) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskEnd) GetReason() EndReason {
@@ -2028,20 +2095,6 @@ func (x *TaskEnd) GetReplacementWorker() string {
 	return ""
 }
 
-func (x *TaskEnd) GetSigner() string {
-	if x != nil {
-		return x.Signer
-	}
-	return ""
-}
-
-func (x *TaskEnd) GetAction() string {
-	if x != nil {
-		return x.Action
-	}
-	return ""
-}
-
 // WorkerInfo describes a worker.
 type WorkerInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2068,7 +2121,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2133,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2146,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkerInfo) GetSpec() *WorkerSpec {
@@ -2195,7 +2248,7 @@ type SecretInfo struct {
 
 func (x *SecretInfo) Reset() {
 	*x = SecretInfo{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2260,7 @@ func (x *SecretInfo) String() string {
 func (*SecretInfo) ProtoMessage() {}
 
 func (x *SecretInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2273,7 @@ func (x *SecretInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretInfo.ProtoReflect.Descriptor instead.
 func (*SecretInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SecretInfo) GetName() string {
@@ -2274,7 +2327,7 @@ type SecretVersionInfo struct {
 
 func (x *SecretVersionInfo) Reset() {
 	*x = SecretVersionInfo{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2339,7 @@ func (x *SecretVersionInfo) String() string {
 func (*SecretVersionInfo) ProtoMessage() {}
 
 func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2352,7 @@ func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersionInfo.ProtoReflect.Descriptor instead.
 func (*SecretVersionInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SecretVersionInfo) GetVersion() uint64 {
@@ -2373,7 +2426,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2438,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2451,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -2511,7 +2564,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2576,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2589,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetField() string {
@@ -2574,7 +2627,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2639,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2652,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -2644,7 +2697,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2709,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2722,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -2713,7 +2766,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2778,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2791,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -2777,7 +2830,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2842,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2855,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{20}
+	return file_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Endpoint) GetService() string {
@@ -2967,12 +3020,13 @@ const file_query_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x125\n" +
-	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\"i\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\"\x81\x01\n" +
 	"\x05Cause\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x02 \x01(\fR\tcommandId\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xb5\x03\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
+	"\x06signer\x18( \x01(\tR\x06signer\"\xb5\x03\n" +
 	"\bTaskInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -3003,14 +3057,16 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\x05R\bexitCode\x124\n" +
 	"\n" +
 	"cause_kind\x18\v \x01(\x0e2\x15.quorate.v1.CauseKindR\tcauseKind\x12!\n" +
-	"\fcause_worker\x18\f \x01(\tR\vcauseWorker\"\xe2\x01\n" +
+	"\fcause_worker\x18\f \x01(\tR\vcauseWorker\"\x9c\x01\n" +
+	"\x13TaskHistoryPosition\x12!\n" +
+	"\fbefore_event\x18\x01 \x01(\x04R\vbeforeEvent\x12'\n" +
+	"\x0fremaining_count\x18\x02 \x01(\rR\x0eremainingCount\x129\n" +
+	"\freplacements\x18\x03 \x03(\v2\x15.quorate.v1.TaskEventR\freplacements\"\xb2\x01\n" +
 	"\aTaskEnd\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
 	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
-	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\x12\x16\n" +
-	"\x06signer\x18\x05 \x01(\tR\x06signer\x12\x16\n" +
-	"\x06action\x18\x06 \x01(\tR\x06action\"\xd4\x03\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xd4\x03\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -3169,106 +3225,108 @@ func file_query_proto_rawDescGZIP() []byte {
 }
 
 var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_query_proto_goTypes = []any{
-	(QueryKind)(0),            // 0: quorate.v1.QueryKind
-	(RolloutState)(0),         // 1: quorate.v1.RolloutState
-	(RevisionOutcome)(0),      // 2: quorate.v1.RevisionOutcome
-	(TaskState)(0),            // 3: quorate.v1.TaskState
-	(CauseKind)(0),            // 4: quorate.v1.CauseKind
-	(EndReason)(0),            // 5: quorate.v1.EndReason
-	(EventStream)(0),          // 6: quorate.v1.EventStream
-	(*Query)(nil),             // 7: quorate.v1.Query
-	(*QueryResult)(nil),       // 8: quorate.v1.QueryResult
-	(*ClusterInfo)(nil),       // 9: quorate.v1.ClusterInfo
-	(*ReporterInfo)(nil),      // 10: quorate.v1.ReporterInfo
-	(*FleetSummary)(nil),      // 11: quorate.v1.FleetSummary
-	(*Replacement)(nil),       // 12: quorate.v1.Replacement
-	(*ServiceInfo)(nil),       // 13: quorate.v1.ServiceInfo
-	(*Revision)(nil),          // 14: quorate.v1.Revision
-	(*Cause)(nil),             // 15: quorate.v1.Cause
-	(*TaskInfo)(nil),          // 16: quorate.v1.TaskInfo
-	(*TaskEvent)(nil),         // 17: quorate.v1.TaskEvent
-	(*TaskEnd)(nil),           // 18: quorate.v1.TaskEnd
-	(*WorkerInfo)(nil),        // 19: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),        // 20: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil), // 21: quorate.v1.SecretVersionInfo
-	(*Event)(nil),             // 22: quorate.v1.Event
-	(*Change)(nil),            // 23: quorate.v1.Change
-	(*StreamPosition)(nil),    // 24: quorate.v1.StreamPosition
-	(*StreamInfo)(nil),        // 25: quorate.v1.StreamInfo
-	(*EventHistory)(nil),      // 26: quorate.v1.EventHistory
-	(*Endpoint)(nil),          // 27: quorate.v1.Endpoint
-	(ResultCode)(0),           // 28: quorate.v1.ResultCode
-	(*Operator)(nil),          // 29: quorate.v1.Operator
-	(*JoinToken)(nil),         // 30: quorate.v1.JoinToken
-	(*Result)(nil),            // 31: quorate.v1.Result
-	(*Grant)(nil),             // 32: quorate.v1.Grant
-	(*Proposal)(nil),          // 33: quorate.v1.Proposal
-	(*ManagerSet)(nil),        // 34: quorate.v1.ManagerSet
-	(*Manager)(nil),           // 35: quorate.v1.Manager
-	(*ServiceSpec)(nil),       // 36: quorate.v1.ServiceSpec
-	(Runtime)(0),              // 37: quorate.v1.Runtime
-	(*WorkerSpec)(nil),        // 38: quorate.v1.WorkerSpec
-	(Availability)(0),         // 39: quorate.v1.Availability
-	(*Label)(nil),             // 40: quorate.v1.Label
-	(*Port)(nil),              // 41: quorate.v1.Port
+	(QueryKind)(0),              // 0: quorate.v1.QueryKind
+	(RolloutState)(0),           // 1: quorate.v1.RolloutState
+	(RevisionOutcome)(0),        // 2: quorate.v1.RevisionOutcome
+	(TaskState)(0),              // 3: quorate.v1.TaskState
+	(CauseKind)(0),              // 4: quorate.v1.CauseKind
+	(EndReason)(0),              // 5: quorate.v1.EndReason
+	(EventStream)(0),            // 6: quorate.v1.EventStream
+	(*Query)(nil),               // 7: quorate.v1.Query
+	(*QueryResult)(nil),         // 8: quorate.v1.QueryResult
+	(*ClusterInfo)(nil),         // 9: quorate.v1.ClusterInfo
+	(*ReporterInfo)(nil),        // 10: quorate.v1.ReporterInfo
+	(*FleetSummary)(nil),        // 11: quorate.v1.FleetSummary
+	(*Replacement)(nil),         // 12: quorate.v1.Replacement
+	(*ServiceInfo)(nil),         // 13: quorate.v1.ServiceInfo
+	(*Revision)(nil),            // 14: quorate.v1.Revision
+	(*Cause)(nil),               // 15: quorate.v1.Cause
+	(*TaskInfo)(nil),            // 16: quorate.v1.TaskInfo
+	(*TaskEvent)(nil),           // 17: quorate.v1.TaskEvent
+	(*TaskHistoryPosition)(nil), // 18: quorate.v1.TaskHistoryPosition
+	(*TaskEnd)(nil),             // 19: quorate.v1.TaskEnd
+	(*WorkerInfo)(nil),          // 20: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),          // 21: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil),   // 22: quorate.v1.SecretVersionInfo
+	(*Event)(nil),               // 23: quorate.v1.Event
+	(*Change)(nil),              // 24: quorate.v1.Change
+	(*StreamPosition)(nil),      // 25: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),          // 26: quorate.v1.StreamInfo
+	(*EventHistory)(nil),        // 27: quorate.v1.EventHistory
+	(*Endpoint)(nil),            // 28: quorate.v1.Endpoint
+	(ResultCode)(0),             // 29: quorate.v1.ResultCode
+	(*Operator)(nil),            // 30: quorate.v1.Operator
+	(*JoinToken)(nil),           // 31: quorate.v1.JoinToken
+	(*Result)(nil),              // 32: quorate.v1.Result
+	(*Grant)(nil),               // 33: quorate.v1.Grant
+	(*Proposal)(nil),            // 34: quorate.v1.Proposal
+	(*ManagerSet)(nil),          // 35: quorate.v1.ManagerSet
+	(*Manager)(nil),             // 36: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 37: quorate.v1.ServiceSpec
+	(Runtime)(0),                // 38: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 39: quorate.v1.WorkerSpec
+	(Availability)(0),           // 40: quorate.v1.Availability
+	(*Label)(nil),               // 41: quorate.v1.Label
+	(*Port)(nil),                // 42: quorate.v1.Port
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
 	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
-	28, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	29, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
 	9,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
 	13, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
 	16, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	19, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	29, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	30, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	20, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	22, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	26, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
-	31, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	27, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	32, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	33, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	34, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	20, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	30, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	31, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	21, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	23, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	27, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	32, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	28, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	33, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	34, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	35, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
 	12, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
 	10, // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
 	11, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	35, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	34, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	36, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	36, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	35, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	37, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
 	1,  // 23: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
 	14, // 24: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	36, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	37, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
 	2,  // 26: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
 	4,  // 27: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
 	3,  // 28: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
 	15, // 29: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	37, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	18, // 31: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	38, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	19, // 31: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
 	5,  // 32: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	37, // 33: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	38, // 33: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
 	4,  // 34: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	5,  // 35: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	38, // 36: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	39, // 37: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	40, // 38: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	21, // 39: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	28, // 40: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 41: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	23, // 42: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	17, // 43: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 44: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	24, // 45: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	24, // 46: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	25, // 47: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	41, // 48: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	17, // 35: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 36: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	39, // 37: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	40, // 38: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	41, // 39: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	22, // 40: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	29, // 41: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 42: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	24, // 43: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	17, // 44: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 45: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	25, // 46: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	25, // 47: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	26, // 48: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	42, // 49: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -3285,7 +3343,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

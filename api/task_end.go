@@ -11,8 +11,8 @@ var endReasonTexts = map[EndReason]string{
 	EndReason_END_REASON_WORKER_REMOVED:      "its worker was removed",
 	EndReason_END_REASON_CONSTRAINT_VIOLATED: "its worker no longer satisfied the constraints",
 	EndReason_END_REASON_WORKER_UNAVAILABLE:  "its worker could not start it",
-	EndReason_END_REASON_MOVED:               "moved to another worker",
-	EndReason_END_REASON_CANCELED:            "no longer needed as a replacement",
+	EndReason_END_REASON_MOVED:               "it was moved",
+	EndReason_END_REASON_CANCELED:            "its start as a replacement was canceled",
 }
 
 // FormatEndCause says in one line why a task of the task history ended, and whose command caused that.
@@ -23,8 +23,8 @@ func (t *TaskInfo) FormatEndCause() string {
 	if end.GetReason() == EndReason_END_REASON_EXITED {
 		text = fmt.Sprintf("exited with code %d", t.GetExitCode())
 	}
-	if end.GetSigner() != "" {
-		text += fmt.Sprintf(" (%s by %s)", end.GetAction(), end.GetSigner())
+	if signer := t.GetCause().GetSigner(); end != nil && signer != "" {
+		text += " (command by " + signer + ")"
 	}
 	return text
 }

@@ -114,6 +114,7 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 	}
 	s.sessions.acknowledgeResults(admitted.sessionKey, admitted.session, command.Body.AcknowledgedSequence)
 	request := &request{command: command, signer: admitted.signer}
+	s.fleet.BeginCommand(admitted.signer.name)
 	result := &api.Result{
 		CommandId: command.ID[:], Code: api.ResultCode_RESULT_CODE_APPLIED,
 		Height: s.header.Height, Index: uint32(len(effects.Results)),

@@ -93,6 +93,8 @@ type block struct {
 	height       uint64
 	commandCount int
 	budget       *budget
+	// signer is that of the command that is executing.
+	signer string
 	// initialQueueSequence is Fleet.queueSequence at the start of the block.
 	initialQueueSequence uint64
 	// spent is the work done so far, and limit the value at which the current step must return.
@@ -247,11 +249,18 @@ func (f *Fleet) emitEvent(action, target, message string) {
 	f.block.effects.Events = append(f.block.effects.Events, Event{Action: action, Target: target, Message: message})
 }
 
+// BeginCommand names the signer of the operations that follow, for the causes of their task changes.
+func (f *Fleet) BeginCommand(signer string) {
+	if !f.isLevel1() {
+		f.block.signer = signer
+	}
+}
+
 // acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
 func (f *Fleet) acceptCommand(commandID certificate.Hash) *api.Cause {
 	// One command may hold many operations, and each arrives here.
 	f.block.commandCount = min(f.block.commandCount+1, api.MaxPayloadCommands)
-	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:]}
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: f.block.signer}
 }
 
 func isDirect(cause *api.Cause) bool { return cause.GetKind() == api.CauseKind_CAUSE_KIND_COMMAND }
@@ -261,7 +270,7 @@ func deferCause(cause *api.Cause) *api.Cause {
 	if !isDirect(cause) {
 		return cause
 	}
-	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_CONTINUATION, CommandId: cause.GetCommandId()}
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_CONTINUATION, CommandId: cause.GetCommandId(), Signer: cause.GetSigner()}
 }
 
 func countIf(condition bool) int {

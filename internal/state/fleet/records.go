@@ -60,7 +60,10 @@ func parseTaskRecord(record *api.TaskRecord) *task {
 func fillSlotRecord(record *api.SlotRecord, serviceID uint64, number uint32, sl *slot) {
 	*record = api.SlotRecord{
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.phase), TaskId: sl.taskID, PredecessorId: sl.predecessorID,
-		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause, Revision: sl.revision, Exempt: sl.exempt, LastTaskId: sl.lastTaskID,
+		Moving: sl.moving, Rollout: sl.rollout, Cause: sl.cause, Revision: sl.revision, Exempt: sl.exempt,
+	}
+	if last := sl.lastTask; last != nil {
+		record.LastTaskId, record.LastWorker = last.id, last.worker
 	}
 	if restart := sl.restart; restart != nil {
 		record.Restart = &api.RestartRecord{
@@ -74,7 +77,9 @@ func parseSlotRecord(record *api.SlotRecord) *slot {
 	sl := &slot{
 		phase: phase(record.GetPhase()), taskID: record.GetTaskId(), predecessorID: record.GetPredecessorId(),
 		moving: record.GetMoving(), rollout: record.GetRollout(), cause: record.GetCause(), revision: record.GetRevision(), exempt: record.GetExempt(),
-		lastTaskID: record.GetLastTaskId(),
+	}
+	if id := record.GetLastTaskId(); id != 0 {
+		sl.lastTask = &taskLocation{id, record.GetLastWorker()}
 	}
 	if restart := record.GetRestart(); restart != nil {
 		sl.restart = &restartState{

@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"cmp"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
 )
@@ -35,8 +33,8 @@ type slot struct {
 	taskID uint64
 	// predecessorID is the task that stays assigned until taskID is ready or, in phaseAwaitingExit, the stopping one.
 	predecessorID uint64
-	// lastTaskID is the task that the next one replaces, while taskID is 0. writeSlot maintains it.
-	lastTaskID uint64
+	// lastTask is the task that the next one replaces, while taskID is 0. writeSlot maintains it.
+	lastTask *taskLocation
 	// cause is why the slot needs another task.
 	cause   *api.Cause
 	restart *restartState
@@ -71,14 +69,6 @@ func (sl slot) vacate(cause *api.Cause) *slot {
 func (sl slot) demote(cause *api.Cause) *slot {
 	sl.predecessorID = sl.taskID
 	return sl.vacate(cause)
-}
-
-// getNewestTaskID returns the ID of the slot's task or else of its last one, and 0 for a nil slot.
-func (sl *slot) getNewestTaskID() uint64 {
-	if sl == nil {
-		return 0
-	}
-	return cmp.Or(sl.taskID, sl.lastTaskID)
 }
 
 // canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
@@ -134,9 +124,9 @@ func (f *Fleet) writeSlot(s *service, number uint32, next *slot) {
 	}
 	if next != nil {
 		if next.taskID != 0 || f.isLevel1() {
-			next.lastTaskID = 0
-		} else if previous != nil {
-			next.lastTaskID = previous.getNewestTaskID()
+			next.lastTask = nil
+		} else if last := f.locateNewestTask(previous); last.id != 0 {
+			next.lastTask = new(last)
 		}
 		after = *next
 		s.indexSlot(number, next, 1)

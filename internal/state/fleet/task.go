@@ -133,7 +133,7 @@ func (f *Fleet) startTask(s *service, number uint32, next slot, workerIndex uint
 		held:    f.holdsSuccessor(s, next.predecessorID, r),
 	}
 	f.writeTask(nil, t)
-	f.recordStart(t, s.getSlot(number).getNewestTaskID())
+	f.recordStart(t, f.locateNewestTask(s.getSlot(number)))
 	next.taskID, next.revision, next.exempt = t.id, r.revision, false
 	f.writeSlot(s, number, next.settle())
 	if r != s.config.parsedRevision {

@@ -17,11 +17,18 @@ type TaskChange struct {
 	reason api.EndReason
 	// task is the record at the start, or the last one before the end.
 	task *task
-	// linkedID is the ended task that a start replaces, or the started replacement of an end. It may be 0.
-	linkedID     uint64
-	linkedWorker string
+	// origin is the cause of reason. It differs from Cause if a failed replacement has delayed the end.
+	origin *api.Cause
+	// linked is the ended task that a start replaces, or the started replacement of an end, if any.
+	linked taskLocation
 	// exit is set if the task exited by itself.
 	exit *api.TaskInfo
+}
+
+// taskLocation identifies a task whose record, and whose worker, may no longer exist.
+type taskLocation struct {
+	id     uint64
+	worker string
 }
 
 const (
@@ -64,25 +71,36 @@ func (f *Fleet) inferEndReason(s *service, t *task, w *worker, cause *api.Cause)
 
 func (f *Fleet) getWorkerOf(taskID uint64) *worker { return f.workers.Get(getWorkerIndex(taskID)) }
 
+// locateNewestTask returns the task of sl, which may be nil, or else its last task, or else ID 0.
+func (f *Fleet) locateNewestTask(sl *slot) taskLocation {
+	switch {
+	case sl != nil && sl.taskID != 0:
+		return taskLocation{sl.taskID, f.getWorkerOf(sl.taskID).spec.GetName()}
+	case sl != nil && sl.lastTask != nil:
+		return *sl.lastTask
+	}
+	return taskLocation{}
+}
+
 func (f *Fleet) recordChange(t *task, cause *api.Cause) *TaskChange {
 	f.block.spent += taskChangeCost - slotWriteCost
 	changes := &f.block.effects.TaskChanges
 	*changes = append(*changes, TaskChange{
-		TaskID: t.id, Service: t.template.serviceName, Worker: f.getWorkerOf(t.id).spec.GetName(), Cause: cause, task: t,
+		TaskID: t.id, Service: t.template.serviceName, Worker: f.getWorkerOf(t.id).spec.GetName(), Cause: cause, origin: cause, task: t,
 	})
 	return &(*changes)[len(*changes)-1]
 }
 
-// recordStart records the start of t in the slot whose newest task was replacedID, which may be 0.
-func (f *Fleet) recordStart(t *task, replacedID uint64) {
+// recordStart records the start of t in the slot whose newest task was replaced.
+func (f *Fleet) recordStart(t *task, replaced taskLocation) {
 	change := f.recordChange(t, t.cause)
 	change.Start = true
-	if replacedID == 0 {
+	if replaced.id == 0 {
 		return
 	}
 	// The end of a task that is still assigned will name its replacement.
-	if replaced := f.findTask(replacedID); replaced == nil || replaced.isStopping() {
-		change.linkedID = replacedID
+	if record := f.findTask(replaced.id); record == nil || record.isStopping() {
+		change.linked = replaced
 	}
 }
 
@@ -92,13 +110,21 @@ func (f *Fleet) recordEnd(t *task, cause *api.Cause, reason api.EndReason) *Task
 	if change.reason = reason; reason == api.EndReason_END_REASON_SCALED_DOWN || reason == api.EndReason_END_REASON_SERVICE_REMOVED {
 		return change
 	}
-	s := f.findService(t.template.serviceID)
+	s, w := f.findService(t.template.serviceID), f.getWorkerOf(t.id)
 	if reason == reasonOfWorker {
-		change.reason = f.inferEndReason(s, t, f.getWorkerOf(t.id), cause)
+		change.reason = f.inferEndReason(s, t, w, cause)
+	}
+	switch {
+	case change.reason == api.EndReason_END_REASON_DRAINED && w.drainCause != nil:
+		change.origin = w.drainCause
+	case change.reason == api.EndReason_END_REASON_EVICTED && cause.GetWorker() != change.Worker:
+		change.origin = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: change.Worker}
+	case change.reason == reasonUpdated && s.rollout.cause != nil:
+		change.origin = s.rollout.cause
 	}
 	if sl := s.getSlot(t.slot); sl != nil && sl.predecessorID == t.id {
 		if successor := f.findTask(sl.taskID); successor != nil && !successor.isStopping() {
-			change.linkedID, change.linkedWorker = successor.id, f.getWorkerOf(successor.id).spec.GetName()
+			change.linked = f.locateNewestTask(sl)
 		}
 	}
 	return change
@@ -107,24 +133,25 @@ func (f *Fleet) recordEnd(t *task, cause *api.Cause, reason api.EndReason) *Task
 // FillEvent overwrites event with the change's entry of the task history, and reuses its Task and Workers. It returns
 // false for a start that has no entry: one that replaces no task, or one that the end of that task will name.
 func (c *TaskChange) FillEvent(event *api.Event) bool {
-	if c.Start && c.linkedID == 0 {
+	if c.Start && c.linked.id == 0 {
 		return false
 	}
 	t, details := c.task, event.Task
 	if details == nil {
 		details = &api.TaskEvent{}
 	}
-	*event = api.Event{Target: c.Service, Workers: append(event.Workers[:0], c.Worker), CommandId: c.Cause.GetCommandId(), Task: details}
+	*event = api.Event{Target: c.Service, Workers: append(event.Workers[:0], c.Worker), Task: details}
 	if c.Start {
-		event.Action = "task.replaced"
-		*details = api.TaskEvent{Id: c.linkedID, Slot: t.getPublicSlot(), ReplacementId: t.id, ReplacementWorker: c.Worker}
+		event.Action, event.Workers[0] = "task.replaced", c.linked.worker
+		*details = api.TaskEvent{Id: c.linked.id, Slot: t.getPublicSlot(), ReplacementId: t.id, ReplacementWorker: c.Worker}
 		return true
 	}
+	event.CommandId, event.Signer = c.origin.GetCommandId(), c.origin.GetSigner()
 	image, _, _ := strings.Cut(t.template.spec.GetImage(), "@")
 	*details = api.TaskEvent{
-		Id: t.id, Slot: t.getPublicSlot(), Reason: c.reason, ReplacementId: c.linkedID, ReplacementWorker: c.linkedWorker,
+		Id: t.id, Slot: t.getPublicSlot(), Reason: c.reason, ReplacementId: c.linked.id, ReplacementWorker: c.linked.worker,
 		Revision: t.revision, Image: image, Runtime: t.template.spec.GetRuntime(), ExitCode: c.exit.GetExitCode(),
-		CauseKind: c.Cause.GetKind(), CauseWorker: c.Cause.GetWorker(),
+		CauseKind: c.origin.GetKind(), CauseWorker: c.origin.GetWorker(),
 	}
 	if t.started {
 		details.StartedAtMs = t.updatedAtMs

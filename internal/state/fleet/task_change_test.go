@@ -112,6 +112,7 @@ func TestEveryEndedTaskHasOneReasonAndAtMostOneReplacement(t *testing.T) {
 			}
 			for _, event := range listHistoryEvents(changes) {
 				details, isEnd := event.Task, event.Action != "task.replaced"
+				s.require(event.Workers[0] == started[details.Id].Worker, "the event %v has a wrong worker", event)
 				s.require(ended[details.Id] != isEnd && (details.Reason != reasonOfWorker) == isEnd, "the event %v is out of order or lacks a reason", event)
 				if ended[details.Id] = true; details.ReplacementId != 0 {
 					old, replacement := started[details.Id].task, started[details.ReplacementId]
@@ -142,4 +143,24 @@ func TestLastFailureEndsWhenTheReplicaRunsAgain(t *testing.T) {
 		s.require(s.getService("web").LastFailure == "", "the service is %v", s.getService("web"))
 		return s.isSettled()
 	})
+}
+
+func TestEndNamesTheDrainAlthoughAnotherDrainStoppedTheFirstReplacement(t *testing.T) {
+	s := newRegionalSimulation(t, 4)
+	s.deployService(makeServiceSpec("web", "v1", 1))
+	s.runUntilSettled()
+	var changes []TaskChange
+	for _, signer := range []string{"alice", "bob"} {
+		changes = append(changes, s.runBlock(func(f *Fleet) {
+			f.BeginCommand(signer)
+			s.submitAvailability(f, s.listTasks("web")[0].Worker, drain)
+		}).TaskChanges...)
+	}
+	var signers []string
+	for _, event := range listHistoryEvents(append(changes, s.runUntilSettled()...)) {
+		if event.Task.Reason == api.EndReason_END_REASON_DRAINED {
+			signers = append(signers, event.Signer)
+		}
+	}
+	s.require(slices.Equal(signers, []string{"bob", "alice"}), "the signers of the ends are %v", signers)
 }
