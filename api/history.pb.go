@@ -29,6 +29,7 @@ type SegmentRecord struct {
 	FirstTimeMs   int64                  `protobuf:"varint,3,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
 	EventCount    uint32                 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
 	SizeBytes     uint32                 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Stream        EventStream            `protobuf:"varint,6,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +99,13 @@ func (x *SegmentRecord) GetSizeBytes() uint32 {
 	return 0
 }
 
+func (x *SegmentRecord) GetStream() EventStream {
+	if x != nil {
+		return x.Stream
+	}
+	return EventStream_EVENT_STREAM_UNSPECIFIED
+}
+
 // EventBudget is the token bucket of one key in one stream.
 type EventBudget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -156,7 +164,7 @@ func (x *EventBudget) GetReportedAtMs() int64 {
 // SegmentRequest asks a manager for a segment of its archive.
 type SegmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChainHash     []byte                 `protobuf:"bytes,1,opt,name=chain_hash,json=chainHash,proto3" json:"chain_hash,omitempty"`
+	Segment       *SegmentRecord         `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,9 +199,9 @@ func (*SegmentRequest) Descriptor() ([]byte, []int) {
 	return file_history_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *SegmentRequest) GetChainHash() []byte {
+func (x *SegmentRequest) GetSegment() *SegmentRecord {
 	if x != nil {
-		return x.ChainHash
+		return x.Segment
 	}
 	return nil
 }
@@ -487,7 +495,7 @@ var File_history_proto protoreflect.FileDescriptor
 const file_history_proto_rawDesc = "" +
 	"\n" +
 	"\rhistory.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\vquery.proto\"\xc6\x01\n" +
+	"quorate.v1\x1a\x11certificate.proto\x1a\vquery.proto\"\xf7\x01\n" +
 	"\rSegmentRecord\x12.\n" +
 	"\x04last\x18\x01 \x01(\v2\x1a.quorate.v1.StreamPositionR\x04last\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\"\n" +
@@ -495,14 +503,14 @@ const file_history_proto_rawDesc = "" +
 	"\vevent_count\x18\x04 \x01(\rR\n" +
 	"eventCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x05 \x01(\rR\tsizeBytes\"Q\n" +
+	"size_bytes\x18\x05 \x01(\rR\tsizeBytes\x12/\n" +
+	"\x06stream\x18\x06 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\"Q\n" +
 	"\vEventBudget\x12\x1c\n" +
 	"\n" +
 	"full_at_us\x18\x01 \x01(\x03R\bfullAtUs\x12$\n" +
-	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\"/\n" +
-	"\x0eSegmentRequest\x12\x1d\n" +
-	"\n" +
-	"chain_hash\x18\x01 \x01(\fR\tchainHash\"@\n" +
+	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\"E\n" +
+	"\x0eSegmentRequest\x123\n" +
+	"\asegment\x18\x01 \x01(\v2\x19.quorate.v1.SegmentRecordR\asegment\"@\n" +
 	"\x0fSegmentResponse\x12-\n" +
 	"\x12compressed_segment\x18\x01 \x01(\fR\x11compressedSegment\"\xd0\x01\n" +
 	"\fExportRecord\x120\n" +
@@ -547,28 +555,30 @@ var file_history_proto_goTypes = []any{
 	(*ExportGap)(nil),        // 6: quorate.v1.ExportGap
 	(*ExportCheckpoint)(nil), // 7: quorate.v1.ExportCheckpoint
 	(*StreamPosition)(nil),   // 8: quorate.v1.StreamPosition
-	(*Event)(nil),            // 9: quorate.v1.Event
-	(EventStream)(0),         // 10: quorate.v1.EventStream
+	(EventStream)(0),         // 9: quorate.v1.EventStream
+	(*Event)(nil),            // 10: quorate.v1.Event
 	(*EventHistory)(nil),     // 11: quorate.v1.EventHistory
 	(*CheckpointProof)(nil),  // 12: quorate.v1.CheckpointProof
 	(*Handover)(nil),         // 13: quorate.v1.Handover
 }
 var file_history_proto_depIdxs = []int32{
 	8,  // 0: quorate.v1.SegmentRecord.last:type_name -> quorate.v1.StreamPosition
-	5,  // 1: quorate.v1.ExportRecord.header:type_name -> quorate.v1.ExportHeader
-	9,  // 2: quorate.v1.ExportRecord.event:type_name -> quorate.v1.Event
-	6,  // 3: quorate.v1.ExportRecord.gap:type_name -> quorate.v1.ExportGap
-	7,  // 4: quorate.v1.ExportRecord.checkpoint:type_name -> quorate.v1.ExportCheckpoint
-	10, // 5: quorate.v1.ExportGap.stream:type_name -> quorate.v1.EventStream
-	8,  // 6: quorate.v1.ExportGap.last:type_name -> quorate.v1.StreamPosition
-	11, // 7: quorate.v1.ExportCheckpoint.history:type_name -> quorate.v1.EventHistory
-	12, // 8: quorate.v1.ExportCheckpoint.proof:type_name -> quorate.v1.CheckpointProof
-	13, // 9: quorate.v1.ExportCheckpoint.handovers:type_name -> quorate.v1.Handover
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 1: quorate.v1.SegmentRecord.stream:type_name -> quorate.v1.EventStream
+	0,  // 2: quorate.v1.SegmentRequest.segment:type_name -> quorate.v1.SegmentRecord
+	5,  // 3: quorate.v1.ExportRecord.header:type_name -> quorate.v1.ExportHeader
+	10, // 4: quorate.v1.ExportRecord.event:type_name -> quorate.v1.Event
+	6,  // 5: quorate.v1.ExportRecord.gap:type_name -> quorate.v1.ExportGap
+	7,  // 6: quorate.v1.ExportRecord.checkpoint:type_name -> quorate.v1.ExportCheckpoint
+	9,  // 7: quorate.v1.ExportGap.stream:type_name -> quorate.v1.EventStream
+	8,  // 8: quorate.v1.ExportGap.last:type_name -> quorate.v1.StreamPosition
+	11, // 9: quorate.v1.ExportCheckpoint.history:type_name -> quorate.v1.EventHistory
+	12, // 10: quorate.v1.ExportCheckpoint.proof:type_name -> quorate.v1.CheckpointProof
+	13, // 11: quorate.v1.ExportCheckpoint.handovers:type_name -> quorate.v1.Handover
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }

@@ -29,6 +29,7 @@ func (m *SegmentRecord) CloneVT() *SegmentRecord {
 	r.FirstTimeMs = m.FirstTimeMs
 	r.EventCount = m.EventCount
 	r.SizeBytes = m.SizeBytes
+	r.Stream = m.Stream
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -63,11 +64,7 @@ func (m *SegmentRequest) CloneVT() *SegmentRequest {
 		return (*SegmentRequest)(nil)
 	}
 	r := new(SegmentRequest)
-	if rhs := m.ChainHash; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.ChainHash = tmpBytes
-	}
+	r.Segment = m.Segment.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -206,6 +203,9 @@ func (this *SegmentRecord) EqualVT(that *SegmentRecord) bool {
 	if this.SizeBytes != that.SizeBytes {
 		return false
 	}
+	if this.Stream != that.Stream {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -244,7 +244,7 @@ func (this *SegmentRequest) EqualVT(that *SegmentRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.ChainHash) != string(that.ChainHash) {
+	if !this.Segment.EqualVT(that.Segment) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -417,6 +417,11 @@ func (m *SegmentRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stream != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stream))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
 		i--
@@ -523,10 +528,13 @@ func (m *SegmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ChainHash) > 0 {
-		i -= len(m.ChainHash)
-		copy(dAtA[i:], m.ChainHash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChainHash)))
+	if m.Segment != nil {
+		size, err := m.Segment.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -826,6 +834,9 @@ func (m *SegmentRecord) SizeVT() (n int) {
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
 	}
+	if m.Stream != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stream))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -852,8 +863,8 @@ func (m *SegmentRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.ChainHash)
-	if l > 0 {
+	if m.Segment != nil {
+		l = m.Segment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1099,6 +1110,25 @@ func (m *SegmentRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stream", wireType)
+			}
+			m.Stream = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stream |= EventStream(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1241,9 +1271,9 @@ func (m *SegmentRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChainHash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Segment", wireType)
 			}
-			var byteLen int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1253,24 +1283,26 @@ func (m *SegmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
+			if msglen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + byteLen
+			postIndex := iNdEx + msglen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ChainHash = append(m.ChainHash[:0], dAtA[iNdEx:postIndex]...)
-			if m.ChainHash == nil {
-				m.ChainHash = []byte{}
+			if m.Segment == nil {
+				m.Segment = &SegmentRecord{}
+			}
+			if err := m.Segment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
