@@ -42,3 +42,6 @@ const (
 	// ReadinessInterval is the time between Readiness messages.
 	ReadinessInterval = 250 * time.Millisecond
 )
+
+// MaxQueryEvents is the most events that one query returns, in all its pages.
+const MaxQueryEvents = 24576

@@ -53,6 +53,10 @@ func (a application) EnterEpoch(handover replica.State, managers *certificate.Ma
 }
 
 func (a application) WriteSnapshot(opaque replica.State, writer io.Writer) error {
+	// The snapshot replaces the blocks from which a restart would seal these segments again.
+	if err := a.archive.Flush(); err != nil {
+		return err
+	}
 	return getState(opaque).WriteSnapshot(pausingWriter{writer})
 }
 

@@ -44,6 +44,7 @@ func (a application) Install(opaque replica.State, commit *api.CommitCertificate
 	a.history.retain(checkpoint.Height, installed, time.Now())
 	a.history.publish(&committedState{state: installed, checkpoint: checkpoint, certificate: commit})
 	a.commits.push(queuedCommit{state: installed})
+	a.archive.Missing.Notify()
 	a.receiptSignal.Notify()
 	for index := range installed.Fleet().ListWorkers() {
 		a.changedWorkers.add(index)
@@ -54,6 +55,9 @@ func (a application) Install(opaque replica.State, commit *api.CommitCertificate
 func (a application) Commit(blocks []replica.Committed) {
 	now := time.Now()
 	for _, block := range blocks {
+		if executed, _ := block.Execution.Effects.(*blockEffects); executed != nil {
+			a.archive.Add(executed.effects.SealedSegments)
+		}
 		a.history.retain(block.Checkpoint.Height, getState(block.Execution.State), now)
 	}
 	last := blocks[len(blocks)-1]

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/pacer"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
@@ -77,6 +78,13 @@ type Manager struct {
 	backup        backupFile
 	// querySlots is a semaphore of maxConcurrentQueries.
 	querySlots chan struct{}
+	// archiveQuerySlots is the same for the queries that read the archive, so that they delay no others.
+	archiveQuerySlots chan struct{}
+	archive           *archive.Archive
+	// segmentLimiters count the bytes of the segments sent to each manager.
+	segmentLimiters [certificate.ManagerCount]*rate.Limiter
+	// segmentStreams maps the index of a manager to its only accepted transport.Stream for segments.
+	segmentStreams sync.Map
 	// changeWaitCount is the number of reads that wait for a change.
 	changeWaitCount atomic.Int64
 
@@ -137,6 +145,10 @@ func New(config Config) (*Manager, error) {
 		reportSignal:    wait.NewSignal(),
 		statusSignal:    wait.NewSignal(),
 	}
+	m.archive, m.archiveQuerySlots = archive.New(filepath.Join(config.DataDirectory, archive.DirectoryName)), make(chan struct{}, maxConcurrentQueries)
+	for index := range m.segmentLimiters {
+		m.segmentLimiters[index] = rate.NewLimiter(segmentBytesPerSecond, segmentBurstBytes)
+	}
 	m.pacer = pacer.New(m.workers.count)
 	m.directoryLimiter = newByteLimiter(directoryBytesPerSecond)
 	m.pool.SetClock(config.Now)
@@ -166,7 +178,8 @@ func (m *Manager) Run(ctx context.Context) error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		return m.config.Network.Serve(ctx, m.config.Listener, getKey, m.serveStream)
 	})
-	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop} {
+	group.Go(func() error { return m.archive.RunWriter(ctx) })
+	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil
@@ -186,6 +199,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveWorker(ctx, stream) })
 	case transport.ChannelSuccession:
 		err = m.serveSuccession(stream)
+	case transport.ChannelArchive:
+		err = m.serveSegments(ctx, stream)
 	case transport.ChannelPeer, transport.ChannelSync:
 		m.replica.ServeStream(ctx, channel, stream)
 	}

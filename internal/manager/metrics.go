@@ -2,6 +2,7 @@ package manager
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,6 +20,9 @@ type metrics struct {
 	orderBytes, skippedOrders, assignmentReads, overloadedScans  prometheus.Counter
 	directoryBytes                                               prometheus.Counter
 	validationSeconds, executionSeconds                          prometheus.Histogram
+
+	// missingSegments is the result of the last check of the event archive.
+	missingSegments atomic.Int64
 }
 
 const metricPrefix = "quorate_manager_"
@@ -54,6 +58,8 @@ func newMetrics(manager *Manager) *metrics {
 	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.workers.count()) })
 	m.addGauge("order_window_bytes", "Bytes of orders that may be in flight.", func() float64 { return float64(manager.pacer.GetWindowBytes()) })
 	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
+	m.addGauge("missing_event_segments", "Segments of the event history that this manager has yet to copy from its peers.",
+		func() float64 { return float64(m.missingSegments.Load()) })
 	addFleetGauge := func(name, help string, getCount func(*api.FleetSummary) uint64) {
 		m.addGauge(name, help, func() float64 {
 			if committed := manager.history.getLatest(); committed != nil {

@@ -51,18 +51,25 @@ func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, req
 }
 
 func (m *Manager) runQuery(ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State) (*api.QueryResult, []byte, error) {
+	slots := m.querySlots
+	if state.ReadsArchive(query) {
+		slots = m.archiveQuerySlots
+	}
 	select {
-	case m.querySlots <- struct{}{}:
-		defer func() { <-m.querySlots }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 	case <-ctx.Done():
 		return nil, nil, fmt.Errorf("wait for a query slot: %w", ctx.Err())
 	}
 	m.metrics.reads.Inc()
-	result := source.Query(key, query)
+	result, err := source.QueryArchive(m.archive, key, query)
+	if err != nil {
+		return nil, nil, err
+	}
 	return result, api.Encode(result), nil
 }
 
-// hashAllPages returns a digest of the result of query, or nil if ctx ends. A query with a limit has only one page.
+// hashAllPages returns a digest of the result of query, or nil if ctx ends or a segment is missing. A query with a limit has only one page.
 func (m *Manager) hashAllPages(ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State) []byte {
 	hasher := sha256.New()
 	for query = query.CloneVT(); ; {

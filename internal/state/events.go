@@ -1,9 +1,7 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -11,8 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/state/stable"
 )
 
-// eventClass selects a trail. Each trail is bounded by itself, so that an autoscaler or a stream of rejected
-// commands cannot push a deploy or a change of access out of the record.
+// eventClass selects the stream of an event, and at feature level 1 its trail.
 type eventClass int
 
 const (
@@ -22,54 +19,107 @@ const (
 	eventClassWorkload
 	// eventClassAccess holds what only administrators can do to keys and managers.
 	eventClassAccess
-	eventClassCount
+	// eventClassTask holds the changes of single tasks, from feature level 2.
+	eventClassTask
+
+	level1ClassCount = int(eventClassTask)
 )
 
-// appendEvent numbers and dates event, which nothing else refers to, and queues it for storeEvents.
-func (s *State) appendEvent(class eventClass, event *api.Event) {
+type queuedEvent struct {
+	class eventClass
+	event *api.Event
+}
+
+func selectStream(class eventClass, event *api.Event) api.EventStream {
+	switch {
+	case class == eventClassTask:
+		return api.EventStream_EVENT_STREAM_TASKS
+	case event.Code > api.ResultCode_RESULT_CODE_APPLIED:
+		return api.EventStream_EVENT_STREAM_REJECTIONS
+	case class == eventClassAccess:
+		return api.EventStream_EVENT_STREAM_ACCESS
+	case event.Signer == "":
+		return api.EventStream_EVENT_STREAM_CLUSTER
+	}
+	return api.EventStream_EVENT_STREAM_COMMANDS
+}
+
+// formatStream returns the name that users know a stream by.
+func formatStream(stream api.EventStream) string {
+	return stable.ToLower(strings.TrimPrefix(stream.String(), "EVENT_STREAM_"))
+}
+
+func (s *State) numberEvent(event *api.Event) {
 	s.header.EventCount++
 	event.Number, event.Height, event.TimeMs = s.header.EventCount, s.header.Height, s.header.TimeMs
 	event.Target, event.Message = truncateText(event.Target, maxTargetBytes), truncateText(event.Message, maxMessageBytes)
-	s.newEvents[class] = append(s.newEvents[class], event)
 }
 
-// storeEvents moves the queued events to their trails.
+// appendEvent numbers and dates event, which nothing else refers to, and queues it for storeEvents.
+func (s *State) appendEvent(class eventClass, event *api.Event) {
+	s.numberEvent(event)
+	s.newEvents = append(s.newEvents, queuedEvent{class, event})
+}
+
+// writeEvent is appendEvent and storeEvents without retaining event. Only finishBlock may call it, at feature level 2
+// and after storeEvents.
+func (s *State) writeEvent(class eventClass, event *api.Event) {
+	s.numberEvent(event)
+	event.Stream = selectStream(class, event)
+	s.history.Append(event)
+}
+
+// storeEvents moves the queued events to the history.
 func (s *State) storeEvents() {
-	for class, events := range s.newEvents {
-		trail := &s.events[class]
-		for _, event := range events {
-			if trail.Set(event.Number, event); trail.Len() > eventsPerClass {
-				oldest, _, _ := trail.Min()
-				trail.Delete(oldest)
-			}
+	if s.IsLevel1() {
+		s.storeLevel1Events()
+	} else {
+		s.migrateLevel1Events()
+		for _, queued := range s.newEvents {
+			queued.event.Stream = selectStream(queued.class, queued.event)
+			s.history.Append(queued.event)
 		}
 	}
-	clear(s.newEvents[:])
+	s.newEvents = nil
+}
+
+// checkEventBudget rejects an operation whose signer has no budget in stream. An applied operation always has its event,
+// so a key that writes faster than its budget cannot displace events: it has to wait.
+func (s *State) checkEventBudget(request *request, stream api.EventStream) error {
+	if delayMs := s.history.GetBudgetDelayMs(request.command.Signer, stream, s.header.TimeMs); delayMs > 0 {
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"%q has exhausted its budget in the event stream %s, which limits the rate of its commands: retry in %d ms",
+			request.signer.name, formatStream(stream), delayMs)
+	}
+	return nil
 }
 
 // recordCommandEvents appends one event for each operation of an applied command, or one for a rejected command.
 func (s *State) recordCommandEvents(request *request, result *api.Result) {
-	operations := request.command.Body.Operations
-	appendOperation := func(operation *api.Operation) {
-		described, message := describeOperation(operation), result.Message
-		if result.Code == api.ResultCode_RESULT_CODE_APPLIED {
-			message = summarizeOperation(operation)
-		} else {
-			described.class = eventClassRoutine
+	events, signer := request.events, request.command.Signer
+	if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+		var operation *api.Operation
+		if operations := request.command.Body.Operations; len(operations) > 0 {
+			operation = operations[request.operationIndex]
 		}
-		s.appendEvent(described.class, &api.Event{
-			Signer: request.signer.name, CommandId: result.CommandId, Code: result.Code,
-			Action: described.action, Target: described.target, Message: message,
-		})
+		described := describeOperation(operation)
+		event := &api.Event{Signer: request.signer.name, Code: result.Code, Action: described.action, Target: described.target, Message: result.Message}
+		if stream := selectStream(eventClassRoutine, event); s.history.GetBudgetDelayMs(signer, stream, s.header.TimeMs) > 0 {
+			if s.history.ClaimBudgetReport(signer, stream, s.header.TimeMs) {
+				s.appendEvent(eventClassRoutine, &api.Event{
+					Signer: event.Signer, Code: api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, Action: "history.throttled",
+					Message: "some rejected commands of this key have no event, because they exceed its budget in the event stream rejections",
+				})
+			}
+			return
+		}
+		events = []queuedEvent{{eventClassRoutine, event}}
 	}
-	switch {
-	case len(operations) == 0:
-		appendOperation(nil)
-	case result.Code != api.ResultCode_RESULT_CODE_APPLIED:
-		appendOperation(operations[request.operationIndex])
-	default:
-		for _, operation := range operations {
-			appendOperation(operation)
+	for _, queued := range events {
+		queued.event.CommandId = result.CommandId
+		if s.appendEvent(queued.class, queued.event); !s.IsLevel1() {
+			queued.event.Stream = selectStream(queued.class, queued.event)
+			s.history.ChargeBudget(signer, queued.event)
 		}
 	}
 }
@@ -108,43 +158,4 @@ func isEventVisible(event *api.Event, reader *api.Operator) bool {
 func isServiceEvent(event *api.Event) bool {
 	subject, _, _ := strings.Cut(event.Action, ".")
 	return subject == "service" || subject == "rollout" || subject == "task"
-}
-
-// selectEvents returns the events that query asks for, oldest first.
-func (s *State) selectEvents(reader *api.Operator, query *api.Query) []*api.Event {
-	isSelected := func(event *api.Event) bool {
-		return isEventVisible(event, reader) &&
-			(len(query.CommandId) == 0 || slices.Equal(event.CommandId, query.CommandId)) &&
-			(query.Service == "" || event.Target == query.Service && isServiceEvent(event)) &&
-			(query.Worker == "" || event.Target == query.Worker && strings.HasPrefix(event.Action, "worker."))
-	}
-	isForward := query.AfterEvent > 0
-	limit := int(min(query.Limit, eventsPerClass*uint32(eventClassCount)))
-	if limit == 0 && isForward {
-		limit = eventsPerClass * int(eventClassCount)
-	} else if limit == 0 {
-		limit = defaultEventCount
-	}
-	var events []*api.Event
-	for class := range s.events {
-		candidates := s.events[class].Descend(s.header.EventCount)
-		if isForward {
-			candidates = s.events[class].Ascend(query.AfterEvent)
-		}
-		end := len(events) + limit
-		for number, event := range candidates {
-			if len(events) == end {
-				break
-			}
-			if number > query.AfterEvent && isSelected(event) {
-				events = append(events, event)
-			}
-		}
-	}
-	// Event numbers are a total order.
-	slices.SortFunc(events, func(left, right *api.Event) int { return cmp.Compare(left.Number, right.Number) })
-	if isForward {
-		return events[:min(limit, len(events))]
-	}
-	return events[max(len(events)-limit, 0):]
 }

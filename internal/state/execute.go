@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
@@ -49,6 +50,8 @@ type Effects struct {
 	AccessRevoked bool
 	// EvictedResults lists the results of each session in rising order.
 	EvictedResults []EvictedResult
+	// SealedSegments have left the state. A manager must store them before it writes a snapshot of this or a later state.
+	SealedSegments []*history.Segment
 
 	revisionCost int
 }
@@ -93,7 +96,8 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 			effects.ResultsTree = certificate.NewMerkleTree(effects.EncodedResults)
 		}
 	})
-	fleetEffects := next.finishBlock(s.hash, next.membership != s.membership)
+	fleetEffects, sealed := next.finishBlock(s.hash, next.membership != s.membership)
+	effects.SealedSegments = sealed
 	effects.ChangedWorkers, effects.TaskChanges = fleetEffects.ChangedWorkers, fleetEffects.TaskChanges
 	finishResults()
 	return next, effects
@@ -190,8 +194,9 @@ func (s *State) listTables() []hashedTable {
 var hashBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
 
 // finishBlock runs the fleet's reconciliation, and sets the state hash: SHA-256 of a tag, the parent's hash, the
-// fleet's writes, the header, the membership if it changed, and the writes to each table.
-func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool) fleet.Effects {
+// fleet's writes, the header, the membership if it changed, and the writes to each table. From feature level 2,
+// certificate.HashState combines that with the heads of the event streams.
+func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool) (effects fleet.Effects, sealed []*history.Segment) {
 	hasher, buffered := sha256.New(), hashBuffers.Get().(*bufio.Writer)
 	defer hashBuffers.Put(buffered)
 	buffered.Reset(hasher)
@@ -208,7 +213,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 			rows.Flush(&earlyWrites)
 		}
 	})
-	effects := s.fleet.EndBlock(buffered)
+	effects = s.fleet.EndBlock(buffered)
 	finishEarlyTables()
 	for _, event := range effects.Events {
 		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
@@ -225,9 +230,15 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 	for _, rows := range tables[earlyCount:] {
 		rows.Flush(buffered)
 	}
+	if !s.IsLevel1() {
+		sealed = s.history.EndBlock(buffered)
+	}
 	_ = buffered.Flush()
-	hasher.Sum(s.hash[:0])
-	return effects
+	if hasher.Sum(s.hash[:0]); !s.IsLevel1() {
+		s.writesHash = s.hash
+		s.hash = certificate.HashState(s.describeHistory())
+	}
+	return effects, sealed
 }
 
 func reject(code api.ResultCode, format string, arguments ...any) error {

@@ -61,8 +61,13 @@ const (
 	claimSweepRows   = 32
 	secretSweepRows  = 16
 
-	// eventsPerClass is the length of the trail of each eventClass.
+	// eventsPerClass is the length of the trail of each eventClass at feature level 1.
 	eventsPerClass = 8192
+	// maxPageEvents is about the number of events that fill a page.
+	maxPageEvents = 8192
+	// An event has at most maxEventChanges changes, with values of at most maxValueBytes.
+	maxEventChanges = 16
+	maxValueBytes   = 256
 	// defaultEventCount is the number of events that a query without a limit or a position returns.
 	defaultEventCount = 1000
 	// pageBytes is the size after which a page takes no further item.

@@ -18,6 +18,7 @@ type request struct {
 	// revisionCost is the work of the command's secret writes and rollbacks, which counts even if it is rejected.
 	revisionCost int
 
+	events          []queuedEvent
 	serviceVersions []uint64
 	logGrant        *api.LogGrant
 	accessRevoked   bool
@@ -142,8 +143,26 @@ func checkPrefix(operator *api.Operator, name string) error {
 	return nil
 }
 
-// applyOperation applies one operation, or returns an error and changes nothing.
+// applyOperation applies one operation and adds its event to request, or returns an error and changes nothing.
 func (s *State) applyOperation(request *request, operation *api.Operation) error {
+	described, eventIndex := describeOperation(operation), len(request.events)
+	event := &api.Event{Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: described.action, Target: described.target}
+	if err := s.checkEventBudget(request, selectStream(described.class, event)); err != nil {
+		return err
+	}
+	request.events = append(request.events, queuedEvent{described.class, event})
+	listOldFields := s.captureFields(operation)
+	if err := s.runOperation(request, operation); err != nil {
+		request.events = request.events[:eventIndex]
+		return err
+	}
+	if event.Message = summarizeOperation(operation); listOldFields != nil {
+		event.Changes = listChanges(listOldFields(), s.captureFields(operation)())
+	}
+	return nil
+}
+
+func (s *State) runOperation(request *request, operation *api.Operation) error {
 	if s.membership.EpochEnded {
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "no operation may follow replacement.complete")
 	}

@@ -1,31 +1,51 @@
 package state
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/history"
 )
 
-// Query answers one page of query for the key reader. The answer depends only on s and the arguments.
+// Query is QueryArchive without an archive. A query that needs a sealed segment is rejected.
 func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.QueryResult {
-	if s.IsLevel1() {
-		query = restrictToLevel1(query, level1Query)
-	}
-	result, err := s.answerQuery(reader, query)
+	result, err := s.QueryArchive(history.NoArchive{}, reader, query)
 	if err != nil {
-		return &api.QueryResult{Code: getRejectionCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
-	}
-	if s.IsLevel1() {
-		return restrictToLevel1(result, level1QueryResult)
+		return newQueryRejection(err)
 	}
 	return result
 }
 
-func (s *State) answerQuery(reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+// QueryArchive answers one page of query for the key reader. The answer depends only on s, reader and query. If archive
+// lacks a segment that it needs, there is no answer, and the error matches history.ErrUnavailable.
+func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+	if s.IsLevel1() {
+		query = restrictToLevel1(query, level1Query)
+	}
+	result, err := s.answerQuery(archive, reader, query)
+	switch {
+	case errors.Is(err, history.ErrUnavailable):
+		return nil, err
+	case err != nil:
+		return newQueryRejection(err), nil
+	case s.IsLevel1():
+		return restrictToLevel1(result, level1QueryResult), nil
+	}
+	return result, nil
+}
+
+// ReadsArchive reports whether query may read sealed segments, and so take much longer than others.
+func ReadsArchive(query *api.Query) bool { return query.GetKind() == api.QueryKind_QUERY_KIND_EVENTS }
+
+func newQueryRejection(err error) *api.QueryResult {
+	return &api.QueryResult{Code: getRejectionCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
+}
+
+func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	signer, found := s.findSigner(reader)
 	operator, kind := signer.operator, query.GetKind()
@@ -56,7 +76,12 @@ func (s *State) answerQuery(reader certificate.PublicKey, query *api.Query) (*ap
 	case api.QueryKind_QUERY_KIND_GRANTS:
 		s.queryGrants(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
-		result.Events, result.NextPageToken = fillPage(s.listEventsFrom(operator, query), 0)
+		if !s.IsLevel1() {
+			return result, s.queryEvents(archive, operator, query, result)
+		}
+		result.Events, result.NextPageToken = fillPage(s.listLevel1Events(operator, query), 0)
+	case api.QueryKind_QUERY_KIND_EVENT_HISTORY:
+		result.EventHistory = s.describeHistory()
 	case api.QueryKind_QUERY_KIND_COMMAND:
 		stored, commandSigner, found := s.sessions.findResult(query.CommandId)
 		if !found || commandSigner != reader && (operator == nil || operator.ServicePrefix != "") {
@@ -119,16 +144,4 @@ func (s *State) querySecrets(reader *api.Operator, query *api.Query, result *api
 		}
 	}, query.Limit)
 	return nil
-}
-
-// listEventsFrom yields the selected events from the query's page token on. A token is a big-endian event number.
-func (s *State) listEventsFrom(reader *api.Operator, query *api.Query) iter.Seq2[string, *api.Event] {
-	return func(yield func(string, *api.Event) bool) {
-		for _, event := range s.selectEvents(reader, query) {
-			token := string(binary.BigEndian.AppendUint64(nil, event.Number))
-			if token >= string(query.PageToken) && !yield(token, event) {
-				return
-			}
-		}
-	}
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
 // A snapshot is snapshotMagic, snapshotVersion, the state hash, the header, the membership, the tables in the order
-// of listTables, and the fleet. The state hash chains writes, so it cannot be recomputed from a snapshot: the reader
+// of listTables, from level 2 the history, and the fleet. The state hash chains writes, so it cannot be recomputed from a snapshot: the reader
 // must authenticate the bytes by their digest.
 const (
 	snapshotMagic   = "quorate/snapshot"
@@ -33,6 +34,10 @@ func (s *State) WriteSnapshot(output io.Writer) error {
 	writer.WriteMessage(s.membership)
 	for _, rows := range s.listTables() {
 		rows.WriteSnapshot(writer)
+	}
+	if !s.IsLevel1() {
+		writer.WriteBytes(s.writesHash[:])
+		s.history.WriteSnapshot(writer)
 	}
 	s.fleet.WriteSnapshot(writer)
 	return writer.Flush()
@@ -71,6 +76,10 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	if !s.IsLevel1() {
 		table.ReadSnapshot(reader, &s.grants)
 		table.ReadSnapshot(reader, &s.cancellations)
+	}
+	if s.history = history.New(); !s.IsLevel1() {
+		copy(s.writesHash[:], reader.ReadBytes())
+		s.history = history.ReadSnapshot(reader)
 	}
 	if err := reader.Err(); err != nil {
 		return nil, err
@@ -114,7 +123,7 @@ func (s *State) rebuildIndexes() (err error) {
 
 // Restore returns the state at height 0 of a new cluster whose genesis names the snapshot backup.
 //
-// Services, tasks, workers, secrets, events and operators below the role admin are kept. Managers and
+// Services, tasks, workers, secrets, unsealed events and operators below the role admin are kept. Managers and
 // administrators come from the genesis. Sessions, join tokens, unconfirmed claims and secret shares are dropped:
 // the administrator reshares the secrets with the recovery key or, if the genesis has a new one, gives them new values.
 func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {

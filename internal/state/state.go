@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 )
@@ -41,9 +42,13 @@ type State struct {
 	// payloads is keyed by encodePayloadKey.
 	payloads  table.Table[string, *api.SecretPayload]
 	witnesses witnessStore
-	events    [eventClassCount]table.Table[uint64, *api.Event]
+	// events holds the trails of feature level 1, and history the events from level 2.
+	events  [level1ClassCount]table.Table[uint64, *api.Event]
+	history history.History
+	// writesHash is what certificate.HashState combines with the history's heads.
+	writesHash certificate.Hash
 	// newEvents is empty between blocks.
-	newEvents [eventClassCount][]*api.Event
+	newEvents []queuedEvent
 	fleet     *fleet.Fleet
 }
 
@@ -56,7 +61,7 @@ func New(trust *certificate.Trust) (*State, error) {
 	if err := checkLevelSupported(level); err != nil {
 		return nil, err
 	}
-	return (&State{header: &api.StateHeader{}, fleet: fleet.New(level)}).applyGenesis(trust, level)
+	return (&State{header: &api.StateHeader{}, history: history.New(), fleet: fleet.New(level)}).applyGenesis(trust, level)
 }
 
 func checkLevelSupported(level uint32) error {
@@ -94,6 +99,8 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	}
 	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.
 	s.finishBlock(clusterID, true)
+	// No manager of a restored cluster has the archive of the old one.
+	s.history.ExpireAllSegments()
 	return s, nil
 }
 
@@ -113,6 +120,7 @@ func (s *State) fork() *State {
 		payloads:    s.payloads.Fork(),
 		witnesses:   s.witnesses.fork(),
 		newEvents:   s.newEvents,
+		history:     s.history.Fork(),
 		fleet:       s.fleet.Fork(),
 	}
 	fork.cancellations = s.cancellations.Fork()

@@ -15,7 +15,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession}
+var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive}
 
 // channelLane names a connection that is part of a Peer stream. No Handler sees it.
 const channelLane Channel = "Lane"

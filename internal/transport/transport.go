@@ -27,6 +27,8 @@ const (
 	ChannelClient Channel = "Client"
 	// ChannelSuccession carries one api.Succession from the manager, without a greeting.
 	ChannelSuccession Channel = "Succession"
+	// ChannelArchive carries api.SegmentRequest and api.SegmentResponse between managers.
+	ChannelArchive Channel = "Archive"
 )
 
 // Stream is an authenticated, bidirectional sequence of messages. They arrive in order, except that others overtake

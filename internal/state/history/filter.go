@@ -10,7 +10,7 @@ func BuildFilter(encoded []byte) []byte {
 	for record := range splitRecords(encoded[segmentHeaderBytes:]) {
 		var event api.Event
 		// The state machine has encoded the event.
-		_ = event.UnmarshalVTUnsafe(record)
+		_ = event.UnmarshalVT(record)
 		keys = appendKeys(keys[:0], &event)
 		for _, key := range keys {
 			blockIndex, bits := key.locateBits()

@@ -3,10 +3,7 @@
 package history
 
 import (
-	"encoding/binary"
-	"io"
 	"iter"
-	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -16,10 +13,13 @@ import (
 // History is copy-on-write, like the collections of package table.
 type History struct {
 	limits *limits
-	// streams is indexed by api.EventStream - 1. A stream is never modified after the Append that created it.
+	// streams is indexed by api.EventStream - 1. A stream is never modified after the call that created it.
 	streams [StreamCount]*stream
 	// budgets is keyed by encodeBudgetKey.
 	budgets table.Table[string, *api.EventBudget]
+	// openChunks and sealed are empty between blocks.
+	openChunks [StreamCount]*openChunk
+	sealed     []*Segment
 }
 
 type stream struct {
@@ -47,7 +47,7 @@ func New() History {
 	return h
 }
 
-// Fork returns an independent copy in O(1).
+// Fork returns an independent copy in O(1). It must not be called between Append and EndBlock.
 func (h *History) Fork() History {
 	return History{limits: h.limits, streams: h.streams, budgets: h.budgets.Fork()}
 }
@@ -73,27 +73,14 @@ func (h *History) ListSegments() iter.Seq[*api.SegmentRecord] {
 	}
 }
 
-// Append sets the sequence of events, which are in order of their numbers, and adds each to its stream. It returns the
-// segments that this seals.
-func (h *History) Append(events []*api.Event) (sealed []*Segment) {
-	for index, parent := range h.streams {
-		isInStream := func(event *api.Event) bool { return event.Stream == parent.info.Stream }
-		for start := slices.IndexFunc(events, isInStream); start >= 0; {
-			s := h.editStream(index)
-			end := start + s.appendChunk(events[start:], h.limits.segmentBytes)
-			if s.tailRecord.SizeBytes >= h.limits.segmentBytes {
-				sealed = append(sealed, s.sealTail())
-				s.expireSegments(uint64(h.limits.streams[s.info.Stream].retainedBytes))
-			}
-			if start = slices.IndexFunc(events[end:], isInStream); start >= 0 {
-				start += end
-			}
+// HasSegment reports whether ListSegments includes record.
+func (h *History) HasSegment(record *api.SegmentRecord) bool {
+	for _, s := range h.streams {
+		if retained, found := s.segments.Get(record.GetLast().GetNumber()); found {
+			return retained.EqualVT(record)
 		}
 	}
-	if len(sealed) > 0 {
-		h.sweepBudgets(events[len(events)-1].TimeMs)
-	}
-	return sealed
+	return false
 }
 
 func (h *History) editStream(index int) *stream {
@@ -103,42 +90,6 @@ func (h *History) editStream(index int) *stream {
 		segments: parent.segments.Fork(), tail: parent.tail, tailRecord: parent.tailRecord,
 	}
 	return h.streams[index]
-}
-
-// appendChunk adds the events of s, of which events[0] is one, until the tail has segmentBytes. It returns the index
-// after the last event that it has added.
-func (s *stream) appendChunk(events []*api.Event, segmentBytes uint32) (end int) {
-	record := &api.SegmentRecord{Stream: s.info.Stream, FirstNumber: events[0].Number, FirstTimeMs: events[0].TimeMs}
-	if old := s.tailRecord; old != nil {
-		record.FirstNumber, record.FirstTimeMs, record.EventCount, record.SizeBytes = old.FirstNumber, old.FirstTimeMs, old.EventCount, old.SizeBytes
-	}
-	sequence, chunkBytes := s.info.Head.GetSequence(), 0
-	for index, event := range events {
-		if event.Stream != s.info.Stream {
-			continue
-		}
-		sequence++
-		record.EventCount++
-		event.Sequence, end = sequence, index+1
-		if chunkBytes += getRecordSize(event); record.SizeBytes+uint32(chunkBytes) >= segmentBytes {
-			break
-		}
-	}
-	records, chainHash := make([]byte, 0, chunkBytes), certificate.GetChainHash(s.info.Head)
-	for _, event := range events[:end] {
-		if event.Stream == s.info.Stream {
-			size := event.SizeVT()
-			records = api.AppendEncoded(binary.AppendUvarint(records, uint64(size)), event)
-			chainHash = certificate.ExtendEventChain(chainHash, records[len(records)-size:])
-		}
-	}
-	last := events[end-1]
-	record.Last = &api.StreamPosition{Sequence: sequence, Number: last.Number, TimeMs: last.TimeMs, ChainHash: chainHash[:]}
-	record.SizeBytes += uint32(chunkBytes)
-	s.tail, s.tailRecord = &chunk{previous: s.tail, records: records, lastNumber: last.Number}, record
-	s.info.Head = record.Last
-	s.info.RetainedBytes += uint64(chunkBytes)
-	return end
 }
 
 func (s *stream) sealTail() *Segment {
@@ -168,13 +119,3 @@ func (h *History) ExpireAllSegments() {
 	}
 }
 
-// Flush writes to hasher what certificate.HashState does not cover: the budgets written since the last Flush, and the
-// extent of each stream.
-func (h *History) Flush(hasher io.Writer) {
-	h.budgets.Flush(hasher)
-	var extents []byte
-	for _, s := range h.streams {
-		extents = binary.AppendUvarint(binary.AppendUvarint(extents, s.info.Expired.GetSequence()), uint64(s.segments.Len()))
-	}
-	_, _ = hasher.Write(extents)
-}

@@ -1,0 +1,156 @@
+package state
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/stable"
+)
+
+// field is a value of an operation's target, as an event shows it. An empty value is an absent one.
+type field struct{ name, value string }
+
+// environmentFieldPrefix starts the fields of which an event holds only digests, because it outlives their revisions.
+const environmentFieldPrefix = "env."
+
+// captureFields returns a function that lists the fields of the target of operation as they are now, or nil if the
+// target has none. It takes constant time, because the operation may yet be rejected.
+func (s *State) captureFields(operation *api.Operation) func() []field {
+	if s.IsLevel1() {
+		return nil
+	}
+	switch target := describeOperation(operation).target; operation.GetKind().(type) {
+	case *api.Operation_ScaleService:
+		_, _, replicas := s.fleet.GetServiceValues(target)
+		return func() []field { return []field{{"replicas", formatNumber(replicas)}} }
+	case *api.Operation_DeployService, *api.Operation_RollbackService, *api.Operation_RemoveService:
+		spec, revision, replicas := s.fleet.GetServiceValues(target)
+		return func() []field { return listServiceFields(spec, revision, replicas) }
+	case *api.Operation_AddWorker, *api.Operation_JoinWorker, *api.Operation_UpdateWorker, *api.Operation_RemoveWorker:
+		spec, availability := s.fleet.GetWorkerValues(target)
+		return func() []field { return listWorkerFields(spec, availability) }
+	case *api.Operation_PutSecret, *api.Operation_RemoveSecret:
+		version, _, _ := s.resolveSecret(target)
+		return func() []field { return []field{{"version", formatUnlessZero(version)}} }
+	case *api.Operation_AddOperator, *api.Operation_RemoveOperator:
+		operator, _ := s.operators.byName.Get(target)
+		return func() []field { return listOperatorFields(operator) }
+	case *api.Operation_CreateJoinToken, *api.Operation_RevokeJoinToken:
+		token, _ := s.joinTokens.byName.Get(target)
+		return func() []field {
+			return []field{
+				{"uses", formatUnlessZero(token.GetRemainingUses())}, {"expires_at_ms", formatUnlessZero(uint64(token.GetExpiresAtMs()))},
+				{"region", token.GetRegion()}, {"key", formatKey(token.GetKey())},
+			}
+		}
+	case *api.Operation_UpdateGrant:
+		grant, _ := s.grants.Get(target)
+		return func() []field { return []field{{"permissions", strings.Join(grant.GetPermissions(), " ")}} }
+	}
+	return nil
+}
+
+func listServiceFields(spec *api.ServiceSpec, revision uint64, replicas uint32) []field {
+	if spec == nil {
+		return nil
+	}
+	task, replicasText := spec.GetTask(), formatNumber(replicas)
+	if spec.Global {
+		replicasText = "global"
+	}
+	fields := []field{
+		{"replicas", replicasText}, {"revision", formatNumber(revision)}, {"image", task.GetImage()}, {"command", strings.Join(task.GetCommand(), " ")},
+		{"cpu_millis", formatUnlessZero(task.GetCpuMillis())}, {"memory_mib", formatUnlessZero(task.GetMemoryMib())},
+	}
+	for _, secret := range task.GetSecrets() {
+		fields = append(fields, field{"secret." + secret.Name, formatNumber(secret.Version)})
+	}
+	for _, variable := range task.GetEnv() {
+		name, _, _ := strings.Cut(variable, "=")
+		fields = append(fields, field{environmentFieldPrefix + name, variable})
+	}
+	return appendLabelFields(fields, spec.Labels)
+}
+
+func listWorkerFields(spec *api.WorkerSpec, availability api.Availability) []field {
+	if spec == nil {
+		return nil
+	}
+	return appendLabelFields([]field{
+		{"availability", stable.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))},
+		{"region", spec.Region}, {"address", spec.Address}, {"key", formatKey(spec.Key)},
+	}, spec.Labels)
+}
+
+func listOperatorFields(operator *api.Operator) []field {
+	if operator == nil {
+		return nil
+	}
+	return []field{{"role", formatRole(operator.Role)}, {"prefix", operator.ServicePrefix}, {"key", formatKey(operator.Key)}}
+}
+
+func appendLabelFields(fields []field, labels []*api.Label) []field {
+	for _, label := range labels {
+		value := label.Value
+		if value == "" {
+			value = `""`
+		}
+		fields = append(fields, field{"label." + label.Key, value})
+	}
+	return fields
+}
+
+func formatNumber[T uint32 | uint64](number T) string { return strconv.FormatUint(uint64(number), 10) }
+
+func formatUnlessZero[T uint32 | uint64](number T) string {
+	if number == 0 {
+		return ""
+	}
+	return formatNumber(number)
+}
+
+func formatKey(key []byte) string {
+	if len(key) != len(certificate.PublicKey{}) {
+		return ""
+	}
+	return certificate.PublicKey(key).String()
+}
+
+// listChanges returns the first maxEventChanges differences: those of newFields in order, then the removed fields.
+func listChanges(oldFields, newFields []field) (changes []*api.Change) {
+	addChange := func(name, oldValue, newValue string) {
+		if oldValue != newValue && len(changes) < maxEventChanges {
+			changes = append(changes, &api.Change{Field: truncateText(name, maxTargetBytes), OldValue: formatValue(name, oldValue), NewValue: formatValue(name, newValue)})
+		}
+	}
+	for len(oldFields) > 0 && len(newFields) > 0 && oldFields[0].name == newFields[0].name {
+		addChange(newFields[0].name, oldFields[0].value, newFields[0].value)
+		oldFields, newFields = oldFields[1:], newFields[1:]
+	}
+	oldValues, isKept := map[string]string{}, map[string]bool{}
+	for _, old := range oldFields {
+		oldValues[old.name] = old.value
+	}
+	for _, current := range newFields {
+		addChange(current.name, oldValues[current.name], current.value)
+		isKept[current.name] = true
+	}
+	for _, old := range oldFields {
+		if !isKept[old.name] {
+			addChange(old.name, old.value, "")
+		}
+	}
+	return changes
+}
+
+func formatValue(name, value string) string {
+	if value != "" && strings.HasPrefix(name, environmentFieldPrefix) {
+		digest := sha256.Sum256([]byte(value))
+		return fmt.Sprintf("sha256:%x", digest[:4])
+	}
+	return truncateText(value, maxValueBytes)
+}
