@@ -26,14 +26,26 @@ func (g *gateway) listReadRoutes() []route {
 	worker := parameter{getField(query, "worker"), "Only the items of this worker."}
 	stack := parameter{getField(query, "stack"), "Only the items of this stack."}
 	limit := parameter{getField(query, "limit"), "Stop after about this many items. Default: all, or for events the newest 1,000."}
-	afterEvent := parameter{getField(query, "after_event"), "The events after this number, instead of the newest."}
-	commandID := parameter{getField(query, "command_id"), "Only the events of this command."}
+	eventParameters := []parameter{
+		service, worker, limit,
+		{getField(query, "command_id"), "Only the events of this command."},
+		{getField(query, "signer"), "Only the events of this operator or join token."},
+		{getField(query, "action"), "Only the events with this action, such as service.scale."},
+		{getField(query, "change"), "Only the events that changed FIELD, or with FIELD=VALUE changed it to that value."},
+		{getField(query, "stream"), "Only the events of this stream. Default: all but tasks."},
+		{getField(query, "since_ms"), "Only the events at or after this cluster time."},
+		{getField(query, "until_ms"), "Only the events before this cluster time."},
+		{getField(query, "before_event"), "Only the events before this number."},
+		{getField(query, "after_event"), "The events after this number, instead of the newest."},
+		{getField(query, "from_oldest"), "The oldest events, instead of the newest."},
+	}
 	return []route{
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_CLUSTER, "cluster", "getCluster", "The manager set, the cluster time and a summary of the fleet"),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_SERVICES, "services", "listServices", "The services, with their progress", stack, limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_TASKS, "tasks", "listTasks", "The tasks and pending replicas", service, worker, stack, limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_WORKERS, "workers", "listWorkers", "The workers", worker, limit),
-		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENTS, "events", "listEvents", "The audit trail, oldest first", service, worker, commandID, afterEvent, limit),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENTS, "events", "listEvents", "The audit trail, oldest first", eventParameters...),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENT_HISTORY, "event_history", "getEventHistory", "The extent and the chain hash of each event stream"),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_ENDPOINTS, "endpoints", "listEndpoints", "The running, healthy tasks with their addresses", service, stack),
 		{
 			method: http.MethodGet, path: servicePath, operationID: "getService", summary: "One service, with its revisions",

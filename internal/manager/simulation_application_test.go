@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
 )
@@ -31,6 +33,8 @@ type pendingSubmission struct {
 
 func (w *stateWorkload) StartApplication(isNewcomer bool) consensus.Application {
 	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: newReportInbox(), history: newHistory()}
+	// The simulated commits add no segment, so nothing is written.
+	manager.archive = archive.New(os.DevNull)
 	manager.metrics = newMetrics(manager)
 	return &simulatedApplication{application: application{manager}, workload: w, lacksGenesis: isNewcomer, pending: map[uint64]pendingSubmission{}}
 }

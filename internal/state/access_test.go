@@ -147,8 +147,8 @@ func TestLogGrantNamesServiceReaderAndExpiry(t *testing.T) {
 	}
 }
 
-func TestScalingCannotPushChangesOfAccessOutOfTheTrail(t *testing.T) {
-	c := newCluster(t)
+func TestScalingCannotPushChangesOfAccessOutOfTheTrailAtLevel1(t *testing.T) {
+	c := newClusterAtLevel(t, 1)
 	c.applyOperations(buildAddOperator("alice", api.Role_ROLE_ADMIN, ""), buildDeploy("web", 0))
 	scales := make([]*api.Operation, MaxOperations)
 	for index := range scales {

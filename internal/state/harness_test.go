@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state/history/historytest"
 )
 
 const (
@@ -88,6 +89,7 @@ type cluster struct {
 	clockMs      int64
 	sequence     uint64
 	sessionCount int
+	archive      historytest.Archive
 }
 
 // newUntimedCluster returns a cluster that has executed no report.
@@ -128,6 +130,7 @@ func newClusterAtLevel(t testing.TB, level uint32) *cluster {
 
 func (c *cluster) executeBlock(reports []Report, commands ...*Command) (effects *Effects) {
 	c.state, effects = c.state.Execute(Block{Height: c.state.Height() + 1, Reports: reports, Commands: commands})
+	c.archive.Add(effects.SealedSegments)
 	return effects
 }
 
@@ -240,7 +243,12 @@ func (c *cluster) applyOperations(operations ...*api.Operation) *Effects {
 }
 
 func (c *cluster) queryAs(keyName string, query *api.Query) *api.QueryResult {
-	return c.state.Query(deriveKey(keyName).Public(), query)
+	c.t.Helper()
+	result, err := c.state.QueryArchive(&c.archive, deriveKey(keyName).Public(), query)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return result
 }
 
 func (c *cluster) getService(name string) *api.ServiceInfo {

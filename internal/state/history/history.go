@@ -118,4 +118,3 @@ func (h *History) ExpireAllSegments() {
 		h.editStream(index).expireSegments(0)
 	}
 }
-

@@ -1,0 +1,198 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/require"
+)
+
+func (c *cluster) listEvents(keyName string, query *api.Query) (events []*api.Event) {
+	c.t.Helper()
+	for query.Kind = api.QueryKind_QUERY_KIND_EVENTS; ; {
+		page := c.queryAs(keyName, query)
+		expectEqual(c.t, "code of the page: "+page.Message, page.Code, codeApplied)
+		if events, query.PageToken = append(events, page.Events...), page.NextPageToken; len(query.PageToken) == 0 {
+			return events
+		}
+	}
+}
+
+// formatEvents returns the signer, the action, the target and the changes of each event.
+func formatEvents(events []*api.Event) string {
+	var lines []string
+	for _, event := range events {
+		lines = append(lines, strings.TrimSpace(strings.Join([]string{event.Signer, event.Action, event.Target, api.FormatChanges(event.Changes)}, " ")))
+	}
+	return strings.Join(lines, "; ")
+}
+
+// buildAlternatingScales returns a full command that changes the replica count with each operation.
+func buildAlternatingScales(name string) (operations []*api.Operation) {
+	for index := range uint32(MaxOperations) {
+		operations = append(operations, buildScale(name, 1+index%2))
+	}
+	return operations
+}
+
+func TestEventsHaveOldAndNewValues(t *testing.T) {
+	c := newCluster(t)
+	update := buildDeploy("web", 3)
+	update.GetDeployService().Spec.Task.Image, update.GetDeployService().Spec.Task.Env = "web:2", []string{"PASSWORD=hunter2"}
+	image, digest := buildDeploy("web", 1).GetDeployService().Spec.Task.Image, sha256.Sum256([]byte("PASSWORD=hunter2"))
+	drain := &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{
+		Name: "w1", Availability: new(api.Availability_AVAILABILITY_DRAIN), AddLabels: []*api.Label{{Key: "disk", Value: "ssd"}},
+	}}}
+	for _, step := range []struct {
+		operation *api.Operation
+		expected  string
+	}{
+		{buildDeploy("web", 5), "replicas none -> 5, revision none -> 1, image none -> " + image},
+		{buildScale("web", 0), "replicas 5 -> 0"},
+		{buildScale("web", 0), ""},
+		{update, fmt.Sprintf("replicas 0 -> 3, revision 1 -> 2, image %s -> web:2", image)},
+		{buildRemoveService("web"), fmt.Sprintf("env.PASSWORD sha256:%x -> none", digest[:4])},
+		{buildAddWorker("w1"), "availability none -> active, region none -> east"},
+		{drain, "availability active -> drain, label.disk none -> ssd"},
+		{c.buildPutSecret("db", "a"), "version none -> 1"},
+		{c.buildPutSecret("db", "b"), "version 1 -> 2"},
+		{buildAddOperator("alice", api.Role_ROLE_SCALER, "web"), "role none -> scaler, prefix none -> web"},
+		{buildRemoveOperator("alice"), "role scaler -> none"},
+	} {
+		commandID := c.applyOperations(step.operation).Results[0].CommandId
+		event := c.listEvents("root", &api.Query{CommandId: commandID})[0]
+		if actual := api.FormatChanges(event.Changes); !strings.Contains(actual, step.expected) || step.expected == "" && actual != "" || strings.Contains(actual, "hunter2") {
+			t.Errorf("the changes of %s are %q, expected %q", event.Action, actual, step.expected)
+		}
+	}
+	c.applyOperations(buildDeploy("api", 1), buildScale("api", 2), buildScale("api", 0))
+	c.expectResult("root", codeNotFound, "absent", buildScale("api", 7), buildScale("absent", 1))
+	expectEqual(t, "scale events", formatEvents(c.listEvents("root", &api.Query{Action: "service.scale", Limit: 3})),
+		"root service.scale api replicas 1 -> 2; root service.scale api replicas 2 -> 0; root service.scale absent")
+}
+
+func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test writes 512 MiB of events")
+	}
+	c, name := newCluster(t), "team-"+strings.Repeat("x", 50)
+	c.applyOperations(buildAddOperator("thief", api.Role_ROLE_SCALER, "team-"), buildDeploy(name, 5), buildDeploy("web", 2))
+	c.applyOperations(buildScale("web", 3))
+	c.expectResult("thief", codeApplied, "", buildScale(name, 0))
+	flood, thief := buildAlternatingScales(name), c.openSession("thief")
+	for result := (&api.Result{Code: codeApplied}); result.Code == codeApplied; thief.acknowledged = thief.sequence {
+		result = c.executeBlock(nil, thief.buildCommand(flood...)).Results[0]
+	}
+	c.expectResult("thief", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "exhausted its budget in the event stream commands", buildScale(name, 0))
+	if stream := c.state.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]; stream.Expired != nil || stream.RetainedBytes>>20 != 512 {
+		t.Errorf("the stream is %v, expected 512 MiB and no expired event", stream)
+	}
+	expectEqual(t, "the thief's event", formatEvents(c.listEvents("root", &api.Query{Service: name, Change: "replicas=0"})), "thief service.scale "+name+" replicas 5 -> 0")
+	expectEqual(t, "the other key's event", formatEvents(c.listEvents("root", &api.Query{Signer: "root", Action: "service.scale"})), "root service.scale web replicas 2 -> 3")
+	// Every segment has both keys, so this search counts its events in several pages before it lists them.
+	expectEqual(t, "events of a search in several pages", len(c.listEvents("root", &api.Query{Change: "replicas=1", Limit: 1 << 30})), api.MaxQueryEvents)
+	c.applyOperations(buildScale("web", 4))
+	c.jumpTime(20_000)
+	c.expectResult("thief", codeApplied, "", buildScale(name, 1))
+}
+
+func TestRejectionsBeyondTheBudgetLeaveOneEventAMinute(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("thief", api.Role_ROLE_SCALER, "team-"), buildDeploy("team-web", 1))
+	c.expectResult("thief", api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "", buildRemoveOperator("root"))
+	thief, query := c.openSession("thief"), &api.Query{Action: "history.throttled"}
+	executeRejections := func(blockCount int) {
+		for range blockCount {
+			var commands []*Command
+			for range 256 {
+				commands = append(commands, thief.buildCommand(buildScale(strings.Repeat("x", 200), 0)))
+			}
+			c.executeBlock(nil, commands...)
+			thief.acknowledged = thief.sequence
+		}
+	}
+	executeRejections(450)
+	expectEqual(t, "reports", formatEvents(c.listEvents("root", query)), "thief history.throttled")
+	expectEqual(t, "MiB of rejections", c.state.ListStreams()[api.EventStream_EVENT_STREAM_REJECTIONS-1].RetainedBytes>>20 <= 32, true)
+	c.jumpTime(61_000)
+	executeRejections(10)
+	expectEqual(t, "reports after a minute", len(c.listEvents("root", query)), 2)
+	expectEqual(t, "first rejection", formatEvents(c.listEvents("root", &api.Query{Signer: "thief", FromOldest: true, Limit: 1})), "thief operator.remove root")
+	c.expectResult("thief", codeApplied, "", buildScale("team-web", 2))
+}
+
+func TestEventPagesAreCompleteAndInOrder(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("alice", api.Role_ROLE_VIEWER, "api"), buildDeploy("web", 0), buildDeploy("api", 0))
+	for range 8 {
+		c.applyOperations(buildAlternatingScales("web")...)
+		c.applyOperations(buildScale("api", 0))
+	}
+	newest := c.listEvents("root", &api.Query{Limit: 1})[0].Number
+	expectEqual(t, "newest event", newest, 3+8*(MaxOperations+1))
+	for _, test := range []struct {
+		query             *api.Query
+		first, eventCount uint64
+	}{
+		{&api.Query{}, newest - defaultEventCount + 1, defaultEventCount},
+		{&api.Query{Limit: 1 << 31}, newest - api.MaxQueryEvents + 1, api.MaxQueryEvents},
+		{&api.Query{Limit: 20_000, BeforeEvent: 25_000}, 5000, 20_000},
+		{&api.Query{FromOldest: true}, 1, api.MaxQueryEvents},
+		{&api.Query{AfterEvent: 20_000}, 20_001, newest - 20_000},
+		{&api.Query{AfterEvent: 7, BeforeEvent: 9000}, 8, 8992},
+		{&api.Query{AfterEvent: newest}, 0, 0},
+		{&api.Query{SinceMs: c.state.TimeMs() + 1}, 0, 0},
+		{&api.Query{UntilMs: c.state.TimeMs()}, 0, 0},
+	} {
+		events := c.listEvents("root", test.query.CloneVT())
+		expectEqual(t, fmt.Sprint("event count of ", test.query), uint64(len(events)), test.eventCount)
+		for index, event := range events {
+			expectEqual(t, "event number", event.Number, test.first+uint64(index))
+		}
+	}
+	expectEqual(t, "events visible with a prefix", len(c.listEvents("alice", &api.Query{})), 9)
+	expectEqual(t, "events of a service outside the prefix", len(c.listEvents("alice", &api.Query{Service: "web"})), 0)
+	for _, query := range []*api.Query{{PageToken: []byte{1}}, {PageToken: make([]byte, 24)}, {PageToken: bytes.Repeat([]byte{0xff}, 24)}, {Stream: 6}, {Stream: -1}} {
+		query.Kind = api.QueryKind_QUERY_KIND_EVENTS
+		expectEqual(t, fmt.Sprint("code of ", query), c.queryAs("root", query).Code, codeInvalid)
+	}
+}
+
+func TestRaisingTheFeatureLevelKeepsTheTrailsAndCertifiesThem(t *testing.T) {
+	c := newClusterAtLevel(t, 1)
+	c.applyOperations(buildDeploy("web", 1), buildAddOperator("alice", api.Role_ROLE_VIEWER, ""), buildScale("web", 2))
+	c.expectResult("root", codeNotFound, "", buildScale("absent", 1))
+	c.executeReports(&api.Report{FeatureLevel: 2}, 0, 1, 2, 3)
+	before := formatEvents(c.listEvents("root", &api.Query{}))
+	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 2}}}, buildScale("web", 0))
+	c.state = reloadState(t, c.state)
+	expectEqual(t, "events", formatEvents(c.listEvents("root", &api.Query{})), before+"; root cluster.feature-level 2; root service.scale web replicas 2 -> 0")
+	described := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENT_HISTORY}).EventHistory
+	expectEqual(t, "state hash", certificate.HashState(described), c.state.Hash())
+}
+
+func TestRestoredClusterContinuesTheChainsWithoutTheOldArchive(t *testing.T) {
+	old := newCluster(t)
+	old.applyOperations(buildDeploy("web", 0))
+	for range 3 {
+		old.applyOperations(buildAlternatingScales("web")...)
+	}
+	snapshot, genesis := encodeSnapshot(t, old.state), buildGenesis("n", "successor")
+	digest := sha256.Sum256(snapshot)
+	genesis.RestoredSnapshotDigest = digest[:]
+	restored, err := Restore(buildTrust(t, genesis), bytes.NewReader(snapshot))
+	require.NoError(t, err)
+	c := &cluster{t: t, state: restored}
+	stream := restored.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]
+	events := c.listEvents("successor", &api.Query{FromOldest: true, Stream: stream.Stream})
+	expectEqual(t, "segments", len(slices.Collect(restored.ListSegments())), 0)
+	expectEqual(t, "first retained sequence", events[0].Sequence, slices.Collect(old.state.ListSegments())[0].Last.Sequence+1)
+	expectEqual(t, "expired sequence", stream.Expired.Sequence, events[0].Sequence-1)
+	expectEqual(t, "last sequence", events[len(events)-1].Sequence, 1+3*MaxOperations)
+}
