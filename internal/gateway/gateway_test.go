@@ -135,6 +135,11 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	expectMember(t, "running", c.send("GET", "/v1/tasks?service=web&limit=1", "", 200), "tasks", 0, "state")
 	expectMember(t, "worker2", c.send("GET", "/v1/workers?worker=worker2", "", 200), "workers", 0, "spec", "name")
 	expectMember(t, "service.scale", c.send("GET", "/v1/events?command_id="+getMember(scaled, "command_id"), "", 200), "events", 0, "action")
+	changed := c.send("GET", "/v1/events?service=web&change=replicas=3&stream=commands&since_ms=1&from_oldest=true", "", 200)
+	expectMember(t, "service.scale", changed, "events", 0, "action")
+	expectMember(t, "3", changed, "events", 0, "changes", 0, "new_value")
+	expectMember(t, "[]", c.send("GET", "/v1/events?signer=absent", "", 200), "events")
+	expectMember(t, "commands", c.send("GET", "/v1/event_history", "", 200), "event_history", "streams", 1, "stream")
 	expectMember(t, "127.0.0.1", c.send("GET", "/v1/endpoints", "", 200), "endpoints", 2, "address")
 	targets := c.send("GET", "/v1/prometheus/targets?service=web", "", 200)
 	if expectMember(t, "[127.0.0.1:80]", targets, 0, "targets"); len(targets.([]any)) != 3 {
