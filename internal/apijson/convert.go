@@ -46,10 +46,11 @@ func isKeyField(field protoreflect.FieldDescriptor) bool {
 
 // FormatEnum returns "not_found" for RESULT_CODE_NOT_FOUND.
 func FormatEnum(value protoreflect.Enum) string {
-	return formatEnumNumber(value.Descriptor(), value.Number())
+	return FormatEnumNumber(value.Descriptor(), value.Number())
 }
 
-func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
+// FormatEnumNumber is FormatEnum for a number of enum.
+func FormatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
 	value := enum.Values().ByNumber(number)
 	if value == nil {
 		return strconv.Itoa(int(number))
@@ -68,7 +69,7 @@ func formatEnumNumber(enum protoreflect.EnumDescriptor, number protoreflect.Enum
 func listEnumNames(enum protoreflect.EnumDescriptor) []string {
 	names := make([]string, enum.Values().Len())
 	for index := range names {
-		names[index] = formatEnumNumber(enum, enum.Values().Get(index).Number())
+		names[index] = FormatEnumNumber(enum, enum.Values().Get(index).Number())
 	}
 	return names
 }

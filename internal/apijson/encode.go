@@ -227,7 +227,7 @@ func (e *encoder) writeFieldItem(field *fieldFormat, value protoreflect.Value) {
 	case protoreflect.EnumKind:
 		name, found := field.enumNames[value.Enum()]
 		if !found {
-			name = formatEnumNumber(field.descriptor.Enum(), value.Enum())
+			name = FormatEnumNumber(field.descriptor.Enum(), value.Enum())
 		}
 		e.writeString(name)
 	case protoreflect.BytesKind:

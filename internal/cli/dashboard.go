@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/internal/dashboard"
-	"github.com/quorate/quorate/internal/gateway"
 	"github.com/quorate/quorate/internal/localhttp"
 )
 
@@ -28,10 +27,11 @@ func (a *app) newDashboardCommand() *cobra.Command {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
-		reads := gateway.New(gateway.Config{Client: s.client, Timeout: a.timeout, ReadOnly: true, Version: getVersion()})
-		data, newToken, err := options.protectHandler(dashboard.NewDataHandler(reads, func(ctx context.Context) any {
-			cluster, readErr := s.getCluster(ctx)
-			return newClusterStatus(cluster, s.client.GetManagerStatuses(ctx), s.client.Trust()).describe(readErr)
+		streams, newToken, err := options.protectHandler(dashboard.NewStreamHandler(ctx, dashboard.Config{
+			Reader: s.client,
+			GetClaims: func(ctx context.Context) any {
+				return newClusterStatus(nil, s.client.GetManagerStatuses(ctx), s.client.Trust()).describeManagers()
+			},
 		}))
 		if err != nil {
 			return err
@@ -46,7 +46,7 @@ func (a *app) newDashboardCommand() *cobra.Command {
 		if err := a.printLines(object{"url": url}, "Dashboard: "+url); err != nil {
 			return err
 		}
-		return localhttp.Serve(ctx, listener, dashboard.New(data), slog.New(slog.NewTextHandler(a.stderr, nil)))
+		return localhttp.Serve(ctx, listener, dashboard.New(streams), slog.New(slog.NewTextHandler(a.stderr, nil)))
 	})
 	return command
 }

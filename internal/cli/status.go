@@ -89,11 +89,11 @@ func newClusterStatus(cluster *api.ClusterInfo, reports []client.ManagerReport, 
 // truncateClaim bounds text that a single manager chose.
 func truncateClaim(text string) string { return fmt.Sprintf("%.*s", maxClaimRunes, text) }
 
-func (c *clusterStatus) describe(readErr error) object {
-	document := object{
+// describeManagers returns the members of the status document that need no quorum.
+func (c *clusterStatus) describeManagers() object {
+	return object{
 		"cluster_id": c.trust.ClusterID(),
 		"epoch":      c.trust.Current().Epoch(),
-		"quorum":     readErr == nil,
 		"suspicions": c.suspicions,
 		"evidence":   c.evidence,
 		"managers": mapItems(c.reports, func(report client.ManagerReport) object {
@@ -108,7 +108,11 @@ func (c *clusterStatus) describe(readErr error) object {
 			return manager
 		}),
 	}
-	if errors.Is(readErr, client.ErrUnknownKey) {
+}
+
+func (c *clusterStatus) describe(readErr error) object {
+	document := c.describeManagers()
+	if document["quorum"] = readErr == nil; errors.Is(readErr, client.ErrUnknownKey) {
 		document["quorum"] = nil
 	}
 	if readErr != nil {

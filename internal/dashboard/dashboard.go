@@ -1,16 +1,13 @@
 // Package dashboard serves a live, read-only web page of a cluster.
 //
-// The page is embedded and has no build step. It polls the gateway's read routes, whose answers are
-// certified, and one route for the managers' own claims, which it labels as such.
+// The page is embedded and has no build step. It opens one stream for the view in its address. This package watches the
+// queries of that view through the verifying client, sorts and pages their results, and sends each section that has changed.
 package dashboard
 
 import (
-	"context"
 	"embed"
 	"io/fs"
 	"net/http"
-
-	"github.com/quorate/quorate/internal/localhttp"
 )
 
 //go:embed assets
@@ -21,23 +18,12 @@ var assets embed.FS
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-// NewDataHandler returns the routes that the page polls: those of gateway, and /v1/status with the document of
-// `quorate status --format json`, which getStatus returns. It does not authenticate requests.
-func NewDataHandler(gateway http.Handler, getStatus func(context.Context) any) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/", gateway)
-	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, request *http.Request) {
-		localhttp.WriteJSON(writer, http.StatusOK, getStatus(request.Context()))
-	})
-	return mux
-}
-
-// New serves the page, which holds no data and needs no token, and passes the paths under /v1/ to data.
-func New(data http.Handler) http.Handler {
+// New serves the page, which holds no data and needs no token, and passes the requests for a view to streams.
+func New(streams http.Handler) http.Handler {
 	root, _ := fs.Sub(assets, "assets") // The constant is a valid path.
 	mux := http.NewServeMux()
-	mux.Handle("/", http.FileServerFS(root))
-	mux.Handle("/v1/", data)
+	mux.Handle("GET /", http.FileServerFS(root))
+	mux.Handle("GET /v1/view", streams)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 		mux.ServeHTTP(writer, request)

@@ -1,7 +1,7 @@
 // @ts-check
 // Builds elements. Every string becomes a text node here; no other module creates one.
 
-import { maxRows, maxTextLength } from "./limits.js";
+import { maxTextLength } from "./limits.js";
 
 /** @typedef {Node | string | number} Content */
 
@@ -45,29 +45,27 @@ export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
 }
 
-/** @param {string} id */
-export function getInputValue(id) {
-  return /** @type {HTMLInputElement} */ (getElement(id)).value.trim();
+/**
+ * Sets attributes. "data-key" identifies an element among its siblings, so that an update keeps it.
+ * @param {HTMLElement} element
+ * @param {Record<string, string>} attributes
+ */
+export function setAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  return element;
 }
 
 /**
- * Replaces the children of an element, unless they are unchanged: that would drop the selection and the focus.
- * @param {string} id
+ * @param {string} address
  * @param {...Content} children
  */
-export function setContent(id, ...children) {
-  const element = getElement(id);
-  const replacement = element.cloneNode();
-  /** @type {HTMLElement} */ (replacement).append(...children.map(convertContent));
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...Array.from(replacement.childNodes));
+export function createLink(address, ...children) {
+  return setAttributes(createElement("a", "", ...children), { href: address });
 }
 
-/**
- * @param {string} tone A color class.
- * @param {string} text
- */
-export function createBadge(tone, text) {
-  return createElement("span", `badge ${tone}`, text);
+/** @param {import("./schema.js").State} state */
+export function createBadge({ tone, name }) {
+  return createElement("span", `badge ${tone}`, name);
 }
 
 /**
@@ -76,29 +74,6 @@ export function createBadge(tone, text) {
  * @param {string} label
  */
 export function createBar(tone, fraction, label) {
-  const fill = createElement("span", tone);
-  fill.style.width = `${Math.round(100 * Math.min(fraction || 0, 1))}%`;
-  return createElement("span", "", createElement("span", "bar", fill), label);
-}
-
-/**
- * Shows the first maxRows items.
- * @template Item
- * @param {string} id
- * @param {string[]} headings
- * @param {Item[]} items
- * @param {(item: Item) => Content[]} listCells
- */
-export function setTable(id, headings, items, listCells) {
-  /** @type {(tag: string, cells: Content[]) => HTMLElement} */
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  const rows = items.slice(0, maxRows).map((item) => createRow("td", listCells(item)));
-  const table = createElement("table", "", createElement("thead", "", createRow("th", headings)), createElement("tbody", "", ...rows));
-  if (items.length === 0) {
-    setContent(id, createElement("p", "muted", "None."));
-  } else if (items.length > maxRows) {
-    setContent(id, table, createElement("p", "muted", "The first ", maxRows, " of ", items.length, "."));
-  } else {
-    setContent(id, table);
-  }
+  const bar = setAttributes(createElement("progress", tone), { value: String(Math.min(fraction || 0, 1)), "aria-hidden": "true" });
+  return createElement("span", "nowrap", bar, label);
 }

@@ -1,20 +1,20 @@
 // @ts-check
 
-/** The least time between polls of the totals and the managers. */
-export const statusIntervalMs = 1000;
-/** The least time between polls of a list. */
-export const listIntervalMs = 2000;
-/** A list waits this many times the duration of its last read, so that a large fleet is read less often. */
-export const listBackoffFactor = 10;
-/** The age of the last verified answer from which the page calls its data stale. */
-export const staleAgeMs = 5000;
+/** The time without a message after which a connection counts as stalled. The server sends one each second. */
+export const stallTimeoutMs = 4000;
+/** The pause before a connection that has ended is opened again. */
+export const reconnectDelayMs = 1000;
+/** The pause in typing after which a search runs. */
+export const searchDelayMs = 60;
+/** The longest time between two samples that a plot connects. */
+export const maxSampleGapMs = 5000;
 /** The longest time that a plot covers. */
 export const plotWindowMs = 300_000;
-/** The most rows in a table. */
-export const maxRows = 200;
-/** The most tasks that are read of one service or worker. */
-export const maxTasks = 5000;
-/** The longest displayed text. A lying manager may claim a megabyte. */
+/** The longest displayed text. A faulty manager may claim a megabyte. */
 export const maxTextLength = 512;
+/** The longest displayed value of a spec. */
+export const maxValueLength = 8192;
 /** The longest displayed claim in a field of a manager's card. */
 export const maxClaimLength = 32;
+/** The most characters of a search. The server accepts 256 bytes. */
+export const maxSearchLength = 80;

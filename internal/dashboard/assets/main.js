@@ -1,198 +1,96 @@
 // @ts-check
-// Polls the server, and says whether the page is current.
+// Keeps one stream open for the view in the address, and renders its messages.
 
-import { createElement, formatNumber, getElement, getInputValue, setContent } from "./elements.js";
-import { renderEvents, renderServices, renderTasks, renderTotals, renderWorkers } from "./fleet.js";
-import { listBackoffFactor, listIntervalMs, maxRows, maxTasks, staleAgeMs, statusIntervalMs } from "./limits.js";
-import { renderManagers } from "./managers.js";
+import { changeAddress, getParameter, getParameters, getViewKind } from "./address.js";
+import { getElement } from "./elements.js";
+import { renderHeader } from "./header.js";
+import { searchDelayMs } from "./limits.js";
+import { patchChildren } from "./patch.js";
 import { Plot } from "./plot.js";
+import { streamView } from "./stream.js";
+import { moveTokenFromAddress, setToken, shareTokenAmongTabs } from "./token.js";
+import { createView } from "./views.js";
 
-/** @typedef {import("./schema.js").ClusterDocument} ClusterDocument */
-/** @typedef {import("./schema.js").Scope} Scope */
-/** @typedef {import("./schema.js").Service} Service */
-/** @typedef {import("./schema.js").Worker} Worker */
+const plots = { rate: new Plot(""), latency: new Plot(" ms") };
+const main = getElement("main");
 
-const ratePlot = new Plot("rate", "");
-const latencyPlot = new Plot("latency", " ms");
+/** @type {import("./schema.js").Sections} */
+let sections = {};
+/** @type {import("./schema.js").Connection} */
+let connection = { state: "connecting", detail: "" };
+/** @type {Date | undefined} */
+let verifiedAt;
+/** The kind and the name of the view on display. */
+let displayedView = "";
+let streamController = new AbortController();
+let searchTimer = 0;
 
-/**
- * The newest verified answer about the cluster.
- * @type {{timeMs: number, height: number, commandCount: number} | undefined}
- */
-let verified;
-/**
- * When the read of the cluster that is still running began.
- * @type {number | undefined}
- */
-let readStartMs;
-/**
- * The error of each poll whose last attempt failed, by name.
- * @type {Map<string, RequestError>}
- */
-const failures = new Map();
-/** @type {Service[]} */
-let services = [];
-/** @type {Worker[]} */
-let workers = [];
-/**
- * Set once the user selects one.
- * @type {Scope | undefined}
- */
-let selectedScope;
-/**
- * The first service listed.
- * @type {Scope | undefined}
- */
-let defaultScope;
+function render() {
+  renderHeader(sections, connection, verifiedAt);
+  patchChildren(main, createView(sections, plots));
+}
 
-class RequestError extends Error {
-  /**
-   * @param {string} message
-   * @param {number} status The HTTP status, or 0 without a response.
-   */
-  constructor(message, status) {
-    super(message);
-    this.status = status;
+/** @param {import("./schema.js").Message} message */
+function applyMessage({ connection: nextConnection, ...changedSections }) {
+  const [previous, next] = [sections.totals, changedSections.totals];
+  if (next && next.time_ms > (previous?.time_ms ?? 0)) {
+    verifiedAt = new Date();
+    plots.latency.addSample(next.time_ms, next.latency_ms);
+    if (previous) plots.rate.addSample(next.time_ms, (1000 * Math.max(0, next.command_count - previous.command_count)) / (next.time_ms - previous.time_ms));
   }
+  connection = nextConnection;
+  Object.assign(sections, changedSections);
+  render();
 }
 
-/**
- * @param {string} path
- * @returns {Promise<any>}
- */
-async function fetchDocument(path) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token") ?? ""}` };
-  const response = await fetch(path, { headers }).catch((error) => Promise.reject(new RequestError(error.message, 0)));
-  const body = await response.json();
-  if (!response.ok) throw new RequestError(body.error, response.status);
-  return body;
+/** A hidden tab has no stream: it would load the managers, and a browser opens only six connections to one server. */
+function restartStream() {
+  streamController.abort();
+  streamController = new AbortController();
+  if (document.hidden) applyMessage({ connection: { state: "connecting", detail: "" } });
+  else streamView(getParameters(), streamController.signal, applyMessage);
 }
 
-/** @returns {[title: string, advice: string, detail: string] | undefined} */
-function describeProblem() {
-  const failure = failures.get("cluster");
-  if (failure?.status === 401) return ["Token needed", "Open the address that quorate dashboard printed, or enter its token.", ""];
-  if (failure?.status === 0) return ["Disconnected", "The quorate dashboard process does not answer.", ""];
-  if (failure?.status === 503 || (readStartMs !== undefined && performance.now() - readStartMs > staleAgeMs)) {
-    return ["No quorum", "Fewer than three managers give a verified answer. Commands and reads are refused; running tasks keep running.", failure?.message ?? ""];
+function showAddress() {
+  clearTimeout(searchTimer);
+  moveTokenFromAddress();
+  const view = `${getViewKind()} ${getParameter("name")}`;
+  if (view !== displayedView) {
+    const { totals, managers, warnings, proposals } = sections;
+    sections = { totals, managers, warnings, proposals };
+    if (main.contains(document.activeElement)) main.focus();
+    main.replaceChildren();
+    displayedView = view;
   }
-  const [name, other] = failures.entries().next().value ?? [];
-  return other && ["Read failed", `The ${name} could not be read.`, other.message];
+  render();
+  for (const input of main.querySelectorAll("input")) input.value = getParameter(input.name);
+  restartStream();
 }
 
-function renderConnection() {
-  const problem = describeProblem();
-  document.body.classList.toggle("stale", Boolean(problem));
-  document.body.classList.toggle("disconnected", failures.has("managers"));
-  getElement("banner").hidden = !problem;
-  getElement("login").hidden = failures.get("cluster")?.status !== 401;
-  if (problem) {
-    const [title, advice, detail] = problem;
-    const age = verified ? ` The grey data was last verified ${Math.round((performance.now() - verified.timeMs) / 1000)} s ago.` : "";
-    setContent("banner", createElement("b", "", title), advice, age, createElement("span", "", detail));
-    getElement("quorum").className = "badge bad";
-    setContent("quorum", title);
-  } else if (verified) {
-    getElement("quorum").className = "badge good";
-    setContent("quorum", `Quorum · certified at height ${formatNumber(verified.height)}`);
-  }
-}
-
-async function updateCluster() {
-  const startMs = (readStartMs = performance.now());
-  /** @type {ClusterDocument} */
-  const { height, cluster } = await fetchDocument("v1/cluster").finally(() => (readStartMs = undefined));
-  const timeMs = performance.now();
-  latencyPlot.addSample(timeMs, timeMs - startMs);
-  if (verified) ratePlot.addSample(timeMs, Math.max(0, (1000 * (cluster.command_count - verified.commandCount)) / (timeMs - verified.timeMs)));
-  verified = { timeMs, height, commandCount: cluster.command_count };
-  renderTotals(cluster.fleet);
-}
-
-async function updateTasks() {
-  const scope = selectedScope ?? defaultScope;
-  let tasks = [];
-  try {
-    if (scope) ({ tasks } = await fetchDocument(`v1/tasks?${new URLSearchParams({ [scope.kind]: scope.name, limit: String(maxTasks) })}`));
-  } catch (error) {
-    const isRemoved = error instanceof RequestError && error.status === 404;
-    if (!isRemoved) throw error;
-  }
-  if (scope === (selectedScope ?? defaultScope)) renderTasks(scope, tasks);
-}
-
-function showServices() {
-  const name = renderServices(services)?.spec.name;
-  if (name === defaultScope?.name) return;
-  defaultScope = name === undefined ? undefined : { kind: "service", name };
-  if (!selectedScope) runUpdate("tasks", updateTasks);
-}
-
-/**
- * @param {string} name
- * @param {() => Promise<void>} update
- */
-async function runUpdate(name, update) {
-  try {
-    await update();
-    failures.delete(name);
-  } catch (error) {
-    failures.set(name, error instanceof RequestError ? error : new RequestError(String(error), 500));
-  }
-  renderConnection();
-}
-
-/**
- * Runs update repeatedly while the page is visible, never twice at once.
- * @param {string} name
- * @param {number} intervalMs
- * @param {number} backoffFactor The least ratio of the pause to the duration of a successful update.
- * @param {() => Promise<void>} update
- */
-async function runPoll(name, intervalMs, backoffFactor, update) {
-  for (;;) {
-    const startMs = performance.now();
-    if (!document.hidden) await runUpdate(name, update);
-    const backoffMs = failures.has(name) ? 0 : Math.min(backoffFactor * (performance.now() - startMs), staleAgeMs);
-    await new Promise((resolve) => setTimeout(resolve, Math.max(intervalMs, backoffMs)));
-  }
-}
-
-/** Moves a token from the fragment to the tab's storage, so that it stays out of bookmarks and screenshots. */
-function takeToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  sessionStorage.setItem("token", encodeURI(token));
-  history.replaceState(null, "", location.pathname);
-}
-
-takeToken();
-addEventListener("hashchange", takeToken);
+addEventListener("hashchange", showAddress);
+document.addEventListener("visibilitychange", restartStream);
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  // A header cannot hold other characters, and no token does.
-  sessionStorage.setItem("token", getInputValue("token").replace(/[^!-~]/g, "?"));
-  location.reload();
+  const input = /** @type {HTMLInputElement} */ (getElement("token"));
+  setToken(input.value);
+  input.value = "";
+  restartStream();
 });
-getElement("service-filter").addEventListener("input", showServices);
-getElement("worker-filter").addEventListener("input", () => renderWorkers(workers));
-document.addEventListener("click", ({ target }) => {
-  if (!(target instanceof HTMLElement) || !target.dataset.kind) return;
-  selectedScope = /** @type {Scope} */ ({ ...target.dataset });
-  runUpdate("tasks", updateTasks);
-  getElement("tasks").scrollIntoView({ block: "nearest" });
+// A search replaces the entry of the history, so that going back does not undo it letter by letter.
+main.addEventListener("input", ({ target }) => {
+  if (!(target instanceof HTMLInputElement) || target.name !== "search") return;
+  history.replaceState(null, "", changeAddress({ search: target.value.trim(), page: "", past_page: "" }));
+  clearTimeout(searchTimer);
+  searchTimer = setTimeout(restartStream, searchDelayMs);
 });
-
-setInterval(renderConnection, statusIntervalMs);
-runPoll("cluster", statusIntervalMs, 0, updateCluster);
-runPoll("managers", statusIntervalMs, 0, async () => renderManagers(await fetchDocument("v1/status")));
-runPoll("events", listIntervalMs, listBackoffFactor, async () => renderEvents((await fetchDocument(`v1/events?limit=${maxRows}`)).events));
-runPoll("tasks", listIntervalMs, listBackoffFactor, updateTasks);
-runPoll("services", listIntervalMs, listBackoffFactor, async () => {
-  ({ services } = await fetchDocument("v1/services"));
-  showServices();
+// Each value of an event filter is a new query, so it applies only when it is complete.
+main.addEventListener("change", ({ target }) => {
+  if (target instanceof HTMLInputElement && target.name !== "search") location.hash = changeAddress({ [target.name]: target.value.trim(), before: "" });
 });
-runPoll("workers", listIntervalMs, listBackoffFactor, async () => {
-  ({ workers } = await fetchDocument("v1/workers"));
-  renderWorkers(workers);
+document.addEventListener("keydown", (event) => {
+  if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
+  event.preventDefault();
+  main.querySelector("input")?.focus();
 });
+showAddress();
+shareTokenAmongTabs(() => connection.state !== "wrong_token", restartStream);

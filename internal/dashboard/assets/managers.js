@@ -1,7 +1,7 @@
 // @ts-check
 // The managers' cards. Apart from the names, the addresses and the evidence, they show claims.
 
-import { createBadge, createElement, formatNumber, sanitizeText, setContent } from "./elements.js";
+import { createBadge, createElement, formatNumber, sanitizeText } from "./elements.js";
 import { maxClaimLength } from "./limits.js";
 
 /** @typedef {import("./schema.js").Manager} Manager */
@@ -15,7 +15,7 @@ function createClaim(value) {
 }
 
 /**
- * Returns the median of the peers' claims. Of three, a liar cannot move it outside the honest ones.
+ * Returns the median of the peers' claims. Of three, a faulty one cannot move it outside the honest ones.
  * @param {Manager[]} managers
  * @param {number} index
  */
@@ -29,17 +29,29 @@ function formatTurnaround(managers, index) {
 }
 
 /**
+ * @param {StatusDocument} status
  * @param {Manager} manager
- * @param {number} evidenceCount
- * @param {number} accuserCount
- * @returns {[tone: string, verdict: string]}
  */
-function classifyManager(manager, evidenceCount, accuserCount) {
-  if (evidenceCount > 0) return ["bad", "Proven liar"];
-  if (!manager.unverified) return ["bad", "Unreachable"];
-  // Of two accusers, at least one is honest. A single one may be the liar.
-  if (accuserCount > 1) return ["warning", `Suspected by ${accuserCount}`];
-  return accuserCount === 1 ? ["muted", "One accuser"] : ["good", "Responding"];
+function listAccusations(status, manager) {
+  return {
+    evidence: status.evidence.filter((item) => item.manager === manager.name && item.epoch === status.epoch),
+    suspicions: status.suspicions.filter((item) => item.suspect === manager.name && item.by !== manager.name),
+  };
+}
+
+/**
+ * @param {StatusDocument} status
+ * @param {Manager} manager
+ * @returns {import("./schema.js").State}
+ */
+export function classifyManager(status, manager) {
+  const { evidence, suspicions } = listAccusations(status, manager);
+  if (evidence.length > 0) return { tone: "bad", name: "Proven liar" };
+  if (!manager.unverified) return { tone: "bad", name: "Unreachable" };
+  // Of two accusers, at least one is honest. A single one may be the faulty one.
+  if (suspicions.length > 1) return { tone: "warning", name: `Suspected by ${suspicions.length}` };
+  if (manager.unverified.phase !== "voting") return { tone: "warning", name: "Not voting" };
+  return suspicions.length === 1 ? { tone: "muted", name: "One accuser" } : { tone: "good", name: "Responding" };
 }
 
 /**
@@ -48,12 +60,11 @@ function classifyManager(manager, evidenceCount, accuserCount) {
  */
 function createCard(status, index) {
   const manager = status.managers[index];
-  const evidence = status.evidence.filter((item) => item.manager === manager.name && item.epoch === status.epoch);
-  const suspicions = status.suspicions.filter((item) => item.suspect === manager.name && item.by !== manager.name);
-  const [tone, verdict] = classifyManager(manager, evidence.length, suspicions.length);
+  const { evidence, suspicions } = listAccusations(status, manager);
+  const state = classifyManager(status, manager);
   const card = createElement("article", "panel",
-    createElement("h3", "", manager.name, createBadge(tone, verdict)), createElement("small", "", manager.address));
-  card.dataset.tone = tone;
+    createElement("h3", "", manager.name, createBadge(state)), createElement("small", "", manager.address));
+  card.dataset.tone = state.tone;
 
   const claims = manager.unverified;
   if (claims) {
@@ -78,10 +89,10 @@ function createCard(status, index) {
 }
 
 /** @param {StatusDocument} status */
-export function renderManagers(status) {
-  setContent("identity", `cluster ${status.cluster_id.slice(0, 12)} · epoch ${status.epoch}`);
-  setContent("managers", ...status.managers.map((_, index) => createCard(status, index)));
-  // A newcomer may take the name of the manager that it replaces, so older evidence goes on no card.
-  setContent("earlier-evidence", ...status.evidence.filter((item) => item.epoch !== status.epoch).map((item) =>
-    createElement("p", "bad", `Verified evidence from before a replacement: ${item.manager} ${item.description} of epoch ${item.epoch}.`)));
+export function createManagerCards(status) {
+  return createElement("div", "",
+    createElement("div", "cards", ...status.managers.map((_, index) => createCard(status, index))),
+    // A new manager may take the name of the one that it replaces, so older evidence goes on no card.
+    ...status.evidence.filter((item) => item.epoch !== status.epoch).map((item) =>
+      createElement("p", "bad", `Verified evidence from before a replacement: ${item.manager} ${item.description} of epoch ${item.epoch}.`)));
 }

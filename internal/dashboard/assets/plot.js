@@ -1,7 +1,7 @@
 // @ts-check
 
-import { createElement, formatNumber, setContent } from "./elements.js";
-import { plotWindowMs, staleAgeMs } from "./limits.js";
+import { createElement, formatNumber } from "./elements.js";
+import { maxSampleGapMs, plotWindowMs } from "./limits.js";
 
 const minWindowMs = 30_000;
 
@@ -24,17 +24,15 @@ function roundUpScale(value) {
   return magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= value) ?? 10);
 }
 
-/** A time series in the elements `<name>-plot` and `<name>-value`. */
+/** A time series. */
 export class Plot {
   /** @type {{timeMs: number, value: number}[]} */
   #samples = [];
 
   /**
-   * @param {string} name
    * @param {string} unit
    */
-  constructor(name, unit) {
-    this.name = name;
+  constructor(unit) {
     this.unit = unit;
   }
 
@@ -43,16 +41,26 @@ export class Plot {
    * @param {number} value
    */
   addSample(timeMs, value) {
-    const samples = this.#samples.filter((sample) => timeMs - sample.timeMs < plotWindowMs).concat({ timeMs, value });
-    this.#samples = samples;
-    const windowMs = Math.max(timeMs - samples[0].timeMs, minWindowMs);
+    this.#samples = this.#samples.filter((sample) => timeMs - sample.timeMs < plotWindowMs).concat({ timeMs, value });
+  }
+
+  /** Returns the newest value with its unit. */
+  formatValue() {
+    const newest = this.#samples.at(-1);
+    return newest ? formatNumber(newest.value) + this.unit : "";
+  }
+
+  createImage() {
+    const samples = this.#samples;
+    const timeMs = samples.at(-1)?.timeMs ?? 0;
+    const windowMs = Math.max(timeMs - (samples[0]?.timeMs ?? 0), minWindowMs);
     const scale = roundUpScale(Math.max(...samples.map((sample) => sample.value)));
 
     // An outage leaves a gap, not a line across it.
     /** @type {number[][][]} */
     const segments = [];
     samples.forEach((sample, index) => {
-      if (index === 0 || sample.timeMs - samples[index - 1].timeMs > staleAgeMs) segments.push([]);
+      if (index === 0 || sample.timeMs - samples[index - 1].timeMs > maxSampleGapMs) segments.push([]);
       segments[segments.length - 1].push([100 - (100 * (timeMs - sample.timeMs)) / windowMs, 100 - (100 * sample.value) / scale]);
     });
     const image = createShape("svg", { viewBox: "0 -1 100 102", preserveAspectRatio: "none", "aria-hidden": "true" });
@@ -62,7 +70,6 @@ export class Plot {
       image.append(createShape("polygon", { points: area.join(" ") }), createShape("polyline", { points: points.join(" ") }));
     }
     const timeAxis = createElement("div", "", createElement("span", "", Math.round(windowMs / 1000), " s ago"), createElement("span", "", "now"));
-    setContent(`${this.name}-plot`, createElement("div", "", scale, this.unit), image, timeAxis);
-    setContent(`${this.name}-value`, formatNumber(value), this.unit);
+    return createElement("div", "plot", createElement("div", "", scale, this.unit), image, timeAxis);
   }
 }

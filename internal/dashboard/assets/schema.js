@@ -1,10 +1,18 @@
 // @ts-check
-// The members of the server's documents that the page reads. Their names are those of api/*.proto.
+// The members of the stream's messages that the page reads. The Go types of the same names define them.
 
 /**
- * @typedef {{services: number, workers: number, down_workers: number, running_tasks: number, starting_tasks: number,
- *   stopping_tasks: number, pending_tasks: number}} FleetSummary
- * @typedef {{height: number, cluster: {command_count: number, fleet: FleetSummary}}} ClusterDocument
+ * @typedef {{name: string, tone: string}} State
+ * @typedef {{repository: string, tag: string, digest: string, is_stand_in: boolean}} Image
+ * @typedef {{path: string, value: string}} Field
+ * @typedef {{field: string, old_value?: string, new_value?: string}} Change
+ * @typedef {{notice: string}} Notice
+ * @typedef {{state: string, detail: string}} Connection
+ * @typedef {{services?: number, workers?: number, down_workers?: number, running_tasks?: number, starting_tasks?: number,
+ *   stopping_tasks?: number, pending_tasks?: number, desired_tasks?: number, restarting_tasks?: number,
+ *   failed_tasks?: number}} FleetSummary A count of 0 is absent.
+ * @typedef {{height: number, time_ms: number, command_count: number, latency_ms: number, fleet: FleetSummary}} Totals
+ * @typedef {{kind: "service" | "worker", state: State, count: number, names: string[]}} Warning
  * @typedef {{index: number, turnaround_us: number}} PeerClaims
  * @typedef {{phase: string, height: number, view: number, version: string, connected_workers: number, error: string,
  *   peers: PeerClaims[]}} ManagerClaims
@@ -12,14 +20,31 @@
  * @typedef {{cluster_id: string, epoch: number, managers: Manager[],
  *   suspicions: {suspect: string, by: string, reason: string}[],
  *   evidence: {manager: string, epoch: number, description: string}[]}} StatusDocument
- * @typedef {{spec: {name: string, task?: {image: string, runtime?: string}}, desired_tasks: number, running_tasks: number,
- *   updated_tasks: number, pending_tasks: number, pending_reason: string, rollout_state: string,
- *   rollout_message: string, last_failure: string}} Service
- * @typedef {{id: number, service: string, slot: number, worker: string, image: string, runtime: string, state: string, message: string}} Task
- * @typedef {{spec: {name: string, region: string, cpu_millis: number}, availability: string, down: boolean,
- *   reserved_cpu_millis: number, task_count: number, message: string}} Worker
- * @typedef {{time_ms: number, signer: string, code: string, action: string, target: string, message: string}} AuditEvent
- * @typedef {{kind: "service" | "worker", name: string}} Scope The owner of the tasks on display.
+ * @typedef {{name: string, stack: string, state: State, cause: string, image: Image, running: number, desired: number}} ServiceRow
+ * @typedef {{revision: number, created_at_ms: number, state: State, image: Image, changes: Change[]}} RevisionRow
+ * @typedef {{id: string, service: string, slot: number, worker: string, image: Image, state: State, cause: string,
+ *   updated_at_ms: number, started_at_ms: number, replacement_id: string, replacement_worker: string}} TaskRow
+ * @typedef {{task_count: number, cpu_millis: number, reserved_cpu_millis: number, memory_mib: number,
+ *   reserved_memory_mib: number}} Usage
+ * @typedef {Usage & {name: string, region: string, state: State, cause: string}} WorkerRow
+ * @typedef {Usage & {name: string, worker_count: number, down_count: number}} RegionRow
+ * @typedef {{number: number, time_ms: number, signer: string, action: string, is_rejected: boolean, target: string,
+ *   message: string, changes: Change[]}} EventRow
+ * @typedef {{rows: EventRow[], has_older: boolean}} EventPage
+ * @typedef {{id: string, approvers: string[], expires_at_ms: number, fields: Field[]}} ProposalRow
+ */
+
+/**
+ * @template Row
+ * @typedef {{rows: Row[], offset: number, total: number, page: number}} Table
+ */
+
+/**
+ * @typedef {{totals?: Totals, managers?: StatusDocument, warnings?: Warning[], proposals?: ProposalRow[],
+ *   regions?: RegionRow[] | Notice, services?: Table<ServiceRow> | Notice, workers?: Table<WorkerRow> | Notice,
+ *   events?: EventPage | Notice, service?: ServiceRow | Notice, worker?: WorkerRow | Notice, spec?: Field[] | Notice,
+ *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow>, past_tasks?: Table<TaskRow>}} Sections
+ * @typedef {Sections & {connection: Connection}} Message
  */
 
 export {};

@@ -1,0 +1,66 @@
+// @ts-check
+// The values that several tables show.
+
+import { formatAddress } from "./address.js";
+import { createBar, createElement, createLink, formatNumber, sanitizeText, setAttributes } from "./elements.js";
+import { maxValueLength } from "./limits.js";
+
+const clockFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const dayFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
+const fullFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "full", timeStyle: "long" });
+
+/**
+ * Shows the local time, with the day unless that is today.
+ * @param {number} timeMs 0 if unknown.
+ */
+export function createTime(timeMs) {
+  if (!timeMs) return "";
+  const date = new Date(timeMs);
+  const day = date.toDateString() === new Date().toDateString() ? "" : `${dayFormat.format(date)} `;
+  return setAttributes(createElement("time", "nowrap", day, clockFormat.format(date)), { datetime: date.toISOString(), title: fullFormat.format(date) });
+}
+
+/**
+ * @param {"service" | "worker"} kind
+ * @param {string} name
+ */
+export function createDetailLink(kind, name) {
+  return name ? createLink(formatAddress({ view: kind, name }), name) : "";
+}
+
+/**
+ * Shortens the repository at its start if the cell is narrow, and never the tag.
+ * @param {import("./schema.js").Image} image
+ */
+export function createImage({ repository, tag, digest, is_stand_in: isStandIn }) {
+  const version = tag ? `:${tag}` : digest.replace(/^(?:sha256:)?(.{1,12}).*/, "@$1");
+  const element = createElement("span", "image",
+    createElement("span", "repository", createElement("bdi", "", repository)), createElement("span", "tag", version),
+    isStandIn ? createElement("small", "", "stand-in") : "");
+  return setAttributes(element, { title: sanitizeText(`${repository}${tag && `:${tag}`}${digest && `@${digest}`}`) });
+}
+
+/** @param {import("./schema.js").ServiceRow} service */
+export function createReplicaBar({ running, desired, state }) {
+  return createBar(state.tone, running / desired, `${formatNumber(running)}/${formatNumber(desired)}`);
+}
+
+/**
+ * @param {number} reserved
+ * @param {number} capacity
+ */
+export function createReservationBar(reserved, capacity) {
+  return createBar("accent", reserved / capacity, `${Math.round((100 * reserved) / capacity || 0)}%`);
+}
+
+/** @param {import("./schema.js").Change[]} changes */
+export function createChanges(changes) {
+  return createElement("span", "changes", ...changes.map((change) => createElement("span", "",
+    createElement("span", "muted", change.field), " ", change.old_value ?? "none", " → ", createElement("b", "", change.new_value ?? "none"))));
+}
+
+/** @param {import("./schema.js").Field[]} fields */
+export function createFields(fields) {
+  return createElement("dl", "fields", ...fields.flatMap(({ path, value }) =>
+    [createElement("dt", "", path), createElement("dd", "", new Text(sanitizeText(value, maxValueLength)))]));
+}

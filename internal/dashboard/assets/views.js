@@ -1,0 +1,157 @@
+// @ts-check
+// Arranges the sections of each view.
+
+import { formatAddress, getParameter, getViewKind } from "./address.js";
+import { createFields, createImage, createReplicaBar, createReservationBar } from "./cells.js";
+import { createBadge, createElement, createLink, formatNumber, setAttributes } from "./elements.js";
+import { maxSearchLength } from "./limits.js";
+import { createManagerCards } from "./managers.js";
+import {
+  createEventTable, createPastTaskTable, createProposalTable, createRegionTable, createRevisionTable, createServiceTable, createTaskTable,
+  createWorkerTable,
+} from "./tables.js";
+
+/** @typedef {import("./elements.js").Content} Content */
+/** @typedef {import("./plot.js").Plot} Plot */
+/** @typedef {import("./schema.js").Notice} Notice */
+/** @typedef {import("./schema.js").Sections} Sections */
+/** @typedef {{rate: Plot, latency: Plot}} Plots */
+
+/**
+ * @template {object} Section
+ * @param {Section | Notice | undefined} section
+ * @param {(section: Section) => HTMLElement} createContent
+ */
+function createSection(section, createContent) {
+  if (!section) return createElement("p", "muted loading", "Loading…");
+  return "notice" in section ? createElement("p", "muted", section.notice) : createContent(section);
+}
+
+/**
+ * @param {string} id
+ * @param {string} className
+ * @param {Content[]} heading
+ * @param {HTMLElement} content
+ */
+function createPanel(id, className, heading, content) {
+  return setAttributes(createElement("section", `panel certified ${className}`, createElement("h2", "", ...heading), content), { id });
+}
+
+/**
+ * Returns an input for the parameter of the address with that name. main.js keeps the two equal.
+ * @param {string} name
+ * @param {string} label
+ */
+function createInput(name, label) {
+  return setAttributes(createElement("input", ""), {
+    type: "search", name, placeholder: label, "aria-label": label, maxlength: String(maxSearchLength), autocomplete: "off", spellcheck: "false",
+  });
+}
+
+/** @param {Sections} sections */
+function createTotals({ totals, warnings = [] }) {
+  const fleet = totals?.fleet ?? {};
+  const problemCount = warnings.reduce((sum, warning) => sum + (warning.kind === "service" ? warning.count : 0), 0);
+  const hasDownService = warnings.some((warning) => warning.kind === "service" && warning.state.tone === "bad");
+  /** @type {[label: string, count: number | undefined, tone: string, remark: string][]} */
+  const counts = [
+    ["Services", fleet.services, hasDownService ? "bad" : "warning", problemCount > 0 ? `${formatNumber(problemCount)} with a problem` : ""],
+    ["Running tasks", fleet.running_tasks, "muted", fleet.desired_tasks ? `of ${formatNumber(fleet.desired_tasks)}` : ""],
+    ["Starting or stopping", (fleet.starting_tasks ?? 0) + (fleet.stopping_tasks ?? 0), "", ""],
+    ["Pending tasks", fleet.pending_tasks, "warning", fleet.pending_tasks ? "fit on no worker" : ""],
+    ["Crashed tasks", (fleet.restarting_tasks ?? 0) + (fleet.failed_tasks ?? 0), "bad",
+      fleet.failed_tasks ? `${formatNumber(fleet.failed_tasks)} not restarted` : fleet.restarting_tasks ? "await a restart" : ""],
+    ["Workers", fleet.workers, "bad", fleet.down_workers ? `${formatNumber(fleet.down_workers)} down` : ""],
+  ];
+  return setAttributes(createElement("section", "certified", ...counts.map(([label, count, tone, remark]) => createElement("div", "panel",
+    createElement("small", "", label), createElement("b", "", totals ? count ?? 0 : "–"), createElement("span", tone, remark)))),
+  { id: "totals", "aria-label": "Totals" });
+}
+
+/**
+ * @param {Sections} sections
+ * @param {Plots} plots
+ */
+function createOverview(sections, { rate, latency }) {
+  const legend = createElement("small", "", createElement("span", "claim", "Dotted values"),
+    " are a manager's own claims. Everything else is certified by three managers, or checked on this machine.");
+  return [
+    createTotals(sections),
+    ...(sections.proposals?.length ? [createPanel("proposals", "", ["Awaiting approval"], createProposalTable(sections.proposals))] : []),
+    setAttributes(createElement("section", "", createElement("h2", "", "Managers", legend), createSection(sections.managers, createManagerCards)), { id: "managers" }),
+    createPanel("services", "", ["Services", createLink(formatAddress({ view: "services" }), "Search all")], createSection(sections.services, createServiceTable)),
+    createPanel("rate", "quarter", ["Commands per second", createElement("b", "", rate.formatValue())], rate.createImage()),
+    createPanel("latency", "quarter", ["Verified read latency", createElement("b", "", latency.formatValue())], latency.createImage()),
+    createPanel("regions", "half", ["Regions"], createSection(sections.regions, createRegionTable)),
+    createPanel("events", "", ["Events", createLink(formatAddress({ view: "events" }), "Filter all")], createSection(sections.events, createEventTable)),
+  ];
+}
+
+/**
+ * @param {import("./schema.js").State} state
+ * @param {string} cause
+ * @param {Record<string, Content>} facts
+ */
+function createSummary(state, cause, facts) {
+  return createElement("div", "",
+    createElement("div", "facts", createBadge(state), ...Object.entries(facts).filter(([, value]) => value !== "").map(([label, value]) =>
+      createElement("span", "", createElement("small", "", label), value))),
+    cause && createElement("p", state.tone === "good" ? "muted" : state.tone, cause));
+}
+
+/** @param {import("./schema.js").ServiceRow} service */
+function createServiceSummary(service) {
+  return createSummary(service.state, service.cause, { Running: createReplicaBar(service), Image: createImage(service.image), Stack: service.stack });
+}
+
+/** @param {import("./schema.js").WorkerRow} worker */
+function createWorkerSummary(worker) {
+  return createSummary(worker.state, worker.cause, {
+    Region: worker.region, Tasks: worker.task_count, CPU: createReservationBar(worker.reserved_cpu_millis, worker.cpu_millis),
+    Memory: createReservationBar(worker.reserved_memory_mib, worker.memory_mib),
+  });
+}
+
+/**
+ * @param {Sections} sections
+ * @param {"service" | "worker"} kind
+ */
+function createDetails(sections, kind) {
+  const isService = kind === "service";
+  return [
+    createPanel("summary", "", [createElement("small", "", isService ? "Service" : "Worker"), getParameter("name")],
+      isService ? createSection(sections.service, createServiceSummary) : createSection(sections.worker, createWorkerSummary)),
+    createPanel("tasks", "", ["Tasks", createInput("search", "Name, ID, worker or state")],
+      createSection(sections.tasks, (table) => createTaskTable(table, kind))),
+    createPanel("past-tasks", "", ["Past tasks"], createSection(sections.past_tasks, (table) => createPastTaskTable(table, kind))),
+    createPanel("events", "", ["Events"], createSection(sections.events, createEventTable)),
+    ...(isService ? [createPanel("revisions", "half", ["Revisions"], createSection(sections.revisions, createRevisionTable))] : []),
+    createPanel("spec", isService ? "half" : "", ["Spec"], createSection(sections.spec, createFields)),
+  ];
+}
+
+/**
+ * @param {Sections} sections
+ * @param {Plots} plots
+ * @returns {HTMLElement[]}
+ */
+export function createView(sections, plots) {
+  const kind = getViewKind();
+  switch (kind) {
+    case "overview":
+      return createOverview(sections, plots);
+    case "services":
+      return [createPanel("services", "", ["Services", createInput("search", "Name, stack, image or state")], createSection(sections.services, createServiceTable))];
+    case "workers":
+      return [createPanel("workers", "", ["Workers", createInput("search", "Name, region, label or state")], createSection(sections.workers, createWorkerTable))];
+    case "events": {
+      const filters = createElement("span", "filters", createInput("service", "Service"), createInput("worker", "Worker"), createInput("signer", "Signer"));
+      return [createPanel("events", "", ["Events", createElement("small", "", "Enter applies a full name."), filters], createSection(sections.events, createEventTable))];
+    }
+    case "service":
+    case "worker":
+      return createDetails(sections, kind);
+    default:
+      return [];
+  }
+}

@@ -1,0 +1,92 @@
+package dashboard
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/quorate/quorate/api"
+)
+
+// source names one of the watches of a view.
+type source int
+
+const (
+	sourceCluster source = iota
+	sourceClaims
+	sourceServices
+	sourceWorkers
+	sourceProposals
+	sourceService
+	sourceTasks
+	sourcePastTasks
+	sourceEvents
+	sourceCount
+)
+
+// view is what one address of the page shows.
+type view struct {
+	// kind is overview, services, workers, events, service or worker. The last two have a name.
+	kind, name string
+	search     string
+	// page selects the rows of the view's main table, and pastPage those of its past tasks.
+	page, pastPage int
+	queries        map[source]*api.Query
+}
+
+// parseView reads the parameters that docs/dashboard.md lists.
+func parseView(queryString string) (view, error) {
+	parameters, err := url.ParseQuery(queryString)
+	if err != nil {
+		return view{}, fmt.Errorf("the address is invalid: %w", err)
+	}
+	for name, values := range parameters {
+		if len(values[0]) > maxParameterBytes || !utf8.ValidString(values[0]) {
+			return view{}, fmt.Errorf("the parameter %.32q is not UTF-8 text of at most %d bytes", name, maxParameterBytes)
+		}
+	}
+	parseNumber := func(name string, bitSize int) uint64 {
+		number, parseErr := strconv.ParseUint(parameters.Get(name), 10, bitSize)
+		if parseErr != nil && parameters.Has(name) {
+			err = fmt.Errorf("the parameter %s is %.32q, expected a number below 2^%d", name, parameters.Get(name), bitSize)
+		}
+		return number
+	}
+	v := view{
+		kind: parameters.Get("view"), name: parameters.Get("name"), search: parameters.Get("search"),
+		page: int(parseNumber("page", 31)), pastPage: int(parseNumber("past_page", 31)),
+		// Every view shows the warnings.
+		queries: map[source]*api.Query{
+			sourceCluster:   {Kind: api.QueryKind_QUERY_KIND_CLUSTER},
+			sourceServices:  {Kind: api.QueryKind_QUERY_KIND_SERVICES},
+			sourceWorkers:   {Kind: api.QueryKind_QUERY_KIND_WORKERS},
+			sourceProposals: {Kind: api.QueryKind_QUERY_KIND_PROPOSALS},
+		},
+	}
+	events := &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, Limit: panelPageSize + 1, BeforeEvent: parseNumber("before", 64)}
+	switch v.kind {
+	case "", "overview":
+		v.kind, v.queries[sourceEvents] = "overview", events
+	case "services", "workers":
+	case "events":
+		events.Service, events.Worker, events.Signer = parameters.Get("service"), parameters.Get("worker"), parameters.Get("signer")
+		events.Limit, v.queries[sourceEvents] = listPageSize+1, events
+	case "service", "worker":
+		if v.name == "" {
+			return view{}, errors.New("the parameter name is missing")
+		}
+		if v.kind == "service" {
+			events.Service, v.queries[sourceService] = v.name, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: v.name, OmitTasks: true}
+		} else {
+			events.Worker = v.name
+		}
+		v.queries[sourceEvents] = events
+		v.queries[sourceTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: events.Service, Worker: events.Worker}
+		v.queries[sourcePastTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: events.Service, Worker: events.Worker, Limit: maxPastTasks}
+	default:
+		return view{}, fmt.Errorf("the parameter view is %.32q, expected overview, services, workers, events, service or worker", v.kind)
+	}
+	return v, err
+}

@@ -1,0 +1,101 @@
+package dashboard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+type workerEntry = entry[*api.WorkerInfo]
+
+// usage is the load of a worker or of a region.
+type usage struct {
+	TaskCount         uint64 `json:"task_count"`
+	CPUMillis         uint64 `json:"cpu_millis"`
+	ReservedCPUMillis uint64 `json:"reserved_cpu_millis"`
+	MemoryMiB         uint64 `json:"memory_mib"`
+	ReservedMemoryMiB uint64 `json:"reserved_memory_mib"`
+}
+
+func (u *usage) addWorker(worker *api.WorkerInfo) {
+	u.TaskCount += uint64(worker.TaskCount)
+	u.CPUMillis += uint64(worker.GetSpec().GetCpuMillis())
+	u.ReservedCPUMillis += uint64(worker.ReservedCpuMillis)
+	u.MemoryMiB += uint64(worker.GetSpec().GetMemoryMib())
+	u.ReservedMemoryMiB += uint64(worker.ReservedMemoryMib)
+}
+
+type workerRow struct {
+	usage
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	State  state  `json:"state"`
+	Cause  string `json:"cause"`
+}
+
+type regionRow struct {
+	usage
+	Name        string `json:"name"`
+	WorkerCount int    `json:"worker_count"`
+	DownCount   int    `json:"down_count"`
+}
+
+// classifyWorker does not count a drain or a pause as a problem, since an operator has asked for it.
+func classifyWorker(worker *api.WorkerInfo) state {
+	isDrain := worker.Availability == api.Availability_AVAILABILITY_DRAIN
+	switch {
+	case worker.Down:
+		return state{"down", "bad"}
+	case worker.LacksLease, worker.LacksEngine, worker.HasDuplicateAgent:
+		return state{"impaired", "warning"}
+	case isDrain && worker.TaskCount > 0:
+		return state{"draining", "accent"}
+	case isDrain:
+		return state{"drained", "accent"}
+	case worker.Availability == api.Availability_AVAILABILITY_PAUSE:
+		return state{"paused", "accent"}
+	default:
+		return state{"active", "good"}
+	}
+}
+
+func classifyWorkers(workers []*api.WorkerInfo) []workerEntry {
+	entries := make([]workerEntry, len(workers))
+	for index, worker := range workers {
+		entries[index] = workerEntry{worker, worker.GetSpec().GetName(), classifyWorker(worker)}
+	}
+	return entries
+}
+
+func describeWorker(listed workerEntry) workerRow {
+	row := workerRow{Name: listed.name, Region: listed.item.GetSpec().GetRegion(), State: listed.state, Cause: listed.item.Message}
+	row.addWorker(listed.item)
+	return row
+}
+
+func listWorkerKeywords(worker *api.WorkerInfo) []string {
+	keywords := []string{worker.GetSpec().GetRegion(), worker.GetSpec().GetAddress()}
+	for _, label := range worker.GetSpec().GetLabels() {
+		keywords = append(keywords, label.Key+"="+label.Value)
+	}
+	return keywords
+}
+
+func describeRegions(workers []*api.WorkerInfo) []regionRow {
+	regions := map[string]regionRow{}
+	for _, worker := range workers {
+		name := worker.GetSpec().GetRegion()
+		region := regions[name]
+		region.addWorker(worker)
+		if region.Name, region.WorkerCount = name, region.WorkerCount+1; worker.Down {
+			region.DownCount++
+		}
+		regions[name] = region
+	}
+	rows := []regionRow{}
+	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		rows = append(rows, regions[name])
+	}
+	return rows
+}
