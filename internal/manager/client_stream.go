@@ -102,7 +102,11 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
 	if readyErr := m.CheckReady(); !m.canSignCommands(key) {
-		return cmp.Or(readyErr, fmt.Errorf("key %s %s", key, link.UnknownKeyReason))
+		explanation := ""
+		if committed := m.history.getLatest(); committed != nil {
+			explanation = committed.state.ExplainInactiveKey(key)
+		}
+		return cmp.Or(readyErr, fmt.Errorf("key %s %s%s", key, explanation, link.UnknownKeyReason))
 	}
 	if m.clients.countStreams(key) >= maxOperatorStreams {
 		return fmt.Errorf("key %s already has %d open streams", key, maxOperatorStreams)

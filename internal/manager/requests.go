@@ -50,6 +50,12 @@ func (m *Manager) authorizeRequest(key certificate.PublicKey, request *api.Clien
 	if !found {
 		return fmt.Errorf("key %s is not the key of an operator", key)
 	}
+	if operator.BackupOnly {
+		if request.Status || request.KeyOffer || request.Relay != nil {
+			return fmt.Errorf("operator %q may only take backups", operator.Name)
+		}
+		return nil
+	}
 	if (request.KeyOffer || request.Backup != nil) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
 		return fmt.Errorf("operator %q is not an administrator of the whole cluster", operator.Name)
 	}

@@ -19,11 +19,6 @@ type signer struct {
 	operator *api.Operator
 }
 
-// FindOperator returns the operator that has key.
-func (s *State) FindOperator(key certificate.PublicKey) (*api.Operator, bool) {
-	return s.operators.byKey.Get(string(key[:]))
-}
-
 // IsJoinToken reports whether key belongs to a join token. That includes a used-up or recently expired token, so
 // that its holder can resend a command for the receipt, or learn why it cannot join.
 func (s *State) IsJoinToken(key certificate.PublicKey) bool {
@@ -59,7 +54,7 @@ func (s *State) checkKeyUnused(encoded []byte) error {
 }
 
 func (s *State) describeKeyHolder(key certificate.PublicKey) string {
-	if operator, found := s.FindOperator(key); found {
+	if operator, found := s.operators.byKey.Get(string(key[:])); found {
 		return stable.Sprintf("operator %q", operator.Name)
 	}
 	if token, found := s.joinTokens.byKey.Get(string(key[:])); found {
@@ -93,49 +88,6 @@ func normalizeLabels(labels []*api.Label) ([]*api.Label, error) {
 		copies = append(copies, &api.Label{Key: label.GetKey(), Value: label.GetValue()})
 	}
 	return copies, err
-}
-
-func isAdministrator(operator *api.Operator) bool { return operator.Role == api.Role_ROLE_ADMIN }
-
-func (s *State) addOperator(operator *api.Operator) error {
-	if err := fleet.ValidateName("operator", operator.GetName()); err != nil {
-		return err
-	}
-	if operator.ServicePrefix != "" {
-		if err := fleet.ValidateName("service prefix", operator.ServicePrefix); err != nil {
-			return err
-		}
-	}
-	switch {
-	case operator.Role < api.Role_ROLE_VIEWER || operator.Role > api.Role_ROLE_ADMIN:
-		return stable.Errorf("operator %q has role %d, expected viewer, scaler, deployer or admin", operator.Name, operator.Role)
-	case isAdministrator(operator) && operator.ServicePrefix != "":
-		return stable.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
-	case s.operators.byName.Has(operator.Name):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
-	case s.joinTokens.byName.Has(operator.Name):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to a join token, and events name both as signers", operator.Name)
-	case s.operators.byName.Len() >= MaxOperators:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
-	}
-	if err := s.checkKeyUnused(operator.Key); err != nil {
-		return err
-	}
-	// Stored rows are built field by field, so that a command cannot store unknown fields of any size.
-	s.operators.set(&api.Operator{Name: operator.Name, Key: operator.Key, Role: operator.Role, ServicePrefix: operator.ServicePrefix})
-	return nil
-}
-
-func (s *State) removeOperator(name string) error {
-	operator, found := s.operators.byName.Get(name)
-	if !found {
-		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "operator %.64q does not exist", name)
-	}
-	if isAdministrator(operator) && len(s.operators.listMatching(isAdministrator)) == 1 {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q is the last admin: add another admin first", name)
-	}
-	s.operators.delete(operator)
-	return nil
 }
 
 func (s *State) createJoinToken(request *request, token *api.JoinToken) error {

@@ -21,7 +21,7 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(c.buildCreateToken("token", 1), buildAddOperator("limited", api.Role_ROLE_DEPLOYER, "team-"))
 	for role := api.Role_ROLE_VIEWER; role <= api.Role_ROLE_ADMIN; role++ {
-		c.applyOperations(buildAddOperator(formatRole(role), role, ""))
+		c.applyOperations(buildAddOperator(role.FormatName(), role, ""))
 	}
 	fields := (&api.Operation{}).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
@@ -40,7 +40,7 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 			lowestRole = api.Role_ROLE_ADMIN
 		}
 		for role := api.Role_ROLE_VIEWER; role <= api.Role_ROLE_ADMIN; role++ {
-			expectDenied(formatRole(role), isJoin || role < lowestRole)
+			expectDenied(role.FormatName(), isJoin || role < lowestRole)
 		}
 		expectDenied("token", !isJoin)
 		expectDenied("limited", field.Name() != "cancel_command")

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -19,8 +18,8 @@ func encodeCancellationKey(signer certificate.PublicKey, commandID []byte) strin
 // cancelCommand records that commandID is to be rejected. The command's signer is unknown until it arrives, so the
 // record of an operator below the role admin matches only commands of that operator's key.
 func (s *State) cancelCommand(request *request, commandID []byte) error {
-	if len(request.command.Body.Operations) > 1 {
-		return errors.New("command.cancel must be the only operation of its command")
+	if err := checkOnlyOperation(request, "command.cancel"); err != nil {
+		return err
 	}
 	if size := len(certificate.Hash{}); len(commandID) != size {
 		return fmt.Errorf("command_id has %d bytes, expected %d", len(commandID), size)

@@ -136,7 +136,7 @@ func summarizeOperation(operation *api.Operation) string {
 			return "availability " + stable.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))
 		}
 	case *api.Operation_AddOperator:
-		return "role " + formatRole(kind.AddOperator.Role)
+		return "role " + api.FormatRole(kind.AddOperator)
 	case *api.Operation_CreateJoinToken:
 		return fmt.Sprintf("uses %d", kind.CreateJoinToken.RemainingUses)
 	case *api.Operation_BeginReplacement:

@@ -46,7 +46,7 @@ type Effects struct {
 	TaskChanges    []fleet.TaskChange
 	// NextManagers is set if the block ends the epoch.
 	NextManagers *api.ManagerSet
-	// AccessRevoked is set if the key of an operator, a join token or a worker was removed.
+	// AccessRevoked is set if the key of an operator, a join token or a worker lost its rights.
 	AccessRevoked bool
 	// EvictedResults lists the results of each session in rising order.
 	EvictedResults []EvictedResult
@@ -74,6 +74,9 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 	if len(reports) > 0 {
 		next.applyFacts(reports, timeAdvanced)
 		next.applyLivenessClaims()
+	}
+	if timeAdvanced {
+		effects.AccessRevoked = next.recordExpiries(s.header.TimeMs)
 	}
 	for _, command := range block.Commands {
 		next.executeCommand(command, effects)
@@ -154,18 +157,31 @@ func (s *State) applyCommand(request *request) error {
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "%v at feature level %d", request.command.fieldError, s.membership.FeatureLevel)
 	case count == 0 || count > MaxOperations:
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "command has %d operations, expected 1 to %d", count, MaxOperations)
+	case s.isBounded(request.signer):
+		return s.applyBoundedCommand(request)
 	case count == 1:
 		// Every operation validates before it writes, so a single one needs no fork.
 		return s.applyOperation(request, body.Operations[0])
 	}
 	trial := s.fork()
-	for index, operation := range body.Operations {
-		request.operationIndex = index
-		if err := trial.applyOperation(request, operation); err != nil {
-			return fmt.Errorf("operation %d of %d: %w", index+1, len(body.Operations), err)
-		}
+	if err := request.applyEach(trial.applyOperation); err != nil {
+		return err
 	}
 	*s = *trial
+	return nil
+}
+
+// applyEach calls apply for the operations of the command, up to the first error.
+func (r *request) applyEach(apply func(*request, *api.Operation) error) error {
+	operations := r.command.Body.Operations
+	for index, operation := range operations {
+		r.operationIndex = index
+		if err := apply(r, operation); err != nil && len(operations) > 1 {
+			return fmt.Errorf("operation %d of %d: %w", index+1, len(operations), err)
+		} else if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -182,7 +198,7 @@ func (s *State) listTables() []hashedTable {
 		&s.secrets, &s.payloads,
 		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
-		&s.grants, &s.cancellations,
+		&s.grants, &s.cancellations, &s.proposals,
 	}
 	if s.IsLevel1() {
 		return tables[:level1TableCount]

@@ -18,6 +18,24 @@ const (
 	// MaxTotalSecretBytes is the largest size of all secret ciphertexts together.
 	MaxTotalSecretBytes = 256 << 20
 
+	// The default quotas of an operator with a prefix. Its reservations get 1/defaultCapacityDivisor of all workers' capacity.
+	defaultReplicaQuota    = 1000
+	defaultServiceQuota    = 1000
+	defaultSecretQuota     = 1000
+	defaultCapacityDivisor = 2
+	// Of a cluster quota that its bounds do not name, such an operator gets 1/prefixShareDivisor.
+	prefixShareDivisor = 4
+	// Only administrators can use the last 1/reserveDivisor of each cluster quota.
+	reserveDivisor = 10
+	// maxQuota keeps arithmetic on a quota far from overflow.
+	maxQuota = 1 << 53
+
+	// Each administrator has at most maxOpenProposals, so that none can keep another from proposing.
+	maxOpenProposals   = 32
+	maxProposalChanges = 64
+	maxProposalBytes   = 32 << 10
+	proposalLifetimeMs = 24 * 3_600_000
+
 	// maxRevisionCost is the cost, in the units of fleet.GetRevisionCost, after which a command may hold no further
 	// secret write or rollback, and a block postpones further commands that hold one.
 	maxRevisionCost = 8192

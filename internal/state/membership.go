@@ -206,8 +206,12 @@ func (s *State) setFeatureLevel(level uint32) error {
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
+	wasLevel1 := s.IsLevel1()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
 	s.fleet.RaiseFeatureLevel(level)
+	if wasLevel1 && !s.IsLevel1() {
+		s.fitQuotasToUsage()
+	}
 	return nil
 }

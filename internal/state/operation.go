@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // request is a command in execution, with the outputs that count only if all its operations apply.
@@ -17,6 +16,8 @@ type request struct {
 	operationIndex int
 	// revisionCost is the work of the command's secret writes and rollbacks, which counts even if it is rejected.
 	revisionCost int
+	// isApproved is set while the changes of a proposal execute.
+	isApproved bool
 
 	events          []queuedEvent
 	serviceVersions []uint64
@@ -102,11 +103,6 @@ func describeOperation(operation *api.Operation) description {
 	}
 }
 
-// formatRole returns the name that users know a role by.
-func formatRole(role api.Role) string {
-	return stable.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
-}
-
 func authorizeOperation(signer signer, operation *api.Operation) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	described, operator := describeOperation(operation), signer.operator
@@ -119,7 +115,7 @@ func authorizeOperation(signer signer, operation *api.Operation) error {
 		return reject(denied, "%s must be signed by a join token, not by operator %q", described.action, signer.name)
 	case operator.Role < described.role:
 		return reject(denied, "%s needs the role %s, and operator %q has the role %s",
-			described.action, formatRole(described.role), signer.name, formatRole(operator.Role))
+			described.action, described.role.FormatName(), signer.name, api.FormatRole(operator))
 	case operation.GetCancelCommand() != nil:
 		return nil
 	}
@@ -167,6 +163,9 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "no operation may follow replacement.complete")
 	}
 	if err := authorizeOperation(request.signer, operation); err != nil {
+		return err
+	}
+	if err := s.checkApproved(request, operation); err != nil {
 		return err
 	}
 	if err := s.checkSecretsWritable(request.signer, operation); err != nil {
@@ -234,6 +233,19 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 		return s.updateGrant(kind.UpdateGrant)
 	case *api.Operation_CancelCommand:
 		return s.cancelCommand(request, kind.CancelCommand.GetCommandId())
+	case *api.Operation_UpdateOperator:
+		return s.updateOperator(kind.UpdateOperator)
+	case *api.Operation_SuspendOperator:
+		request.accessRevoked = true
+		return s.suspendOperator(kind.SuspendOperator.GetName())
+	case *api.Operation_SetApprovalThreshold:
+		return s.setApprovalThreshold(kind.SetApprovalThreshold.GetThreshold())
+	case *api.Operation_CreateProposal:
+		return s.createProposal(request, kind.CreateProposal.GetChanges())
+	case *api.Operation_ApproveProposal:
+		return s.approveProposal(request, kind.ApproveProposal.GetId())
+	case *api.Operation_WithdrawProposal:
+		return s.withdrawProposal(request, kind.WithdrawProposal.GetId())
 	default:
 		return reject(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
 	}

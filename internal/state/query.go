@@ -51,12 +51,14 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 	operator, kind := signer.operator, query.GetKind()
 	switch {
 	case !found:
-		return nil, reject(denied, "key %s is not an operator of this cluster", reader)
+		return nil, reject(denied, "key %s %sis not an operator of this cluster", reader, s.ExplainInactiveKey(reader))
+	case operator.GetBackupOnly() && kind != api.QueryKind_QUERY_KIND_CLUSTER:
+		return nil, reject(denied, "operator %q may only take backups", operator.Name)
 	case operator == nil && kind != api.QueryKind_QUERY_KIND_COMMAND:
 		return nil, reject(denied, "join token %q may read only the results of its own commands", signer.name)
 	case (kind == api.QueryKind_QUERY_KIND_OPERATORS || kind == api.QueryKind_QUERY_KIND_JOIN_TOKENS) && !isAdministrator(operator):
 		return nil, reject(denied, "listing operators and join tokens needs the role admin, and operator %q has the role %s",
-			operator.Name, formatRole(operator.Role))
+			operator.Name, api.FormatRole(operator))
 	case s.IsLevel1() && !level1QueryKind.Defines(int32(kind)):
 		return nil, fmt.Errorf("query kind %d is unknown", kind)
 	}
@@ -75,6 +77,8 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 		return result, s.querySecrets(operator, query, result)
 	case api.QueryKind_QUERY_KIND_GRANTS:
 		s.queryGrants(operator, query, result)
+	case api.QueryKind_QUERY_KIND_PROPOSALS:
+		return result, s.queryProposals(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
 		if !s.IsLevel1() {
 			return result, s.queryEvents(archive, operator, query, result)
@@ -113,7 +117,7 @@ func (s *State) describeCluster() *api.ClusterInfo {
 	info := &api.ClusterInfo{
 		Managers: s.membership.Managers, TimeMs: s.header.TimeMs, RecoveryKey: s.membership.RecoveryKey,
 		Replacement: s.membership.Replacement, FeatureLevel: s.membership.FeatureLevel,
-		Fleet: s.fleet.Summarize(), CommandCount: s.header.CommandCount,
+		Fleet: s.fleet.Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
 	}
 	for index := range uint32(certificate.ManagerCount) {
 		reporter, _ := s.witnesses.reporters.Get(index)

@@ -76,6 +76,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	if !s.IsLevel1() {
 		table.ReadSnapshot(reader, &s.grants)
 		table.ReadSnapshot(reader, &s.cancellations)
+		table.ReadSnapshot(reader, &s.proposals)
 	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())
@@ -116,6 +117,14 @@ func (s *State) rebuildIndexes() (err error) {
 			return fmt.Errorf("task %d has %d claims, expected %d", taskID, len(claims.Facts), certificate.ManagerCount)
 		}
 	}
+	for id, proposal := range s.proposals.All() {
+		if len(proposal.Approvers) == 0 {
+			return fmt.Errorf("proposal %.32x has no proposer", id)
+		}
+	}
+	for _, operator := range s.operators.byName.All() {
+		s.fleet.TrackPrefix(operator.ServicePrefix, 1)
+	}
 	s.operators.rebuildIndex()
 	s.joinTokens.rebuildIndex()
 	return s.sessions.rebuildIndexes()
@@ -124,8 +133,8 @@ func (s *State) rebuildIndexes() (err error) {
 // Restore returns the state at height 0 of a new cluster whose genesis names the snapshot backup.
 //
 // Services, tasks, workers, secrets, unsealed events and operators below the role admin are kept. Managers and
-// administrators come from the genesis. Sessions, join tokens, unconfirmed claims and secret shares are dropped:
-// the administrator reshares the secrets with the recovery key or, if the genesis has a new one, gives them new values.
+// administrators come from the genesis. The approval threshold, proposals, sessions, join tokens, unconfirmed claims and secret shares
+// are dropped: the administrator reshares the secrets with the recovery key or, if the genesis has a new one, gives them new values.
 func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	genesis, hasher := trust.Genesis(), sha256.New()
 	old, err := ReadSnapshot(io.TeeReader(backup, hasher))
@@ -138,6 +147,7 @@ func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	s := old.fork()
 	s.header.Height = 0
 	s.joinTokens, s.sessions, s.witnesses = keyring[*api.JoinToken]{}, sessionStore{}, witnessStore{}
+	s.proposals = table.Table[string, *api.Proposal]{}
 	s.retainShares(certificate.Hash{})
 	s.retireManagerKeys()
 	for _, operator := range old.operators.byName.All() {
@@ -145,7 +155,7 @@ func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 			return administrator.Name == operator.Name || bytes.Equal(administrator.Key, operator.Key)
 		})
 		if isSuperseded || isAdministrator(operator) {
-			s.operators.delete(operator)
+			s.deleteOperator(operator)
 		}
 	}
 	s.appendEvent(eventClassAccess, &api.Event{

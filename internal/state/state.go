@@ -32,7 +32,11 @@ type State struct {
 	managers    *certificate.Managers
 	retiredKeys table.Table[string, *api.RetiredKey]
 
-	operators  keyring[*api.Operator]
+	operators keyring[*api.Operator]
+	// No operator expires before nextExpiryMs, which only saves work.
+	nextExpiryMs int64
+	// proposals is keyed by ID.
+	proposals  table.Table[string, *api.Proposal]
 	joinTokens keyring[*api.JoinToken]
 	grants     table.Table[string, *api.Grant]
 	sessions   sessionStore
@@ -123,7 +127,7 @@ func (s *State) fork() *State {
 		history:     s.history.Fork(),
 		fleet:       s.fleet.Fork(),
 	}
-	fork.cancellations = s.cancellations.Fork()
+	fork.cancellations, fork.proposals, fork.nextExpiryMs = s.cancellations.Fork(), s.proposals.Fork(), s.nextExpiryMs
 	for class := range s.events {
 		fork.events[class] = s.events[class].Fork()
 	}

@@ -53,6 +53,7 @@ type Fleet struct {
 	waitGroups      table.Map[string, *waitGroup]
 	taskSpecs       table.Map[string, storedSpec]
 	secretUses      table.Map[string, int]
+	prefixUsages    table.Map[string, prefixUsage]
 
 	// Derived from workers.
 	workersByName     table.Map[string, uint32]
@@ -86,6 +87,9 @@ type totals struct {
 	services                        serviceTally
 	replicas, specBytes             int
 	downWorkers, drainedDownWorkers int
+	usage                           usageSum
+	// The capacity of all workers.
+	cpuMillis, memoryMiB int64
 }
 
 // block holds what lasts only from BeginBlock to EndBlock.
@@ -161,7 +165,7 @@ func (f *Fleet) Fork() *Fleet {
 	fork.workersByName, fork.workersByKey = f.workersByName.Fork(), f.workersByKey.Fork()
 	fork.workersByTerm, fork.workersByCapacity = f.workersByTerm.Fork(), f.workersByCapacity.Fork()
 	fork.removedServices, fork.satisfiable, fork.evictionQueue = f.removedServices.Fork(), f.satisfiable.Fork(), f.evictionQueue.Fork()
-	fork.removals = f.removals.fork()
+	fork.removals, fork.prefixUsages = f.removals.fork(), f.prefixUsages.Fork()
 	// The lists in fork.block are append-only until EndBlock, so a discarded fork leaves those of f intact.
 	return &fork
 }

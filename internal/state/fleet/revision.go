@@ -36,6 +36,8 @@ type config struct {
 	// retained holds the earlier revisions that slots may have, oldest first. It is empty unless a rollout is unfinished.
 	// Each entry also stands for the revisions between it and the previous entry, which replaced no task.
 	retained []*parsedRevision
+	// footprint is derived by setConfig.
+	footprint specFootprint
 }
 
 func (c *config) measureSize() (size int) {
@@ -74,6 +76,20 @@ func (c *config) listSlotRevisions() iter.Seq[*parsedRevision] {
 	return func(yield func(*parsedRevision) bool) {
 		if yield(c.parsedRevision) {
 			slices.Values(c.retained)(yield)
+		}
+	}
+}
+
+// listActiveSpecs iterates over the specs that the service may run without a further command, the current one first.
+func (c *config) listActiveSpecs() iter.Seq[*api.ServiceSpec] {
+	return func(yield func(*api.ServiceSpec) bool) {
+		for r := range c.listSlotRevisions() {
+			if !yield(r.spec) {
+				return
+			}
+		}
+		if c.fallback != nil {
+			yield(c.fallback.GetSpec())
 		}
 	}
 }
@@ -224,6 +240,9 @@ func (f *Fleet) provesRevision(s *service, t *task) bool {
 // setConfig replaces the config of a service. Either may be nil.
 func (f *Fleet) setConfig(s *service, next *config) {
 	f.setBlocked(s, false)
+	if next != nil {
+		next.footprint = measureSpecFootprint(next)
+	}
 	f.retainConfig(s, next, 1)
 	f.retainConfig(s, s.config, -1)
 	s.config = next
@@ -236,7 +255,7 @@ func (f *Fleet) retainConfig(s *service, c *config, delta int) {
 	if c == nil {
 		return
 	}
-	f.totals.specBytes += delta * c.measureSize()
+	f.totals.specBytes += delta * int(c.footprint.specBytes)
 	f.retainSecrets(s.id, c.fallback.GetSpec().GetTask(), delta)
 	for r := range c.listSlotRevisions() {
 		f.retainSecrets(s.id, r.spec.GetTask(), delta)

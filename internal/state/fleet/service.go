@@ -57,6 +57,7 @@ type service struct {
 	tasks       taskTally
 	// counted is the service's part of Fleet.totals.
 	counted     serviceTally
+	footprint   footprint
 	publication publication
 
 	dirty, foreground bool
@@ -167,6 +168,7 @@ func (f *Fleet) sealService(s *service) {
 	}
 	f.totals.services.replace(s.counted, tally)
 	s.counted, s.dirty, s.foreground = tally, false, false
+	f.updateFootprint(s, deleted)
 	f.publishService(s)
 	s.publication.endpoints.Seal(f.block.height)
 	if deleted {

@@ -163,7 +163,11 @@ func (f *Fleet) createService(next *api.ServiceSpec, replicas uint32, cause *api
 	return s
 }
 
-func (f *Fleet) bumpVersion(s *service) { s.version, s.updatedAtMs = s.version+1, f.timeMs }
+// bumpVersion follows every change of the spec or the replica count.
+func (f *Fleet) bumpVersion(s *service) {
+	s.version, s.updatedAtMs = s.version+1, f.timeMs
+	f.updateFootprint(s, false)
+}
 
 // updateSpec makes next the current spec, and starts a rollout if tasks may be outdated. It reports whether the
 // spec changed. A deploy also retries a paused rollout, and clears the outcome of a finished one.
@@ -227,6 +231,7 @@ func (f *Fleet) RemoveService(commandID certificate.Hash, operation *api.RemoveS
 		f.removedServiceVersion = max(f.removedServiceVersion, s.version)
 	}
 	f.indexName(s, true)
+	f.updateFootprint(s, false)
 	f.scheduleService(s, cause)
 	return nil
 }

@@ -153,6 +153,9 @@ func (f *Fleet) indexWorkerSpec(w *worker, present bool) {
 	for _, term := range w.terms {
 		indexMember(&f.workersByTerm, term, w.index, present)
 	}
+	sign := int64(2*countIf(present) - 1)
+	f.totals.cpuMillis += sign * int64(w.spec.GetCpuMillis())
+	f.totals.memoryMiB += sign * int64(w.spec.GetMemoryMib())
 	indexMember(&f.workersByCapacity, uint64(w.spec.GetCpuMillis())<<32|uint64(w.spec.GetMemoryMib()), w.index, present)
 }
 

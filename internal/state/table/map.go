@@ -83,6 +83,15 @@ func (m *Map[K, V]) Seek(first K) (key K, value V, found bool) {
 	return key, value, found
 }
 
+// SeekLast returns the last entry whose key is at most last.
+func (m *Map[K, V]) SeekLast(last K) (key K, value V, found bool) {
+	m.tree.Descend(last, func(k K, v V) bool {
+		key, value, found = k, v, true
+		return false
+	})
+	return key, value, found
+}
+
 // All iterates over the entries in key order. The map must not be written during any iteration.
 func (m *Map[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) { m.tree.Scan(yield) }

@@ -120,6 +120,19 @@ func ParsePlacement(placement *api.Placement) (Placement, error) {
 	return parsed, nil
 }
 
+// ListMissingConstraints returns the expressions of those of required that placement does not have in any spelling.
+func ListMissingConstraints(placement *api.Placement, required []Constraint) (missing []string) {
+	parsed, _ := ParsePlacement(placement)
+	for _, constraint := range required {
+		if !slices.ContainsFunc(parsed.Constraints, func(other Constraint) bool {
+			return other.Term == constraint.Term && other.Negated == constraint.Negated
+		}) {
+			missing = append(missing, constraint.Expression)
+		}
+	}
+	return missing
+}
+
 func (p *Placement) addConstraint(expression string) error {
 	if err := checkLine("the expression", expression, maxLabelKeyLength+maxLabelValueLength); err != nil {
 		return err

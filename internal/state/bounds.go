@@ -1,0 +1,241 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/stable"
+)
+
+// A command of a scaler or a deployer runs on a fork, and its bounds are checked on the outcome. So they hold for every
+// kind and order of operations.
+
+func validateBounds(operator *api.Operator) error {
+	bounds := operator.Bounds
+	switch isScaler := operator.Role == api.Role_ROLE_SCALER; {
+	case bounds.SizeVT() == 0:
+		return nil
+	case !isScaler && operator.Role != api.Role_ROLE_DEPLOYER:
+		return stable.Errorf("operator %q has the role %s, and only a scaler or a deployer can have quotas, constraints or a replica range",
+			operator.Name, api.FormatRole(operator))
+	case !isScaler && (bounds.MinReplicas != 0 || bounds.MaxReplicas != 0):
+		return stable.Errorf("operator %q is a deployer, which can replace and remove services, so a replica range cannot bind it: use a quota", operator.Name)
+	case bounds.MaxReplicas != 0 && bounds.MinReplicas > bounds.MaxReplicas:
+		return fmt.Errorf("min_replicas is %d, expected at most max_replicas %d", bounds.MinReplicas, bounds.MaxReplicas)
+	case max(bounds.ReplicaQuota, bounds.ServiceQuota, bounds.SecretQuota, bounds.CpuMillisQuota, bounds.MemoryMibQuota) > maxQuota:
+		return fmt.Errorf("a quota exceeds the limit of %d", uint64(maxQuota))
+	}
+	_, err := spec.ParsePlacement(&api.Placement{Constraints: bounds.Constraints})
+	return err
+}
+
+func (s *State) isBounded(signer signer) bool {
+	role := signer.operator.GetRole()
+	return (role == api.Role_ROLE_SCALER || role == api.Role_ROLE_DEPLOYER) && !s.IsLevel1()
+}
+
+// applyBoundedCommand is applyCommand for a signer that isBounded.
+func (s *State) applyBoundedCommand(request *request) error {
+	trial := s.fork()
+	if err := request.applyEach(trial.applyBoundedOperation); err != nil {
+		return err
+	}
+	if err := checkQuotas(s, trial, request.signer.operator, request.command.Body.Operations); err != nil {
+		return err
+	}
+	*s = *trial
+	return nil
+}
+
+// applyBoundedOperation enforces the replica range and the constraints. After an error, s must be discarded.
+func (s *State) applyBoundedOperation(request *request, operation *api.Operation) error {
+	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	operator := request.signer.operator
+	bounds, scale := operator.Bounds, operation.GetScaleService()
+	if bounds == nil {
+		return s.applyOperation(request, operation)
+	}
+	placement, _ := spec.ParsePlacement(&api.Placement{Constraints: bounds.Constraints})
+	target := describeOperation(operation).target
+	previousReplicas := s.fleet.GetReplicaCount(target)
+	if err := s.applyOperation(request, addConstraints(operation, placement.Constraints)); err != nil {
+		return err
+	}
+	switch {
+	case scale != nil && scale.Replicas < bounds.MinReplicas:
+		return reject(denied, "operator %q may scale a service to no fewer than %d replicas, not to %d", operator.Name, bounds.MinReplicas, scale.Replicas)
+	case scale != nil && bounds.MaxReplicas != 0 && scale.Replicas > bounds.MaxReplicas:
+		return reject(denied, "operator %q may scale a service to no more than %d replicas, not to %d", operator.Name, bounds.MaxReplicas, scale.Replicas)
+	case len(placement.Constraints) == 0:
+		return nil
+	}
+	// A new replica may get the spec from before an unfinished update.
+	addsReplicas := s.fleet.GetReplicaCount(target) > previousReplicas
+	var services []string
+	if operation.GetPutSecret() != nil {
+		services = s.fleet.ListSecretConsumers(target)
+	} else if addsReplicas || scale == nil && startsTasks(operation) {
+		services = []string{target}
+	}
+	for _, name := range services {
+		if expression, found := s.fleet.FindMissingConstraint(name, placement.Constraints, addsReplicas); found {
+			return reject(denied, "operator %q may start tasks only where %q holds, and service %q would run a spec without that constraint: "+
+				"first deploy the service with it, and let the update finish", operator.Name, expression, name)
+		}
+	}
+	return nil
+}
+
+// startsTasks reports whether operation can make a service start tasks.
+func startsTasks(operation *api.Operation) bool {
+	switch operation.GetKind().(type) {
+	case *api.Operation_DeployService, *api.Operation_ScaleService, *api.Operation_RollbackService, *api.Operation_RebalanceService, *api.Operation_PutSecret:
+		return true
+	}
+	return false
+}
+
+// addConstraints returns operation or, for a deploy whose spec lacks some of required, a copy that has them.
+func addConstraints(operation *api.Operation, required []spec.Constraint) *api.Operation {
+	deployed := operation.GetDeployService().GetSpec()
+	if deployed == nil {
+		return operation
+	}
+	missing := spec.ListMissingConstraints(deployed.Placement, required)
+	if len(missing) == 0 {
+		return operation
+	}
+	operation = operation.CloneVT()
+	if deployed = operation.GetDeployService().Spec; deployed.Placement == nil {
+		deployed.Placement = &api.Placement{}
+	}
+	deployed.Placement.Constraints = append(deployed.Placement.Constraints, missing...)
+	return operation
+}
+
+// The resources of secrets follow those of the fleet.
+const (
+	resourceSecrets = fleet.ResourceCount + iota
+	resourceSecretBytes
+	resourceCount
+)
+
+// usage holds an amount of each resource. In a quota, 0 means none.
+type usage [resourceCount]int64
+
+var resourceNames = [resourceCount]string{
+	fleet.ResourceReplicas: "replicas", fleet.ResourceCPUMillis: "reserved CPU millis", fleet.ResourceMemoryMiB: "MiB of reserved memory",
+	fleet.ResourceServices: "services", fleet.ResourceGlobalServices: "global services", fleet.ResourceSpecBytes: "bytes of specs and revisions",
+	fleet.ResourceIngressPorts: "ingress ports", fleet.ResourceStoppingTasks: "stopping tasks",
+	resourceSecrets: "secrets", resourceSecretBytes: "bytes of secrets",
+}
+
+// measureUsage returns the usage of the names with prefix. That of secrets takes a scan, and is 0 without includeSecrets.
+func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) {
+	services := s.fleet.GetUsage(prefix)
+	copy(result[:], services[:])
+	if prefix == "" {
+		result[resourceSecrets], result[resourceSecretBytes] = int64(s.secrets.Len()), int64(s.header.SecretBytes)
+	} else if includeSecrets {
+		for name, stored := range s.secrets.Ascend(prefix) {
+			if !strings.HasPrefix(name, prefix) {
+				break
+			}
+			result[resourceSecrets]++
+			result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions))
+		}
+	}
+	return result
+}
+
+// scaleClusterQuota returns numerator/denominator of each quota of the cluster.
+func scaleClusterQuota(numerator, denominator int64) (quota usage) {
+	copy(quota[:], fleet.ClusterQuota[:])
+	quota[resourceSecrets], quota[resourceSecretBytes] = MaxSecrets, MaxTotalSecretBytes
+	for resource := range quota {
+		quota[resource] = quota[resource] * numerator / denominator
+	}
+	return quota
+}
+
+var unreservedQuota, prefixShareQuota = scaleClusterQuota(reserveDivisor-1, reserveDivisor), scaleClusterQuota(1, prefixShareDivisor)
+
+// listQuotaFields returns the fields of bounds by the resource that each limits.
+func listQuotaFields(bounds *api.OperatorBounds) [resourceCount]*uint64 {
+	return [resourceCount]*uint64{
+		fleet.ResourceReplicas: &bounds.ReplicaQuota, fleet.ResourceServices: &bounds.ServiceQuota, resourceSecrets: &bounds.SecretQuota,
+		fleet.ResourceCPUMillis: &bounds.CpuMillisQuota, fleet.ResourceMemoryMiB: &bounds.MemoryMibQuota,
+	}
+}
+
+// getQuota returns the quota of operator for the names with its prefix.
+func (s *State) getQuota(operator *api.Operator) (quota usage) {
+	if operator.ServicePrefix != "" {
+		cpuMillis, memoryMiB := s.fleet.GetCapacity()
+		quota = prefixShareQuota
+		quota[fleet.ResourceReplicas], quota[fleet.ResourceServices], quota[resourceSecrets] = defaultReplicaQuota, defaultServiceQuota, defaultSecretQuota
+		quota[fleet.ResourceCPUMillis], quota[fleet.ResourceMemoryMiB] = cpuMillis/defaultCapacityDivisor, memoryMiB/defaultCapacityDivisor
+	}
+	if operator.Bounds != nil {
+		for resource, field := range listQuotaFields(operator.Bounds) {
+			if field != nil && *field != 0 {
+				quota[resource] = int64(*field)
+			}
+		}
+	}
+	quota[fleet.ResourceStoppingTasks] = quota[fleet.ResourceReplicas]
+	return quota
+}
+
+// checkQuotas rejects operations that lead from before to after, and raise a usage above the quota of operator or into
+// the administrators' reserve. A usage that is above its quota may stay or fall.
+func checkQuotas(before, after *State, operator *api.Operator, operations []*api.Operation) error {
+	const code = api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED
+	writesSecrets := slices.ContainsFunc(operations, func(operation *api.Operation) bool { return operation.GetPutSecret() != nil })
+	replacesTasks := slices.ContainsFunc(operations, func(operation *api.Operation) bool {
+		return startsTasks(operation) && operation.GetScaleService() == nil
+	})
+	findExcess := func(prefix string, quota *usage) (resource int, amount int64) {
+		previous, next := before.measureUsage(prefix, writesSecrets), after.measureUsage(prefix, writesSecrets)
+		if replacesTasks || next[fleet.ResourceReplicas] > previous[fleet.ResourceReplicas] {
+			// Tasks that are slow to stop must not accumulate, so above their quota no further ones start.
+			previous[fleet.ResourceStoppingTasks] = 0
+		}
+		for resource, amount := range next {
+			if quota[resource] != 0 && amount > max(quota[resource], previous[resource]) {
+				return resource, amount
+			}
+		}
+		return 0, 0
+	}
+	quota := after.getQuota(operator)
+	if resource, amount := findExcess(operator.ServicePrefix, &quota); amount > 0 {
+		return reject(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d",
+			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, quota[resource])
+	}
+	if resource, amount := findExcess("", &unreservedQuota); amount > 0 {
+		return reject(code, "the cluster would have %d %s, and only an administrator may exceed %d", amount, resourceNames[resource], unreservedQuota[resource])
+	}
+	return nil
+}
+
+// fitQuotasToUsage runs when level 1, which has no default quotas, ends. It lets every prefix grow to twice its usage.
+func (s *State) fitQuotasToUsage() {
+	for _, operator := range s.operators.listMatching(func(operator *api.Operator) bool {
+		return operator.ServicePrefix != "" && s.isBounded(signer{operator: operator})
+	}) {
+		used, quota := s.measureUsage(operator.ServicePrefix, true), s.getQuota(operator)
+		operator = operator.CloneVT()
+		operator.Bounds = &api.OperatorBounds{}
+		for resource, field := range listQuotaFields(operator.Bounds) {
+			if field != nil && 2*used[resource] > quota[resource] {
+				*field = uint64(min(2*used[resource], maxQuota))
+			}
+		}
+		s.setOperator(operator)
+	}
+}

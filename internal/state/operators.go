@@ -1,0 +1,194 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/stable"
+)
+
+// The invariant of this file: at least as many administrators as the approval threshold are permanent, so that no
+// expiry leaves the cluster unable to change its operators.
+
+// FindOperator returns the operator that has key, unless it has expired or is suspended.
+func (s *State) FindOperator(key certificate.PublicKey) (*api.Operator, bool) {
+	if operator, found := s.operators.byKey.Get(string(key[:])); found && s.isActive(operator) {
+		return operator, true
+	}
+	return nil, false
+}
+
+// ExplainInactiveKey returns the words that follow "key K " in the refusal of an expired or suspended operator, and
+// precede its verb. For any other key it returns "".
+func (s *State) ExplainInactiveKey(key certificate.PublicKey) string {
+	switch operator, found := s.operators.byKey.Get(string(key[:])); {
+	case !found || s.isActive(operator):
+		return ""
+	case operator.Suspended:
+		return "is suspended, and so "
+	default:
+		return "has expired, and so "
+	}
+}
+
+func (s *State) isActive(operator *api.Operator) bool {
+	return !operator.Suspended && (operator.ExpiresAtMs == 0 || operator.ExpiresAtMs > s.header.TimeMs)
+}
+
+func isAdministrator(operator *api.Operator) bool { return operator.GetRole() == api.Role_ROLE_ADMIN }
+
+func isPermanentAdministrator(operator *api.Operator) bool {
+	return isAdministrator(operator) && !operator.Suspended && operator.ExpiresAtMs == 0
+}
+
+func (s *State) findOperatorByName(name string) (*api.Operator, error) {
+	operator, found := s.operators.byName.Get(name)
+	if !found {
+		return nil, reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "operator %.64q does not exist", name)
+	}
+	return operator, nil
+}
+
+func (s *State) addOperator(operator *api.Operator) error {
+	if err := fleet.ValidateName("operator", operator.GetName()); err != nil {
+		return err
+	}
+	if operator.ServicePrefix != "" {
+		if err := fleet.ValidateName("service prefix", operator.ServicePrefix); err != nil {
+			return err
+		}
+	}
+	switch {
+	case operator.BackupOnly && (operator.Role != api.Role_ROLE_UNSPECIFIED || operator.ServicePrefix != ""):
+		return stable.Errorf("operator %q may only take backups, which hold the whole cluster, so it can have no other role and no prefix", operator.Name)
+	case !operator.BackupOnly && (operator.Role < api.Role_ROLE_VIEWER || operator.Role > api.Role_ROLE_ADMIN):
+		return stable.Errorf("operator %q has role %d, expected viewer, scaler, deployer or admin", operator.Name, operator.Role)
+	case isAdministrator(operator) && operator.ServicePrefix != "":
+		return stable.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
+	case s.operators.byName.Has(operator.Name):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
+	case s.joinTokens.byName.Has(operator.Name):
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to a join token, and events name both as signers", operator.Name)
+	case s.operators.byName.Len() >= MaxOperators:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
+	}
+	if err := cmp.Or(s.checkKeyUnused(operator.Key), s.validateExpiry(operator.ExpiresAtMs), validateBounds(operator)); err != nil {
+		return err
+	}
+	// A command with an unknown field is rejected before it gets here.
+	s.setOperator(operator.CloneVT())
+	s.fleet.TrackPrefix(operator.ServicePrefix, 1)
+	return nil
+}
+
+func (s *State) validateExpiry(expiresAtMs int64) error {
+	if expiresAtMs != 0 && expiresAtMs <= s.header.TimeMs {
+		return fmt.Errorf("expires_at_ms is %d, expected 0 or more than the cluster time %d", expiresAtMs, s.header.TimeMs)
+	}
+	return nil
+}
+
+// setOperator stores operator, which nothing else refers to.
+func (s *State) setOperator(operator *api.Operator) {
+	if operator.Bounds.SizeVT() == 0 {
+		operator.Bounds = nil
+	}
+	s.operators.set(operator)
+	if operator.ExpiresAtMs != 0 {
+		s.nextExpiryMs = min(s.nextExpiryMs, operator.ExpiresAtMs)
+	}
+}
+
+func (s *State) deleteOperator(operator *api.Operator) {
+	s.operators.delete(operator)
+	s.fleet.TrackPrefix(operator.ServicePrefix, -1)
+}
+
+// checkDispensable rejects the removal, suspension or expiry of an administrator that the threshold needs.
+func (s *State) checkDispensable(operator *api.Operator) error {
+	const conflict = api.ResultCode_RESULT_CODE_CONFLICT
+	switch threshold := s.getApprovalThreshold(); {
+	case !isPermanentAdministrator(operator) || len(s.operators.listMatching(isPermanentAdministrator)) > threshold:
+		return nil
+	case len(s.operators.listMatching(isAdministrator)) == 1:
+		return reject(conflict, "operator %q is the last admin: add another admin first", operator.Name)
+	default:
+		return reject(conflict, "without operator %q, fewer admins than the approval threshold of %d would be active and have no expiry: add another admin first",
+			operator.Name, threshold)
+	}
+}
+
+func (s *State) removeOperator(name string) error {
+	operator, err := s.findOperatorByName(name)
+	if err == nil {
+		err = s.checkDispensable(operator)
+	}
+	if err == nil {
+		s.deleteOperator(operator)
+	}
+	return err
+}
+
+func (s *State) suspendOperator(name string) error {
+	operator, err := s.findOperatorByName(name)
+	if err == nil {
+		err = s.checkDispensable(operator)
+	}
+	if err == nil {
+		operator = operator.CloneVT()
+		operator.Suspended = true
+		s.setOperator(operator)
+	}
+	return err
+}
+
+func (s *State) updateOperator(update *api.UpdateOperator) error {
+	operator, err := s.findOperatorByName(update.GetName())
+	switch {
+	case err != nil:
+		return err
+	case update.ExpiresAtMs == nil && update.Bounds == nil && !update.Resume:
+		return stable.Errorf("the update of operator %q sets nothing", operator.Name)
+	case update.Resume && !operator.Suspended:
+		// A proposal made in advance must not undo a later suspension.
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q is not suspended", operator.Name)
+	case update.GetExpiresAtMs() != 0:
+		if err := cmp.Or(s.validateExpiry(update.GetExpiresAtMs()), s.checkDispensable(operator)); err != nil {
+			return err
+		}
+	}
+	operator = operator.CloneVT()
+	operator.Suspended = operator.Suspended && !update.Resume
+	if update.ExpiresAtMs != nil {
+		operator.ExpiresAtMs = *update.ExpiresAtMs
+	}
+	if update.Bounds != nil {
+		operator.Bounds = update.Bounds.CloneVT()
+	}
+	if err := validateBounds(operator); err != nil {
+		return err
+	}
+	s.setOperator(operator)
+	return nil
+}
+
+// recordExpiries appends an event for each operator that has expired since previousTimeMs, and reports whether any has.
+func (s *State) recordExpiries(previousTimeMs int64) (hasAnyExpired bool) {
+	if s.header.TimeMs < s.nextExpiryMs {
+		return false
+	}
+	s.nextExpiryMs = math.MaxInt64
+	for name, operator := range s.operators.byName.All() {
+		if operator.ExpiresAtMs > s.header.TimeMs {
+			s.nextExpiryMs = min(s.nextExpiryMs, operator.ExpiresAtMs)
+		} else if operator.ExpiresAtMs > previousTimeMs {
+			s.appendEvent(eventClassAccess, &api.Event{Action: "operator.expire", Target: name})
+			hasAnyExpired = true
+		}
+	}
+	return hasAnyExpired
+}

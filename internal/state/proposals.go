@@ -1,0 +1,213 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
+)
+
+// Above a threshold of 1, an api.AccessChange applies only as part of a proposal. No single administrator can delete or
+// outdate another's proposal, because the holder of a stolen key would then prevent its removal.
+
+func (s *State) getApprovalThreshold() int { return int(max(s.membership.ApprovalThreshold, 1)) }
+
+// checkApproved rejects an operation that needs a proposal.
+func (s *State) checkApproved(request *request, operation *api.Operation) error {
+	if s.getApprovalThreshold() == 1 || request.isApproved || operation.ToAccessChange() == nil {
+		return nil
+	}
+	if suspend := operation.GetSuspendOperator(); suspend != nil {
+		if operator, _ := s.operators.byName.Get(suspend.Name); !isAdministrator(operator) {
+			return nil
+		}
+	}
+	return reject(api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED, "%s needs the approval of %d administrators",
+		describeOperation(operation).action, s.getApprovalThreshold())
+}
+
+func (s *State) setApprovalThreshold(threshold uint32) error {
+	if threshold == 0 {
+		return errors.New("the approval threshold is 0, expected at least 1")
+	}
+	if count := len(s.operators.listMatching(isPermanentAdministrator)); uint64(threshold) > uint64(count) {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT,
+			"an approval threshold of %d needs as many active admins without an expiry, and the cluster has %d", threshold, count)
+	}
+	s.membership = s.membership.CloneVT()
+	s.membership.ApprovalThreshold = threshold
+	for _, proposal := range s.listProposals(func(*api.Proposal) bool { return true }) {
+		s.discardProposal(proposal, "the approval threshold has been set")
+	}
+	return nil
+}
+
+func (s *State) listProposals(predicate func(*api.Proposal) bool) (proposals []*api.Proposal) {
+	for _, proposal := range s.proposals.All() {
+		if predicate(proposal) {
+			proposals = append(proposals, proposal)
+		}
+	}
+	return proposals
+}
+
+func (s *State) isOpen(proposal *api.Proposal) bool {
+	return proposal.GetExpiresAtMs() > s.header.TimeMs
+}
+
+func (s *State) findProposal(id []byte) (*api.Proposal, error) {
+	if proposal, _ := s.proposals.Get(string(id)); s.isOpen(proposal) {
+		return proposal, nil
+	}
+	return nil, reject(api.ResultCode_RESULT_CODE_NOT_FOUND,
+		"proposal %.32x is not open: it has applied, expired or been withdrawn, or a later change has discarded it", id)
+}
+
+func (s *State) discardProposal(proposal *api.Proposal, reason string) {
+	s.proposals.Delete(string(proposal.Id))
+	if s.isOpen(proposal) {
+		s.appendEvent(eventClassAccess, &api.Event{Action: "proposal.discard", Target: fmt.Sprintf("%x", proposal.Id), Message: reason})
+	}
+}
+
+func checkOnlyOperation(request *request, action string) error {
+	if len(request.command.Body.Operations) > 1 {
+		return fmt.Errorf("%s must be the only operation of its command", action)
+	}
+	return nil
+}
+
+func (s *State) createProposal(parent *request, changes []*api.AccessChange) error {
+	proposal := &api.Proposal{
+		Id: parent.command.ID[:], Changes: changes, Approvers: []string{parent.signer.name}, ExpiresAtMs: s.header.TimeMs + proposalLifetimeMs,
+	}
+	if err := checkOnlyOperation(parent, "proposal.create"); err != nil {
+		return err
+	}
+	own := s.listProposals(func(other *api.Proposal) bool { return s.isOpen(other) && other.Approvers[0] == parent.signer.name })
+	switch {
+	case len(changes) == 0 || len(changes) > maxProposalChanges || proposal.SizeVT() > maxProposalBytes:
+		return fmt.Errorf("the proposal has %d changes in %d bytes, expected 1 to %d in at most %d",
+			len(changes), proposal.SizeVT(), maxProposalChanges, maxProposalBytes)
+	case s.getApprovalThreshold() == 1:
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the approval threshold is 1, so the changes need no proposal")
+	case len(own) >= maxOpenProposals:
+		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has %d open proposals, which is the limit", parent.signer.name, len(own))
+	}
+	// Nobody is asked to approve changes that cannot apply.
+	if err := s.fork().applyProposal(&request{command: parent.command, signer: parent.signer}, proposal); err != nil {
+		return err
+	}
+	for _, expired := range s.listProposals(func(other *api.Proposal) bool { return !s.isOpen(other) }) {
+		s.proposals.Delete(string(expired.Id))
+	}
+	// The copy does not retain the memory of the command.
+	s.proposals.Set(string(proposal.Id), proposal.CloneVT())
+	return nil
+}
+
+func (s *State) approveProposal(request *request, id []byte) error {
+	if err := checkOnlyOperation(request, "proposal.approve"); err != nil {
+		return err
+	}
+	proposal, err := s.findProposal(id)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(proposal.Approvers, request.signer.name) {
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has already approved proposal %x: another administrator must", request.signer.name, id)
+	}
+	proposal = proposal.CloneVT()
+	proposal.Approvers = append(proposal.Approvers, request.signer.name)
+	activeCount := 0
+	for _, name := range proposal.Approvers {
+		// Any change of an approver other than its expiry discards the proposal.
+		if approver, found := s.operators.byName.Get(name); found && s.isActive(approver) {
+			activeCount++
+		}
+	}
+	if activeCount < s.getApprovalThreshold() {
+		s.proposals.Set(string(id), proposal)
+		return nil
+	}
+	trial := s.fork()
+	if err := trial.applyProposal(request, proposal); err != nil {
+		return err
+	}
+	*s = *trial
+	return nil
+}
+
+// applyProposal applies the changes of proposal, and discards the proposals that were made for the state before them.
+// After an error, s must be discarded.
+func (s *State) applyProposal(request *request, proposal *api.Proposal) error {
+	request.isApproved = true
+	s.proposals.Delete(string(proposal.Id))
+	for index, change := range proposal.Changes {
+		operation := change.ToOperation()
+		if err := s.applyOperation(request, operation); err != nil {
+			return stable.Errorf("change %d of %d: %w", index+1, len(proposal.Changes), err)
+		}
+		subject := describeSubject(operation)
+		for _, stale := range s.listProposals(func(other *api.Proposal) bool { return dependsOn(other, subject) }) {
+			s.discardProposal(stale, fmt.Sprintf("proposal %x has changed the %s", proposal.Id, subject))
+		}
+	}
+	return nil
+}
+
+// describeSubject names what an access change writes, such as "operator alice".
+func describeSubject(operation *api.Operation) string {
+	described := describeOperation(operation)
+	kind, _, _ := strings.Cut(described.action, ".")
+	if kind == "operator" || kind == "grant" {
+		return kind + " " + described.target
+	}
+	return kind
+}
+
+func dependsOn(proposal *api.Proposal, subject string) bool {
+	return slices.ContainsFunc(proposal.Approvers, func(name string) bool { return subject == "operator "+name }) ||
+		slices.ContainsFunc(proposal.Changes, func(change *api.AccessChange) bool { return describeSubject(change.ToOperation()) == subject })
+}
+
+func (s *State) withdrawProposal(request *request, id []byte) error {
+	proposal, err := s.findProposal(id)
+	if err != nil {
+		return err
+	}
+	switch index := slices.Index(proposal.Approvers, request.signer.name); index {
+	case -1:
+		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has not approved proposal %x, so it has nothing to withdraw", request.signer.name, id)
+	case 0:
+		s.proposals.Delete(string(id))
+	default:
+		proposal = proposal.CloneVT()
+		proposal.Approvers = slices.Delete(proposal.Approvers, index, index+1)
+		s.proposals.Set(string(id), proposal)
+	}
+	return nil
+}
+
+func (s *State) queryProposals(reader *api.Operator, query *api.Query, result *api.QueryResult) error {
+	if !isAdministrator(reader) {
+		return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "listing proposals needs the role admin, and operator %q has the role %s",
+			reader.Name, api.FormatRole(reader))
+	}
+	if len(query.CommandId) > 0 {
+		proposal, err := s.findProposal(query.CommandId)
+		result.Proposals = []*api.Proposal{proposal}
+		return err
+	}
+	result.Proposals, result.NextPageToken = fillPage(func(yield func(string, *api.Proposal) bool) {
+		for id, proposal := range s.proposals.Ascend(string(query.PageToken)) {
+			if s.isOpen(proposal) && !yield(id, proposal) {
+				return
+			}
+		}
+	}, query.Limit)
+	return nil
+}
