@@ -2614,6 +2614,8 @@ type Result struct {
 	// For each deploy, scale or rollback operation, in order, the service's spec version afterwards.
 	ServiceVersions []uint64  `protobuf:"varint,6,rep,packed,name=service_versions,json=serviceVersions,proto3" json:"service_versions,omitempty"`
 	LogGrant        *LogGrant `protobuf:"bytes,7,opt,name=log_grant,json=logGrant,proto3" json:"log_grant,omitempty"`
+	// The command's approval reached the threshold, and the changes of the proposal applied.
+	ProposalApplied bool `protobuf:"varint,8,opt,name=proposal_applied,json=proposalApplied,proto3" json:"proposal_applied,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2695,6 +2697,13 @@ func (x *Result) GetLogGrant() *LogGrant {
 		return x.LogGrant
 	}
 	return nil
+}
+
+func (x *Result) GetProposalApplied() bool {
+	if x != nil {
+		return x.ProposalApplied
+	}
+	return false
 }
 
 // Payload is the content of a block. Reports execute first.
@@ -3353,7 +3362,7 @@ const file_command_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xf9\x01\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xa4\x02\n" +
 	"\x06Result\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12*\n" +
@@ -3362,7 +3371,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12)\n" +
 	"\x10service_versions\x18\x06 \x03(\x04R\x0fserviceVersions\x121\n" +
-	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\"t\n" +
+	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\x12)\n" +
+	"\x10proposal_applied\x18\b \x01(\bR\x0fproposalApplied\"t\n" +
 	"\aPayload\x122\n" +
 	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"\\\n" +

@@ -1106,6 +1106,7 @@ func (m *Result) CloneVT() *Result {
 	r.Height = m.Height
 	r.Index = m.Index
 	r.LogGrant = m.LogGrant.CloneVT()
+	r.ProposalApplied = m.ProposalApplied
 	if rhs := m.CommandId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3202,6 +3203,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		}
 	}
 	if !this.LogGrant.EqualVT(that.LogGrant) {
+		return false
+	}
+	if this.ProposalApplied != that.ProposalApplied {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5951,6 +5955,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProposalApplied {
+		i--
+		if m.ProposalApplied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LogGrant != nil {
 		size, err := m.LogGrant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7608,6 +7622,9 @@ func (m *Result) SizeVT() (n int) {
 	if m.LogGrant != nil {
 		l = m.LogGrant.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProposalApplied {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13340,6 +13357,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposalApplied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProposalApplied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

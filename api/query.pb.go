@@ -930,8 +930,10 @@ type ClusterInfo struct {
 	CommandCount uint64          `protobuf:"varint,8,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
 	// The number of administrators that an AccessChange needs. From feature level 2.
 	ApprovalThreshold uint32 `protobuf:"varint,40,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The operator that reads. From feature level 2.
+	Reader        *Operator `protobuf:"bytes,41,opt,name=reader,proto3" json:"reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -1025,6 +1027,13 @@ func (x *ClusterInfo) GetApprovalThreshold() uint32 {
 		return x.ApprovalThreshold
 	}
 	return 0
+}
+
+func (x *ClusterInfo) GetReader() *Operator {
+	if x != nil {
+		return x.Reader
+	}
+	return nil
 }
 
 // ReporterInfo describes a manager's newest committed report.
@@ -2955,7 +2964,7 @@ const file_query_proto_rawDesc = "" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
 	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
 	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
-	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\x99\x03\n" +
+	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\xc7\x03\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -2965,7 +2974,8 @@ const file_query_proto_rawDesc = "" +
 	"\treporters\x18\x06 \x03(\v2\x18.quorate.v1.ReporterInfoR\treporters\x12.\n" +
 	"\x05fleet\x18\a \x01(\v2\x18.quorate.v1.FleetSummaryR\x05fleet\x12#\n" +
 	"\rcommand_count\x18\b \x01(\x04R\fcommandCount\x12-\n" +
-	"\x12approval_threshold\x18( \x01(\rR\x11approvalThreshold\"t\n" +
+	"\x12approval_threshold\x18( \x01(\rR\x11approvalThreshold\x12,\n" +
+	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\"t\n" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -3292,41 +3302,42 @@ var file_query_proto_depIdxs = []int32{
 	12, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
 	10, // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
 	11, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	36, // 20: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	35, // 21: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	37, // 22: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 23: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	14, // 24: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	37, // 25: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 26: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 27: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 28: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	15, // 29: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	38, // 30: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	19, // 31: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 32: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	38, // 33: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 34: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	17, // 35: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 36: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	39, // 37: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	40, // 38: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	41, // 39: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	22, // 40: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	29, // 41: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 42: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	24, // 43: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	17, // 44: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 45: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	25, // 46: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	25, // 47: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	26, // 48: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	42, // 49: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	30, // 20: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
+	36, // 21: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	35, // 22: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	37, // 23: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 24: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	14, // 25: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	37, // 26: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 27: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 28: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 29: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	15, // 30: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	38, // 31: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	19, // 32: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 33: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	38, // 34: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 35: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	17, // 36: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 37: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	39, // 38: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	40, // 39: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	41, // 40: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	22, // 41: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	29, // 42: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 43: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	24, // 44: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	17, // 45: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 46: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	25, // 47: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	25, // 48: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	26, // 49: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	42, // 50: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }

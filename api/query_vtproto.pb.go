@@ -174,6 +174,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.Fleet = m.Fleet.CloneVT()
 	r.CommandCount = m.CommandCount
 	r.ApprovalThreshold = m.ApprovalThreshold
+	r.Reader = m.Reader.CloneVT()
 	if rhs := m.RecoveryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1057,6 +1058,9 @@ func (this *ClusterInfo) EqualVT(that *ClusterInfo) bool {
 		return false
 	}
 	if this.ApprovalThreshold != that.ApprovalThreshold {
+		return false
+	}
+	if !this.Reader.EqualVT(that.Reader) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2350,6 +2354,18 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reader != nil {
+		size, err := m.Reader.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.ApprovalThreshold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovalThreshold))
@@ -4202,6 +4218,10 @@ func (m *ClusterInfo) SizeVT() (n int) {
 	}
 	if m.ApprovalThreshold != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ApprovalThreshold))
+	}
+	if m.Reader != nil {
+		l = m.Reader.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6378,6 +6398,42 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reader", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Reader == nil {
+				m.Reader = &Operator{}
+			}
+			if err := m.Reader.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,8 @@ const (
 	StatusRefused Status = "refused"
 	// StatusUnknown means that the command was sent and has no result yet.
 	StatusUnknown Status = "unknown"
+	// StatusProposed means that ExecuteOrPropose has stored the operations as a proposal, and they have not applied.
+	StatusProposed Status = "proposed"
 )
 
 // Outcome is what became of a command.
@@ -36,7 +38,7 @@ type Outcome struct {
 	// Receipt proves Result offline. It is nil if the managers no longer held it, and Result came from a verified read.
 	// Receipts of one block share their Checkpoint, which must not be modified.
 	Receipt *api.Receipt
-	// Err is nil only for an applied command. Otherwise it is a *RejectedError, or matches ErrRefused or ErrUnknown.
+	// Err is nil only for an applied command. Otherwise it is a *RejectedError or a *ProposedError, or matches ErrRefused or ErrUnknown.
 	Err error
 	// ResolvedAt is when the client reached the outcome, on the local clock.
 	ResolvedAt time.Time

@@ -40,7 +40,7 @@ type replacement struct {
 
 // ReplaceManager replaces one manager while the cluster runs, and gives the other three fresh keys. It requires those
 // three to be ready, so it never costs the quorum. All progress is in the cluster state: after an error, a call with the
-// same options resumes. It returns one lease after the handover, when no worker accepts the old set's orders any more.
+// same options resumes. That includes a *ProposedError, once the proposal has its approvals. It returns one lease after the handover, when no worker accepts the old set's orders any more.
 func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) error {
 	if options.Progress == nil {
 		options.Progress = func(string) {}
@@ -162,7 +162,7 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 		return nil
 	}
 	begin := &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: &api.BeginReplacement{Index: uint32(r.index), Newcomer: r.Newcomer}}}
-	if err := retryConflict(ctx, func() error { return c.Execute(ctx, begin).Err }); err != nil {
+	if err := retryConflict(ctx, func() error { return c.ExecuteOrPropose(ctx, begin).Err }); err != nil {
 		return fmt.Errorf("begin the replacement: %w", err)
 	}
 	r.Progress(fmt.Sprintf("began the replacement of %q by %q", r.OldName, r.Newcomer.Name))

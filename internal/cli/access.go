@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/apijson"
 	"github.com/quorate/quorate/internal/bootstrap"
 )
 
@@ -71,81 +69,6 @@ func (a *app) newJoinTokenCreateCommand() *cobra.Command {
 		document := describeOutcome(outcome)
 		document["names"], document["token"] = []string{options.Name}, token
 		return a.printLines(document, token)
-	})
-	return command
-}
-
-var operatorListing = listing[*api.Operator]{
-	headers: []any{"NAME", "ROLE", "PREFIX", "KEY"},
-	getRow: func(operator *api.Operator) []any {
-		return []any{operator.Name, apijson.FormatEnum(operator.Role), operator.ServicePrefix, formatKey(operator.Key)}
-	},
-}
-
-var (
-	roleValue = newChoiceValue(map[string]api.Role{
-		"admin": api.Role_ROLE_ADMIN, "deployer": api.Role_ROLE_DEPLOYER, "scaler": api.Role_ROLE_SCALER, "viewer": api.Role_ROLE_VIEWER,
-	})
-	publicKeyValue = valueType[certificate.PublicKey]{"key", func(text string) (key certificate.PublicKey, err error) {
-		err = key.UnmarshalText([]byte(strings.TrimSpace(text)))
-		return key, err
-	}}
-)
-
-func (a *app) newOperatorCommand() *cobra.Command {
-	return newGroup("operator", "Manage the keys that may send commands and reads",
-		a.newOperatorKeygenCommand(),
-		a.newOperatorAddCommand(),
-		newListCommand(a, "List operators", api.QueryKind_QUERY_KIND_OPERATORS, (*api.QueryResult).GetOperators, operatorListing),
-		a.newRemoveCommand("rm NAME...", "Revoke operators' keys and end their streams", func(name string) *api.Operation {
-			return &api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: name}}}
-		}),
-	)
-}
-
-func (a *app) newOperatorKeygenCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "keygen NAME",
-		Short: "Generate an operator's key and configuration, and print the public key",
-		Long: "Generate an operator's key and configuration on the operator's own machine, and print the public key,\n" +
-			"which an administrator passes to `quorate operator add`. It contacts no manager.",
-		Args: cobra.ExactArgs(1),
-	}
-	trustPath := command.Flags().String("trust", "", "the cluster's trust `file`, from \"quorate trust export\"")
-	outputPath := command.Flags().StringP("output", "o", "", "configuration `file` to create")
-	requireFlags(command, "trust", "output")
-	command.RunE = func(_ *cobra.Command, names []string) error {
-		trust, err := bootstrap.LoadTrust(*trustPath)
-		if err != nil {
-			return err
-		}
-		if err := bootstrap.PrepareDirectory(filepath.Dir(*outputPath), filepath.Base(*outputPath)); err != nil {
-			return err
-		}
-		config := client.Config{Name: names[0], Key: certificate.GenerateKey(), Trust: trust}
-		if err := config.Save(*outputPath); err != nil {
-			return err
-		}
-		key := config.Key.Public()
-		return a.printLines(object{"name": config.Name, "key": key, "config": *outputPath, "cluster_id": trust.ClusterID()}, key.String())
-	}
-	return command
-}
-
-func (a *app) newOperatorAddCommand() *cobra.Command {
-	command := &cobra.Command{Use: "add NAME", Short: "Grant a role to a public key", Args: cobra.ExactArgs(1)}
-	operator := &api.Operator{}
-	flags := command.Flags()
-	publicKeyValue.bind(flags, "key", "public key, from \"quorate operator keygen\"", func(key certificate.PublicKey) { operator.Key = key[:] })
-	roleValue.bind(flags, "role", "viewer reads, scaler also scales, deployer also changes services and secrets, admin does everything",
-		func(role api.Role) { operator.Role = role })
-	flags.StringVar(&operator.ServicePrefix, "prefix", "", "limit the operator to services and secrets whose names start with this")
-	requireFlags(command, "key", "role")
-	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
-		operator.Name = names[0]
-		return s.executeAndPrint(ctx, names, func(string) *api.Operation {
-			return &api.Operation{Kind: &api.Operation_AddOperator{AddOperator: operator}}
-		})
 	})
 	return command
 }

@@ -22,6 +22,8 @@ const (
 	exitUnknown = 5
 	// exitNotConverged: the command applied, or its first steps did, but it did not reach the desired state.
 	exitNotConverged = 6
+	// exitProposed: the change is stored as a proposal, and applies when other administrators approve it.
+	exitProposed = 7
 )
 
 var outcomesByExitCode = map[int]string{
@@ -29,6 +31,7 @@ var outcomesByExitCode = map[int]string{
 	exitRefused:      "refused",
 	exitUnknown:      "unknown",
 	exitNotConverged: "applied",
+	exitProposed:     "proposed",
 }
 
 // exitError selects an exit code.
@@ -59,6 +62,9 @@ func getExitCode(err error) int {
 	if exit, found := errors.AsType[*exitError](err); found {
 		return exit.code
 	}
+	if _, found := errors.AsType[*client.ProposedError](err); found {
+		return exitProposed
+	}
 	if _, found := errors.AsType[*client.RejectedError](err); found {
 		return exitRejected
 	}
@@ -80,13 +86,22 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 		code, err = exitNotConverged, &commandError{*a.applied, fmt.Errorf("the command applied, but a later step failed: %w", err)}
 	}
 	document := object{}
-	printLine(a.stderr, "Error: %v", err)
+	proposed, isProposed := errors.AsType[*client.ProposedError](err)
+	if isProposed {
+		printLine(a.stderr, "Not applied yet: %v", err)
+		printLine(a.stderr, "Another administrator approves it with: quorate proposal approve %s", proposed.ID)
+	} else {
+		printLine(a.stderr, "Error: %v", err)
+	}
 	if failure, found := errors.AsType[*commandError](err); found {
 		document = describeOutcome(failure.outcome)
 		if code == exitUnknown {
 			printLine(a.stderr, "Resolve it with: quorate command status %s", failure.outcome.CommandID)
 			printLine(a.stderr, "`quorate command cancel` with that ID keeps it from applying later.")
 		}
+	}
+	if isProposed {
+		document["proposal_id"] = proposed.ID
 	}
 	if code == exitUsage {
 		printLine(a.stderr, "Run '%s --help' for usage.", command.CommandPath())

@@ -108,6 +108,8 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newNodeCommand(),
 		a.newJoinTokenCommand(),
 		a.newOperatorCommand(),
+		a.newProposalCommand(),
+		a.newApprovalThresholdCommand(),
 		a.newGrantCommand(),
 		a.newTrustCommand(),
 		a.newBackupCommand(),

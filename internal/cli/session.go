@@ -83,9 +83,10 @@ func (s *session) read(ctx context.Context, query *api.Query) (*api.QueryResult,
 	return result, err
 }
 
-// execute sends operations as one atomic command. The error is nil only if it applied.
+// execute sends operations as one atomic command. The error is nil only if it applied. Operations that need
+// approvals become a proposal.
 func (s *session) execute(ctx context.Context, operations ...*api.Operation) (client.Outcome, error) {
-	return s.submit(ctx, func(ctx context.Context) client.Outcome { return s.client.Execute(ctx, operations...) })
+	return s.submit(ctx, func(ctx context.Context) client.Outcome { return s.client.ExecuteOrPropose(ctx, operations...) })
 }
 
 // submit is execute for the client's methods that build their own command.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/fleet/spec"
 )
 
 // AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss. It does nothing if
@@ -62,6 +63,8 @@ func (s *Stack) AdaptToCluster(current []*api.ServiceInfo, cluster *api.ClusterI
 		currentTasks[service.GetSpec().GetName()] = service.GetSpec().GetTask()
 	}
 	for _, service := range s.Services {
+		// The cluster adds them too. Without them, the plan would show a change at every deploy.
+		spec.AddConstraints(service, cluster.GetReader().GetBounds().GetConstraints())
 		for _, notice := range AdaptToCluster(service, currentTasks[service.Name], cluster) {
 			notices.add(notice, strings.TrimPrefix(service.Name, s.Name+"_"))
 		}

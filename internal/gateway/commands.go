@@ -42,6 +42,11 @@ func (g *gateway) listCommandRoutes() []route {
 			describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseRemove),
 		},
 		{
+			method: http.MethodPost, path: "/v1/operators/{name}/suspend", operationID: "suspendOperator",
+			summary:          "Take all rights from the key of an operator who is no administrator",
+			describeResponse: describeOutcomeSchema, handle: g.suspendOperator,
+		},
+		{
 			method: http.MethodGet, path: "/v1/commands/{id}", operationID: "getCommand", summary: "Resolve a command whose outcome was unknown",
 			describeResponse: describeOutcomeSchema, handle: g.getCommand,
 		},
@@ -83,6 +88,24 @@ func parseScale(request *http.Request, body []byte) (*api.Operation, error) {
 
 func parseRemove(request *http.Request, _ []byte) (*api.Operation, error) {
 	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: request.PathValue("name")}}}, nil
+}
+
+func parseSuspend(request *http.Request, _ []byte) (*api.Operation, error) {
+	return &api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: request.PathValue("name")}}}, nil
+}
+
+// suspendOperator spares administrators, so that access to a gateway cannot lock them out.
+func (g *gateway) suspendOperator(ctx context.Context, request *http.Request) (any, error) {
+	result, _, err := g.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
+	if err != nil {
+		return nil, err
+	}
+	for _, operator := range result.Operators {
+		if operator.Name == request.PathValue("name") && operator.Role == api.Role_ROLE_ADMIN {
+			return nil, newBadRequest("operator %q is an administrator: use `quorate operator suspend`", operator.Name)
+		}
+	}
+	return g.newCommandHandler(parseSuspend)(ctx, request)
 }
 
 func (g *gateway) newCommandHandler(parse func(*http.Request, []byte) (*api.Operation, error)) func(context.Context, *http.Request) (any, error) {

@@ -159,6 +159,21 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	expectMember(t, "rejected", c.send("POST", "/v1/services/web/scale", `{"replicas": 1}`, 404), "outcome")
 	expectMember(t, "unknown", c.send("GET", "/v1/commands/"+strings.Repeat("0a", 32), "", 504), "outcome")
 
+	expectMember(t, "[]", c.send("GET", "/v1/proposals", "", 200), "proposals")
+	key := certificate.GenerateKey()
+	cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{
+		Name: "scaler", Key: new(key.Public())[:], Role: api.Role_ROLE_SCALER, Bounds: &api.OperatorBounds{MinReplicas: 2, ReplicaQuota: 5},
+	}}})
+	c.send("PUT", "/v1/services/web", webSpec, 200)
+	scaler := newCaller(t, Config{Client: cluster.Dial(client.Config{Key: key, Trust: cluster.Trust})})
+	expectMember(t, "permission_denied", scaler.send("POST", "/v1/services/web/scale", `{"replicas": 1}`, 403), "code")
+	expectMember(t, "quota_exceeded", scaler.send("POST", "/v1/services/web/scale", `{"replicas": 6}`, 422), "code")
+	scaler.send("POST", "/v1/operators/scaler/suspend", "", 403)
+	c.send("POST", "/v1/operators/admin/suspend", "", 400)
+	c.send("POST", "/v1/operators/scaler/suspend", "", 200)
+	expectMember(t, "true", c.send("GET", "/v1/operators", "", 200), "operators", 1, "suspended")
+	scaler.send("GET", "/v1/services", "", 403)
+
 	for path, operations := range c.description["paths"].(apijson.Object) {
 		for method := range operations.(apijson.Object) {
 			if pattern := strings.ToUpper(method) + " " + path; !c.succeeded[pattern] {

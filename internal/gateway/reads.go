@@ -46,6 +46,8 @@ func (g *gateway) listReadRoutes() []route {
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_WORKERS, "workers", "listWorkers", "The workers", worker, limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENTS, "events", "listEvents", "The audit trail, oldest first", eventParameters...),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENT_HISTORY, "event_history", "getEventHistory", "The extent and the chain hash of each event stream"),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_OPERATORS, "operators", "listOperators", "The operators, with their bounds", limit),
+		g.newQueryRoute(api.QueryKind_QUERY_KIND_PROPOSALS, "proposals", "listProposals", "The changes that wait for an administrator's approval", limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_ENDPOINTS, "endpoints", "listEndpoints", "The running, healthy tasks with their addresses", service, stack),
 		{
 			method: http.MethodGet, path: servicePath, operationID: "getService", summary: "One service, with its revisions",

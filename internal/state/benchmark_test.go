@@ -41,6 +41,27 @@ func BenchmarkClockReport(b *testing.B) {
 	}
 }
 
+// BenchmarkScaleByRole measures blocks of 32 commands that each start or stop one task.
+func BenchmarkScaleByRole(b *testing.B) {
+	for _, keyName := range []string{"root", "scaler"} {
+		b.Run(keyName, func(b *testing.B) {
+			const commandCount = 32
+			c := newLargeCluster(b)
+			c.applyOperations(buildAddBounded("scaler", api.Role_ROLE_SCALER, "web", &api.OperatorBounds{ReplicaQuota: 50_000, MaxReplicas: 100}))
+			client := c.openSession(keyName)
+			var commands []*Command
+			for index := range commandCount {
+				commands = append(commands, client.buildCommand(buildScale(fmt.Sprint("web", 31*index), uint32(29+index%2*2))))
+			}
+			for b.Loop() {
+				_, effects := c.state.Execute(Block{Height: c.state.Height() + 1, Commands: commands})
+				expectEqual(b, "task change count", len(effects.TaskChanges), commandCount)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*commandCount), "ns/command")
+		})
+	}
+}
+
 // BenchmarkScaleCommands measures blocks of commands from 64 sessions. With taskDelta 1, each command starts or stops
 // one task, and the next block holds the facts of all four managers about it.
 func BenchmarkScaleCommands(b *testing.B) {

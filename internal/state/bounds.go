@@ -40,6 +40,9 @@ func (s *State) isBounded(signer signer) bool {
 
 // applyBoundedCommand is applyCommand for a signer that isBounded.
 func (s *State) applyBoundedCommand(request *request) error {
+	if operations := request.command.Body.Operations; len(operations) == 1 && s.isScaleWithinBounds(request.signer.operator, operations[0].GetScaleService()) {
+		return s.applyOperation(request, operations[0])
+	}
 	trial := s.fork()
 	if err := request.applyEach(trial.applyBoundedOperation); err != nil {
 		return err
@@ -48,6 +51,38 @@ func (s *State) applyBoundedCommand(request *request) error {
 		return err
 	}
 	*s = *trial
+	return nil
+}
+
+// isScaleWithinBounds spares most scale commands the fork, which would nearly double their cost. It is true only if the
+// checks on the fork would pass. scale may be nil.
+func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleService) bool {
+	if scale == nil || checkReplicaRange(operator, scale) != nil {
+		return false
+	}
+	growth := s.fleet.MeasureGrowth(scale.Name, scale.Replicas)
+	if growth[fleet.ResourceReplicas] == 0 {
+		return true
+	}
+	fitsQuota := func(prefix string, quota usage) bool {
+		for resource, amount := range s.fleet.GetUsage(prefix) {
+			if quota[resource] != 0 && amount+growth[resource] > quota[resource] {
+				return false
+			}
+		}
+		return true
+	}
+	return len(operator.Bounds.GetConstraints()) == 0 && fitsQuota(operator.ServicePrefix, s.getQuota(operator)) && fitsQuota("", unreservedQuota)
+}
+
+func checkReplicaRange(operator *api.Operator, scale *api.ScaleService) error {
+	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	switch minimum, maximum := operator.Bounds.GetMinReplicas(), operator.Bounds.GetMaxReplicas(); {
+	case scale != nil && scale.Replicas < minimum:
+		return reject(denied, "operator %q may scale a service to no fewer than %d replicas, not to %d", operator.Name, minimum, scale.Replicas)
+	case scale != nil && maximum != 0 && scale.Replicas > maximum:
+		return reject(denied, "operator %q may scale a service to no more than %d replicas, not to %d", operator.Name, maximum, scale.Replicas)
+	}
 	return nil
 }
 
@@ -62,16 +97,15 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 	placement, _ := spec.ParsePlacement(&api.Placement{Constraints: bounds.Constraints})
 	target := describeOperation(operation).target
 	previousReplicas := s.fleet.GetReplicaCount(target)
-	if err := s.applyOperation(request, addConstraints(operation, placement.Constraints)); err != nil {
+	if len(bounds.Constraints) > 0 && operation.GetDeployService().GetSpec() != nil {
+		operation = operation.CloneVT()
+		spec.AddConstraints(operation.GetDeployService().Spec, bounds.Constraints)
+	}
+	if err := s.applyOperation(request, operation); err != nil {
 		return err
 	}
-	switch {
-	case scale != nil && scale.Replicas < bounds.MinReplicas:
-		return reject(denied, "operator %q may scale a service to no fewer than %d replicas, not to %d", operator.Name, bounds.MinReplicas, scale.Replicas)
-	case scale != nil && bounds.MaxReplicas != 0 && scale.Replicas > bounds.MaxReplicas:
-		return reject(denied, "operator %q may scale a service to no more than %d replicas, not to %d", operator.Name, bounds.MaxReplicas, scale.Replicas)
-	case len(placement.Constraints) == 0:
-		return nil
+	if err := checkReplicaRange(operator, scale); err != nil || len(placement.Constraints) == 0 {
+		return err
 	}
 	// A new replica may get the spec from before an unfinished update.
 	addsReplicas := s.fleet.GetReplicaCount(target) > previousReplicas
@@ -97,24 +131,6 @@ func startsTasks(operation *api.Operation) bool {
 		return true
 	}
 	return false
-}
-
-// addConstraints returns operation or, for a deploy whose spec lacks some of required, a copy that has them.
-func addConstraints(operation *api.Operation, required []spec.Constraint) *api.Operation {
-	deployed := operation.GetDeployService().GetSpec()
-	if deployed == nil {
-		return operation
-	}
-	missing := spec.ListMissingConstraints(deployed.Placement, required)
-	if len(missing) == 0 {
-		return operation
-	}
-	operation = operation.CloneVT()
-	if deployed = operation.GetDeployService().Spec; deployed.Placement == nil {
-		deployed.Placement = &api.Placement{}
-	}
-	deployed.Placement.Constraints = append(deployed.Placement.Constraints, missing...)
-	return operation
 }
 
 // The resources of secrets follow those of the fleet.

@@ -129,7 +129,7 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 	if err := s.applyCommand(request); err != nil {
 		result.Code, result.Message = getRejectionCode(err), truncateText(err.Error(), maxMessageBytes)
 	} else {
-		result.ServiceVersions, result.LogGrant = request.serviceVersions, request.logGrant
+		result.ServiceVersions, result.LogGrant, result.ProposalApplied = request.serviceVersions, request.logGrant, request.isApproved
 		effects.AccessRevoked = effects.AccessRevoked || request.accessRevoked
 	}
 	effects.revisionCost += request.revisionCost

@@ -69,6 +69,7 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 		return s.fleet.Query(query, operator.ServicePrefix), nil
 	case api.QueryKind_QUERY_KIND_CLUSTER:
 		result.Cluster = s.describeCluster()
+		result.Cluster.Reader = operator
 	case api.QueryKind_QUERY_KIND_OPERATORS:
 		result.Operators, result.NextPageToken = fillPage(s.operators.byName.Ascend(string(query.PageToken)), query.Limit)
 	case api.QueryKind_QUERY_KIND_JOIN_TOKENS:

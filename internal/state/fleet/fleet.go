@@ -56,16 +56,17 @@ type Fleet struct {
 	prefixUsages    table.Map[string, prefixUsage]
 
 	// Derived from workers.
-	workersByName     table.Map[string, uint32]
-	workersByKey      table.Map[string, uint32]
-	workersByTerm     table.Map[string, bitmap.Set]
-	workersByCapacity table.Map[uint64, bitmap.Set]
-	allWorkers        bitmap.Set
-	schedulable       bitmap.Set
-	unreviewed        bitmap.Set
-	evictionQueue     table.Map[uint64, uint32]
-	loads             table.Array[loadChunk]
-	assignments       *merkleNode
+	workersByName                  table.Map[string, uint32]
+	workersByKey                   table.Map[string, uint32]
+	workersByTerm                  table.Map[string, bitmap.Set]
+	workersByCapacity              table.Map[uint64, bitmap.Set]
+	allWorkers                     bitmap.Set
+	schedulable                    bitmap.Set
+	unreviewed                     bitmap.Set
+	evictionQueue                  table.Map[uint64, uint32]
+	loads                          table.Array[loadChunk]
+	assignments                    *merkleNode
+	totalCPUMillis, totalMemoryMiB int64
 
 	// directory is derived from services, tasks and workers.
 	directory *directory.Node
@@ -88,8 +89,6 @@ type totals struct {
 	replicas, specBytes             int
 	downWorkers, drainedDownWorkers int
 	usage                           usageSum
-	// The capacity of all workers.
-	cpuMillis, memoryMiB int64
 }
 
 // block holds what lasts only from BeginBlock to EndBlock.

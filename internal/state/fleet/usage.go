@@ -165,9 +165,21 @@ func (f *Fleet) GetUsage(prefix string) Usage {
 	return usage
 }
 
+// MeasureGrowth returns the most by which the scaling of a service to replicas can raise a Usage.
+func (f *Fleet) MeasureGrowth(name string, replicas uint32) Usage {
+	var sum usageSum
+	if index, found := f.servicesByName.Get(name); found {
+		s := f.services.Get(index)
+		added := footprint{replicas: replicas - min(replicas, s.replicas)}
+		added.cpuMillis, added.memoryMiB = s.config.footprint.cpuMillis, s.config.footprint.memoryMiB
+		sum.add(&added, 1)
+	}
+	return sum.fixed
+}
+
 // GetCapacity returns the sums of the capacities of all workers.
 func (f *Fleet) GetCapacity() (cpuMillis, memoryMiB int64) {
-	return f.totals.cpuMillis, f.totals.memoryMiB
+	return f.totalCPUMillis, f.totalMemoryMiB
 }
 
 // GetReplicaCount returns the replica count of a service, or 0 if it does not exist.

@@ -154,8 +154,8 @@ func (f *Fleet) indexWorkerSpec(w *worker, present bool) {
 		indexMember(&f.workersByTerm, term, w.index, present)
 	}
 	sign := int64(2*countIf(present) - 1)
-	f.totals.cpuMillis += sign * int64(w.spec.GetCpuMillis())
-	f.totals.memoryMiB += sign * int64(w.spec.GetMemoryMib())
+	f.totalCPUMillis += sign * int64(w.spec.GetCpuMillis())
+	f.totalMemoryMiB += sign * int64(w.spec.GetMemoryMib())
 	indexMember(&f.workersByCapacity, uint64(w.spec.GetCpuMillis())<<32|uint64(w.spec.GetMemoryMib()), w.index, present)
 }
 

@@ -133,6 +133,15 @@ func ListMissingConstraints(placement *api.Placement, required []Constraint) (mi
 	return missing
 }
 
+// AddConstraints adds those of expressions, which are valid, that service lacks.
+func AddConstraints(service *api.ServiceSpec, expressions []string) {
+	required, _ := ParsePlacement(&api.Placement{Constraints: expressions})
+	if missing := ListMissingConstraints(service.Placement, required.Constraints); len(missing) > 0 {
+		service.Placement = cmp.Or(service.Placement, &api.Placement{})
+		service.Placement.Constraints = append(service.Placement.Constraints, missing...)
+	}
+}
+
 func (p *Placement) addConstraint(expression string) error {
 	if err := checkLine("the expression", expression, maxLabelKeyLength+maxLabelValueLength); err != nil {
 		return err
