@@ -36,7 +36,10 @@ func (s *State) captureFields(operation *api.Operation) func() []field {
 	case *api.Operation_PutSecret, *api.Operation_RemoveSecret:
 		version, _, _ := s.resolveSecret(target)
 		return func() []field { return []field{{"version", formatUnlessZero(version)}} }
-	case *api.Operation_AddOperator, *api.Operation_RemoveOperator:
+	case *api.Operation_SetApprovalThreshold:
+		threshold := uint32(s.getApprovalThreshold())
+		return func() []field { return []field{{"threshold", formatNumber(threshold)}} }
+	case *api.Operation_AddOperator, *api.Operation_RemoveOperator, *api.Operation_UpdateOperator, *api.Operation_SuspendOperator:
 		operator, _ := s.operators.byName.Get(target)
 		return func() []field { return listOperatorFields(operator) }
 	case *api.Operation_CreateJoinToken, *api.Operation_RevokeJoinToken:
@@ -90,7 +93,18 @@ func listOperatorFields(operator *api.Operator) []field {
 	if operator == nil {
 		return nil
 	}
-	return []field{{"role", formatRole(operator.Role)}, {"prefix", operator.ServicePrefix}, {"key", formatKey(operator.Key)}}
+	bounds, status := operator.Bounds, "active"
+	if operator.Suspended {
+		status = "suspended"
+	}
+	return []field{
+		{"role", api.FormatRole(operator)}, {"prefix", operator.ServicePrefix}, {"key", formatKey(operator.Key)},
+		{"status", status}, {"expires_at_ms", formatUnlessZero(uint64(operator.ExpiresAtMs))},
+		{"min_replicas", formatUnlessZero(bounds.GetMinReplicas())}, {"max_replicas", formatUnlessZero(bounds.GetMaxReplicas())},
+		{"replica_quota", formatUnlessZero(bounds.GetReplicaQuota())}, {"service_quota", formatUnlessZero(bounds.GetServiceQuota())},
+		{"secret_quota", formatUnlessZero(bounds.GetSecretQuota())}, {"cpu_millis_quota", formatUnlessZero(bounds.GetCpuMillisQuota())},
+		{"memory_mib_quota", formatUnlessZero(bounds.GetMemoryMibQuota())}, {"constraints", strings.Join(bounds.GetConstraints(), ",")},
+	}
 }
 
 func appendLabelFields(fields []field, labels []*api.Label) []field {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -137,6 +138,15 @@ func summarizeOperation(operation *api.Operation) string {
 		}
 	case *api.Operation_AddOperator:
 		return "role " + api.FormatRole(kind.AddOperator)
+	case *api.Operation_CreateProposal:
+		var summaries []string
+		for _, change := range kind.CreateProposal.Changes {
+			proposed := change.ToOperation()
+			described := describeOperation(proposed)
+			parts := []string{described.action, described.target, summarizeOperation(proposed)}
+			summaries = append(summaries, strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), " "))
+		}
+		return strings.Join(summaries, "; ")
 	case *api.Operation_CreateJoinToken:
 		return fmt.Sprintf("uses %d", kind.CreateJoinToken.RemainingUses)
 	case *api.Operation_BeginReplacement:

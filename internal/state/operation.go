@@ -239,7 +239,7 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 		request.accessRevoked = true
 		return s.suspendOperator(kind.SuspendOperator.GetName())
 	case *api.Operation_SetApprovalThreshold:
-		return s.setApprovalThreshold(kind.SetApprovalThreshold.GetThreshold())
+		return s.setApprovalThreshold(request, kind.SetApprovalThreshold.GetThreshold())
 	case *api.Operation_CreateProposal:
 		return s.createProposal(request, kind.CreateProposal.GetChanges())
 	case *api.Operation_ApproveProposal:

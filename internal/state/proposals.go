@@ -29,7 +29,7 @@ func (s *State) checkApproved(request *request, operation *api.Operation) error 
 		describeOperation(operation).action, s.getApprovalThreshold())
 }
 
-func (s *State) setApprovalThreshold(threshold uint32) error {
+func (s *State) setApprovalThreshold(request *request, threshold uint32) error {
 	if threshold == 0 {
 		return errors.New("the approval threshold is 0, expected at least 1")
 	}
@@ -39,8 +39,8 @@ func (s *State) setApprovalThreshold(threshold uint32) error {
 	}
 	s.membership = s.membership.CloneVT()
 	s.membership.ApprovalThreshold = threshold
-	for _, proposal := range s.listProposals(func(*api.Proposal) bool { return true }) {
-		s.discardProposal(proposal, "the approval threshold has been set")
+	for _, proposal := range s.listProposals(s.isOpen) {
+		s.discardProposal(request, proposal, "the approval threshold has been set")
 	}
 	return nil
 }
@@ -66,11 +66,11 @@ func (s *State) findProposal(id []byte) (*api.Proposal, error) {
 		"proposal %.32x is not open: it has applied, expired or been withdrawn, or a later change has discarded it", id)
 }
 
-func (s *State) discardProposal(proposal *api.Proposal, reason string) {
+func (s *State) discardProposal(request *request, proposal *api.Proposal, reason string) {
 	s.proposals.Delete(string(proposal.Id))
-	if s.isOpen(proposal) {
-		s.appendEvent(eventClassAccess, &api.Event{Action: "proposal.discard", Target: fmt.Sprintf("%x", proposal.Id), Message: reason})
-	}
+	request.events = append(request.events, queuedEvent{eventClassAccess, &api.Event{
+		Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: "proposal.discard", Target: fmt.Sprintf("%x", proposal.Id), Message: reason,
+	}})
 }
 
 func checkOnlyOperation(request *request, action string) error {
@@ -134,44 +134,54 @@ func (s *State) approveProposal(request *request, id []byte) error {
 		return nil
 	}
 	trial := s.fork()
+	trial.proposals.Delete(string(id))
 	if err := trial.applyProposal(request, proposal); err != nil {
 		return err
 	}
 	*s = *trial
+	s.discardStaleProposals(request, proposal)
 	return nil
 }
 
-// applyProposal applies the changes of proposal, and discards the proposals that were made for the state before them.
-// After an error, s must be discarded.
+// applyProposal applies the changes of proposal. After an error, s must be discarded.
 func (s *State) applyProposal(request *request, proposal *api.Proposal) error {
 	request.isApproved = true
-	s.proposals.Delete(string(proposal.Id))
 	for index, change := range proposal.Changes {
-		operation := change.ToOperation()
-		if err := s.applyOperation(request, operation); err != nil {
+		eventIndex := len(request.events)
+		if err := s.applyOperation(request, change.ToOperation()); err != nil {
 			return stable.Errorf("change %d of %d: %w", index+1, len(proposal.Changes), err)
 		}
-		subject := describeSubject(operation)
-		for _, stale := range s.listProposals(func(other *api.Proposal) bool { return dependsOn(other, subject) }) {
-			s.discardProposal(stale, fmt.Sprintf("proposal %x has changed the %s", proposal.Id, subject))
-		}
+		event := request.events[eventIndex].event
+		event.Message = strings.TrimPrefix(event.Message+"; approved by "+strings.Join(proposal.Approvers, ", "), "; ")
 	}
 	return nil
 }
 
-// describeSubject names what an access change writes, such as "operator alice".
-func describeSubject(operation *api.Operation) string {
-	described := describeOperation(operation)
-	kind, _, _ := strings.Cut(described.action, ".")
-	if kind == "operator" || kind == "grant" {
-		return kind + " " + described.target
+// discardStaleProposals discards the proposals that concern something that applied has changed, their approvers included.
+func (s *State) discardStaleProposals(request *request, applied *api.Proposal) {
+	changed := listSubjects(applied)
+	for _, other := range s.listProposals(s.isOpen) {
+		subjects := listSubjects(other)
+		for _, name := range other.Approvers {
+			subjects = append(subjects, "operator "+name)
+		}
+		if index := slices.IndexFunc(subjects, func(subject string) bool { return slices.Contains(changed, subject) }); index >= 0 {
+			s.discardProposal(request, other, fmt.Sprintf("proposal %x has changed the %s", applied.Id, subjects[index]))
+		}
 	}
-	return kind
 }
 
-func dependsOn(proposal *api.Proposal, subject string) bool {
-	return slices.ContainsFunc(proposal.Approvers, func(name string) bool { return subject == "operator "+name }) ||
-		slices.ContainsFunc(proposal.Changes, func(change *api.AccessChange) bool { return describeSubject(change.ToOperation()) == subject })
+// listSubjects names what each change of proposal writes, such as "operator alice" or "replacement".
+func listSubjects(proposal *api.Proposal) (subjects []string) {
+	for _, change := range proposal.Changes {
+		described := describeOperation(change.ToOperation())
+		subject, _, _ := strings.Cut(described.action, ".")
+		if subject == "operator" || subject == "grant" {
+			subject += " " + described.target
+		}
+		subjects = append(subjects, subject)
+	}
+	return subjects
 }
 
 func (s *State) withdrawProposal(request *request, id []byte) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -211,4 +212,29 @@ func TestRestoreKeepsBoundsAndDropsProposals(t *testing.T) {
 	c.expectResult("bob", codeNotFound, "not open", buildApprove(id))
 	c.expectResult("team", codeQuota, "4 replicas", buildDeploy("t-b", 1))
 	expectEqual(t, "code for the suspended key", c.queryAs("ci", &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}).Code, codeDenied)
+}
+
+func TestEventsShowApprovalsWithOldAndNewValues(t *testing.T) {
+	c := newThresholdCluster(t, 2)
+	c.applyOperations(buildSuspend("ci"))
+	c.proposeAs("carol", buildRemoveOperator("ci"))
+	c.applyWithApproval(buildUpdateOperator(&api.UpdateOperator{Name: "ci", Resume: true, Bounds: &api.OperatorBounds{ReplicaQuota: 7}}))
+	var lines []string
+	for _, event := range c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, Limit: 7}).Events {
+		line := fmt.Sprintf("%s by %s: %.40s", event.Action, event.Signer, event.Message)
+		for _, change := range event.Changes {
+			line += fmt.Sprintf(" %s %s>%s", change.Field, change.OldValue, change.NewValue)
+		}
+		if event.Action == "proposal.discard" {
+			line = event.Action
+		}
+		lines = append(lines, line)
+	}
+	expectEqual(t, "events", strings.Join(lines, "\n"), `cluster.approval-threshold by root:  threshold 1>2
+operator.suspend by root:  status active>suspended
+proposal.create by carol: operator.remove ci
+proposal.create by root: operator.update ci
+proposal.approve by bob: 
+operator.update by bob: approved by root, bob status suspended>active replica_quota >7
+proposal.discard`)
 }
