@@ -2,6 +2,9 @@ package api
 
 import "fmt"
 
+// DefaultPastTaskCount is the limit of a query of the task history that has none.
+const DefaultPastTaskCount = 100
+
 var endReasonTexts = map[EndReason]string{
 	EndReason_END_REASON_SCALED_DOWN:         "the service was scaled down",
 	EndReason_END_REASON_SERVICE_REMOVED:     "the service was removed",

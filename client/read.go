@@ -123,6 +123,22 @@ func (c *Client) ListTasks(ctx context.Context, service string) ([]*api.TaskInfo
 	return result.GetTasks(), err
 }
 
+// ListPastTasks returns the newest limit tasks that have ended, newest first, each with the reason and its replacement in
+// End. An empty service or worker selects all, and limit 0 means api.DefaultPastTaskCount. It needs feature level 2.
+func (c *Client) ListPastTasks(ctx context.Context, service, worker string, limit uint32) ([]*api.TaskInfo, error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: service, Worker: worker, Limit: limit})
+	return result.GetTasks(), err
+}
+
+// GetTaskHistory is ListPastTasks for the task with taskID, if it has ended, and for the task that it replaced, if any.
+func (c *Client) GetTaskHistory(ctx context.Context, taskID uint64) ([]*api.TaskInfo, error) {
+	if taskID == 0 {
+		return nil, errors.New("taskID is 0, which names no task")
+	}
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, TaskId: taskID})
+	return result.GetTasks(), err
+}
+
 // ListWorkers returns all workers.
 func (c *Client) ListWorkers(ctx context.Context) ([]*api.WorkerInfo, error) {
 	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})

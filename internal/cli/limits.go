@@ -43,3 +43,10 @@ const (
 	// monitoringTimeout bounds the reading of a request to the metrics address, and an idle connection to it.
 	monitoringTimeout = 30 * time.Second
 )
+
+const (
+	// defaultPastTaskCount is the number of past tasks that `ps` shows for each name.
+	defaultPastTaskCount = 20
+	// maxConcurrentListReads is the number of names whose tasks `ps` reads at once.
+	maxConcurrentListReads = 8
+)

@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -24,92 +22,30 @@ type listing[M any] struct {
 	fieldAliases map[string]string
 }
 
-// filterKey parses the value of one --filter into a condition.
-type filterKey[M any] func(value string) (func(M) bool, error)
-
-// newTextFilter selects the items for which matches(getText(item), value) holds.
-func newTextFilter[M any](matches func(text, value string) bool, getText func(M) string) filterKey[M] {
-	return func(value string) (func(M) bool, error) {
-		return func(item M) bool { return matches(getText(item), value) }, nil
-	}
-}
-
-// newChoiceFilter accepts one of choices, which spaces separate, in any letter case.
-func newChoiceFilter[M any](choices string, getChoice func(M) string) filterKey[M] {
-	return func(value string) (func(M) bool, error) {
-		if !slices.Contains(strings.Fields(choices), strings.ToLower(value)) {
-			return nil, fmt.Errorf("expected one of %s", strings.ReplaceAll(choices, " ", "|"))
-		}
-		return newTextFilter(strings.EqualFold, getChoice)(value)
-	}
-}
-
-// newLabelFilter accepts KEY and KEY=VALUE.
-func newLabelFilter[M any](getLabels func(M) []*api.Label) filterKey[M] {
-	return func(text string) (func(M) bool, error) {
-		key, value, hasValue := strings.Cut(text, "=")
-		return func(item M) bool {
-			return slices.ContainsFunc(getLabels(item), func(label *api.Label) bool { return label.Key == key && (!hasValue || label.Value == value) })
-		}, nil
-	}
-}
-
 // listPrinter is a listing with the values of its flags.
 type listPrinter[M any] struct {
 	listing[M]
+	filterSet[M]
 	app   *app
 	quiet bool
-	// conditions holds groups of alternatives. An item must satisfy one of each group.
-	conditions  map[string][]func(M) bool
-	filterTexts []string
 }
 
 // addFlags defines --quiet and --filter, and allows a template in --format.
 func (l listing[M]) addFlags(a *app, command *cobra.Command) *listPrinter[M] {
-	printer := &listPrinter[M]{listing: l, app: a, conditions: map[string][]func(M) bool{}}
+	printer := &listPrinter[M]{listing: l, app: a}
 	command.Flags().BoolVarP(&printer.quiet, "quiet", "q", false, "print only the column "+fmt.Sprint(l.headers[0]))
 	a.addTemplateFlag(command, "format")
 	if len(l.filters) > 0 {
-		valueType[string]{"filter", printer.addFilter}.bind(command.Flags(), "filter,f",
-			"show only items with KEY=VALUE, where KEY is "+newChoiceValue(l.filters).name,
-			func(text string) { printer.filterTexts = append(printer.filterTexts, text) })
+		printer.bindFilterFlag(command.Flags(), "show only items", l.filters)
 	}
 	return printer
 }
 
-func (p *listPrinter[M]) addFilter(text string) (string, error) {
-	key, value, _ := strings.Cut(text, "=")
-	key, value = strings.ToLower(strings.TrimSpace(key)), strings.TrimSpace(value)
-	parseValue, err := newChoiceValue(p.filters).parse(key)
-	if err != nil {
-		return "", fmt.Errorf("key %q: %w", key, err)
-	}
-	if value == "" {
-		return "", fmt.Errorf("expected %s=VALUE", key)
-	}
-	condition, err := parseValue(value)
-	// As in Docker, all labels must match, and one value of any other key.
-	if strings.HasSuffix(key, "label") {
-		key = text
-	}
-	p.conditions[key] = append(p.conditions[key], condition)
-	return text, err
-}
-
-func (p *listPrinter[M]) selectItems(items []M) []M {
-	for alternatives := range maps.Values(p.conditions) {
-		items = slices.DeleteFunc(items, func(item M) bool {
-			return !slices.ContainsFunc(alternatives, func(holds func(M) bool) bool { return holds(item) })
-		})
-	}
-	if len(items) == 0 && len(p.filterTexts) > 0 {
-		printLine(p.app.stderr, "Warning: nothing matches --filter %s", strings.Join(p.filterTexts, " --filter "))
-	}
-	return items
-}
-
 func (p *listPrinter[M]) printItems(items []M) error {
-	items = p.selectItems(items)
+	items, err := p.selectItems(items)
+	if err != nil {
+		printLine(p.app.stderr, "Warning: %v", err)
+	}
 	switch {
 	case p.quiet:
 		identifiers := mapItems(items, func(item M) string { return fmt.Sprint(p.getRow(item)[0]) })

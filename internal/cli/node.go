@@ -27,6 +27,7 @@ var nodeListing = listing[*api.WorkerInfo]{
 	filters: map[string]filterKey[*api.WorkerInfo]{
 		"id":           newTextFilter(strings.HasPrefix, getNodeName),
 		"name":         newTextFilter(strings.HasPrefix, getNodeName),
+		"region":       newTextFilter(strings.EqualFold, func(node *api.WorkerInfo) string { return node.GetSpec().GetRegion() }),
 		"label":        newLabelFilter(getNodeLabels),
 		"node.label":   newLabelFilter(getNodeLabels),
 		"status":       newChoiceFilter("down ready", getNodeStatus),
@@ -89,11 +90,23 @@ func (s *session) getWorker(ctx context.Context, name string) (*api.WorkerInfo, 
 	return getOnlyItem(result.Workers, "worker", name)
 }
 
-// newNodeChangeCommand returns a command that applies change to each named worker, and waits if that is a drain.
+// newNodeChangeCommand returns a command that applies change to each named or filtered worker, and waits if that is a drain.
 func (a *app) newNodeChangeCommand(verb, summary string, change *api.UpdateWorker) *cobra.Command {
-	command := &cobra.Command{Use: verb + " NODE...", Short: summary, Args: cobra.MinimumNArgs(1)}
-	wait := addWaitFlags(command)
-	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+	command := &cobra.Command{Use: verb + " NODE... | --filter KEY=VALUE", Short: summary}
+	wait, filters := addWaitFlags(command), &filterSet[*api.WorkerInfo]{}
+	filters.bindFilterFlag(command.Flags(), "instead of names, select all workers", nodeListing.filters)
+	command.Args = func(_ *cobra.Command, names []string) error {
+		if (len(names) == 0) == (len(filters.given) == 0) {
+			return errors.New("expected either the names of workers or --filter")
+		}
+		return nil
+	}
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) (err error) {
+		if len(names) == 0 {
+			if names, err = s.selectWorkers(ctx, filters); err != nil {
+				return err
+			}
+		}
 		outcome, err := s.execute(ctx, mapItems(names, func(name string) *api.Operation {
 			update := change.CloneVT()
 			update.Name = name
@@ -106,6 +119,19 @@ func (a *app) newNodeChangeCommand(verb, summary string, change *api.UpdateWorke
 		return s.waitAndPrint(ctx, wait, outcome, names, s.observeDrain)
 	})
 	return command
+}
+
+// selectWorkers returns the names of the workers that filters select. A filter that matches none is an error.
+func (s *session) selectWorkers(ctx context.Context, filters *filterSet[*api.WorkerInfo]) ([]string, error) {
+	result, err := s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := filters.selectItems(result.Workers)
+	if err != nil {
+		return nil, &client.RejectedError{Code: api.ResultCode_RESULT_CODE_NOT_FOUND, Message: err.Error() + ", so no worker was changed"}
+	}
+	return mapItems(nodes, getNodeName), nil
 }
 
 func (a *app) newNodeUpdateCommand() *cobra.Command {

@@ -99,6 +99,7 @@ func (a *app) newRootCommand() *cobra.Command {
 		a.newStatusCommand(),
 		a.newDashboardCommand(),
 		a.newEventsCommand(),
+		a.newTaskCommand(),
 		a.newCommandCommand(),
 		a.newReceiptCommand(),
 		a.newEvidenceCommand(),

@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"strings"
-
-	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/apijson"
@@ -25,6 +22,13 @@ var serviceListing = listing[*api.ServiceInfo]{
 	filters: map[string]filterKey[*api.ServiceInfo]{
 		"id":    newTextFilter(strings.HasPrefix, getServiceName),
 		"name":  newTextFilter(strings.HasPrefix, getServiceName),
+		"stack": newTextFilter(isEqual, func(service *api.ServiceInfo) string { return service.GetSpec().GetStack() }),
+		"status": newChoiceFilter("degraded ready", func(service *api.ServiceInfo) string {
+			if service.RunningTasks+service.CompletedTasks < service.DesiredTasks {
+				return "degraded"
+			}
+			return "ready"
+		}),
 		"mode":  newChoiceFilter("global replicated", getServiceMode),
 		"label": newLabelFilter(func(service *api.ServiceInfo) []*api.Label { return compose.ListSwarmLabels(service.Spec) }),
 	},
@@ -91,75 +95,4 @@ func describeRollout(service *api.ServiceInfo) string {
 		return apijson.FormatEnum(service.RolloutState)
 	}
 	return apijson.FormatEnum(service.RolloutState) + ": " + service.RolloutMessage
-}
-
-var taskListing = listing[*api.TaskInfo]{
-	headers: []any{"ID", "NAME", "IMAGE", "NODE", "DESIRED STATE", "CURRENT STATE", "RUNTIME", "MESSAGE"},
-	getRow: func(task *api.TaskInfo) []any {
-		var id any = task.Id
-		state := apijson.FormatEnum(task.State)
-		if task.Id == 0 {
-			id = noIdentifier
-		} else {
-			state += " " + formatAge(task.UpdatedAtMs)
-		}
-		return []any{
-			id, formatTaskName(task.Service, task.Slot), task.Image, task.Worker, getDesiredState(task), state,
-			task.Runtime.FormatName(), task.Message,
-		}
-	},
-	filters: map[string]filterKey[*api.TaskInfo]{
-		"id":            newTextFilter(strings.EqualFold, func(task *api.TaskInfo) string { return fmt.Sprint(task.Id) }),
-		"name":          newTextFilter(strings.HasPrefix, func(task *api.TaskInfo) string { return formatTaskName(task.Service, task.Slot) }),
-		"node":          newTextFilter(strings.EqualFold, (*api.TaskInfo).GetWorker),
-		"desired-state": newChoiceFilter("accepted ready running shutdown", getDesiredState),
-		"state": newChoiceFilter("pending assigned starting running stopping complete failed shutdown lost",
-			func(task *api.TaskInfo) string { return apijson.FormatEnum(task.State) }),
-	},
-	fieldAliases: map[string]string{"Error": "Message"},
-}
-
-func formatTaskName(service string, slot uint32) string { return fmt.Sprintf("%s.%d", service, slot) }
-
-func getDesiredState(task *api.TaskInfo) string {
-	switch task.State {
-	case api.TaskState_TASK_STATE_PENDING, api.TaskState_TASK_STATE_ASSIGNED, api.TaskState_TASK_STATE_STARTING, api.TaskState_TASK_STATE_RUNNING:
-		return "running"
-	case api.TaskState_TASK_STATE_LOST:
-		if task.Assigned {
-			return "running"
-		}
-	default:
-	}
-	return "shutdown"
-}
-
-// newTaskListCommand returns a `ps` command that lists the tasks of newQuery for each argument, or all tasks
-// if there is none.
-func (a *app) newTaskListCommand(use, summary string, checkArguments cobra.PositionalArgs, newQuery func(name string) *api.Query) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments}
-	printer := taskListing.addFlags(a, command)
-	showsDigests := command.Flags().Bool("no-trunc", false, "show the digests of images")
-	addRedundantFlags(command, "no-resolve")
-	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
-		queries := mapItems(removeDuplicates(names), newQuery)
-		if len(queries) == 0 {
-			queries = []*api.Query{{Kind: api.QueryKind_QUERY_KIND_TASKS}}
-		}
-		var tasks []*api.TaskInfo
-		for _, query := range queries {
-			result, err := s.read(ctx, query)
-			if err != nil {
-				return err
-			}
-			tasks = append(tasks, result.Tasks...)
-		}
-		for _, task := range tasks {
-			if !*showsDigests && !a.useJSON {
-				task.Image = removeDigest(task.Image)
-			}
-		}
-		return printer.printItems(tasks)
-	})
-	return command
 }

@@ -43,9 +43,10 @@ type route struct {
 	operationID, summary string
 	// parameters are the accepted query parameters.
 	parameters []parameter
-	// describeBody, if the route takes a body, and describeResponse return JSON Schemas.
+	// describeBody, if the route takes a body, and describeResponse return JSON Schemas. A route that responds with
+	// plain text has no describeResponse.
 	describeBody, describeResponse func(apijson.Schemas) apijson.Object
-	// handle returns the document of a successful response.
+	// handle returns the document of a successful response or, for plain text, an http.Handler that writes it.
 	handle func(ctx context.Context, request *http.Request) (any, error)
 }
 
@@ -90,6 +91,10 @@ func (g *gateway) serveRoute(route *route, writer http.ResponseWriter, request *
 	}
 	if err != nil {
 		localhttp.WriteJSON(writer, getHTTPStatus(err), describeError(err))
+		return
+	}
+	if handler, isText := document.(http.Handler); isText {
+		handler.ServeHTTP(writer, request)
 		return
 	}
 	localhttp.WriteJSON(writer, http.StatusOK, document)
@@ -152,7 +157,7 @@ func checkParameterNames(route *route, request *http.Request) error {
 		if !slices.ContainsFunc(route.parameters, func(accepted parameter) bool { return string(accepted.field.Name()) == name }) {
 			return newBadRequest("%s %s has no query parameter %.64q", route.method, route.path, name)
 		}
-		if given[0] == "" || name == "expected_version" && strings.Trim(given[0], "0") == "" {
+		if given[0] == "" || (name == "expected_version" || name == "task_id" || name == "slot") && strings.Trim(given[0], "0") == "" {
 			return newBadRequest("the query parameter %q is %.64q, which names nothing: give a value, or omit it", name, given[0])
 		}
 		if len(given) > 1 {

@@ -146,6 +146,15 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 		t.Errorf("the targets are %v, expected one for each task", targets)
 	}
 
+	scrape := httptest.NewRecorder()
+	c.handler.ServeHTTP(scrape, httptest.NewRequest("GET", "/v1/prometheus/metrics", nil))
+	for name, value := range map[string]int{"desired": 3, "ready": 3, "completed": 0} {
+		if sample := fmt.Sprintf("\nquorate_service_%s_replicas{service=\"web\",stack=\"\"} %d\n", name, value); !strings.Contains(scrape.Body.String(), sample) {
+			t.Errorf("the metrics lack %q:\n%s", sample, scrape.Body)
+		}
+	}
+	c.succeeded["GET /v1/prometheus/metrics"] = scrape.Code == http.StatusOK
+
 	// A spec that was read can be written back, under a precondition.
 	service := c.send("GET", "/v1/services/web", "", 200).(apijson.Object)["service"].(apijson.Object)
 	spec, _ := json.Marshal(service["spec"])
@@ -155,6 +164,9 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	}
 	c.send("PUT", "/v1/services/web?expected_version="+getMember(service, "version"), string(spec), 200)
 	c.send("DELETE", "/v1/services/web", "", 200)
+	past := c.send("GET", "/v1/task-history?service=web&slot=2", "", 200)
+	expectMember(t, "service_removed", c.send("GET", "/v1/task-history?task_id="+getMember(past, "tasks", 0, "id"), "", 200), "tasks", 0, "end", "reason")
+	c.send("GET", "/v1/task-history?task_id=0", "", 400)
 	expectMember(t, "not_found", c.send("GET", "/v1/services/web", "", 404), "code")
 	expectMember(t, "rejected", c.send("POST", "/v1/services/web/scale", `{"replicas": 1}`, 404), "outcome")
 	expectMember(t, "unknown", c.send("GET", "/v1/commands/"+strings.Repeat("0a", 32), "", 504), "outcome")

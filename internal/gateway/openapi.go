@@ -67,7 +67,11 @@ func describeOperation(route *route, schemas apijson.Schemas) apijson.Object {
 			"name": parameter.field.Name(), "in": "query", "description": parameter.description, "schema": schemas.DescribeField(parameter.field),
 		})
 	}
-	responses := apijson.Object{"200": apijson.Object{"description": "Success.", "content": describeContent(route.describeResponse(schemas))}}
+	content := apijson.Object{"text/plain": apijson.Object{"schema": stringSchema}}
+	if route.describeResponse != nil {
+		content = describeContent(route.describeResponse(schemas))
+	}
+	responses := apijson.Object{"200": apijson.Object{"description": "Success.", "content": content}}
 	for status, description := range errorDescriptions {
 		responses[strconv.Itoa(status)] = apijson.Object{"description": description, "content": describeContent(describeErrorSchema(schemas))}
 	}

@@ -49,6 +49,8 @@ func (g *gateway) listReadRoutes() []route {
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_OPERATORS, "operators", "listOperators", "The operators, with their bounds", limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_PROPOSALS, "proposals", "listProposals", "The changes that wait for an administrator's approval", limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_ENDPOINTS, "endpoints", "listEndpoints", "The running, healthy tasks with their addresses", service, stack),
+		g.newTaskHistoryRoute(service, worker),
+		g.newMetricsRoute(stack),
 		{
 			method: http.MethodGet, path: servicePath, operationID: "getService", summary: "One service, with its revisions",
 			parameters: []parameter{changedSince},
@@ -93,6 +95,19 @@ func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, op
 			return document, nil
 		},
 	}
+}
+
+func (g *gateway) newTaskHistoryRoute(parameters ...parameter) route {
+	query := &api.Query{}
+	history := g.newQueryRoute(api.QueryKind_QUERY_KIND_TASK_HISTORY, "tasks", "listPastTasks",
+		"The tasks that have ended, newest first, with the reasons and the replacements", append(parameters,
+			parameter{getField(query, "slot"), "With service: only the tasks of this slot."},
+			parameter{getField(query, "task_id"), "Only this task, and the task that it replaced."},
+			parameter{getField(query, "since_ms"), "Only the tasks that ended at or after this Unix time."},
+			parameter{getField(query, "until_ms"), "Only what happened before this Unix time."},
+			parameter{getField(query, "limit"), "The largest number of tasks. Default: 100."})...)
+	history.path = "/v1/task-history"
+	return history
 }
 
 func (g *gateway) isStackAbsent(ctx context.Context, stack string) bool {

@@ -13,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/testcluster"
@@ -52,6 +53,7 @@ func TestPrometheusScrapesEveryMetricOfTheRules(t *testing.T) {
 	skipWithoutPrograms(t, "prometheus")
 	// The command line serves the metrics, so it takes over the directories of the test cluster.
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
+	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "nginx"}}))
 	startDaemon := func(arguments ...string) string {
 		return startQuorate(t, append(arguments, "--metrics-address", "127.0.0.1:0")...).waitForMatch(`"serving metrics" address=(\S+)\n`)
 	}
@@ -64,12 +66,18 @@ func TestPrometheusScrapesEveryMetricOfTheRules(t *testing.T) {
 	workerAddress := startDaemon("worker", "--driver", "memory", "--data-dir", cluster.Workers[0].DataDirectory)
 
 	directory := t.TempDir()
+	gatewayAddress := startQuorate(t, "gateway", "--config", cluster.AdminConfigPath, "--read-only", "--listen", "127.0.0.1:0",
+		"--token-file", filepath.Join(directory, "gateway.token")).waitForMatch(`listening on http://(\S+)\n`)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), fmt.Appendf(nil, `
 global: {scrape_interval: 2s}
 scrape_configs:
   - {job_name: quorate-managers, static_configs: [targets: ["%s"]]}
   - {job_name: quorate-workers, static_configs: [targets: [%q]]}
-`, strings.Join(managerAddresses, `", "`), workerAddress), 0o600))
+  - job_name: quorate-gateway
+    metrics_path: /v1/prometheus/metrics
+    authorization: {credentials_file: gateway.token}
+    static_configs: [targets: [%q]]
+`, strings.Join(managerAddresses, `", "`), workerAddress, gatewayAddress), 0o600))
 	listener, err := bootstrap.ListenOnLoopback()
 	require.NoError(t, err)
 	address := listener.Addr().String()
@@ -86,7 +94,7 @@ scrape_configs:
 			return err
 		})
 	}
-	waitForSeries(`sum(quorate_manager_ready) == 4 and sum(quorate_worker_ready) == 1 and sum(up) == 5`, true)
+	waitForSeries(`sum(quorate_manager_ready) == 4 and sum(quorate_worker_ready) == 1 and sum(up) == 6 and sum(quorate_service_ready_replicas) == 1`, true)
 	metricPattern := regexp.MustCompile(`\b(quorate|process|go)_\w+`)
 	for _, rule := range loadAlertRules(t) {
 		for _, metric := range metricPattern.FindAllString(rule.Expr, -1) {

@@ -235,6 +235,9 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
 	}
 	s.storeEvents()
+	if !s.IsLevel1() {
+		s.writeTaskEvents(effects.TaskChanges)
+	}
 	var membership *api.Membership
 	if membershipChanged {
 		membership = s.membership

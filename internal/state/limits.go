@@ -91,3 +91,12 @@ const (
 	// pageBytes is the size after which a page takes no further item.
 	pageBytes = 1 << 20
 )
+
+// Limits of a query of the task history.
+const (
+	maxPagePastTasks = 2000
+	// maxPendingReplacements bounds the replacements in a page token. A page boundary at which more of the selected slots
+	// had no task loses the replacements of the rest.
+	maxPendingReplacements   = 8192
+	maxTaskHistoryTokenBytes = 2 << 20
+)

@@ -39,7 +39,9 @@ func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicK
 }
 
 // ReadsArchive reports whether query may read sealed segments, and so take much longer than others.
-func ReadsArchive(query *api.Query) bool { return query.GetKind() == api.QueryKind_QUERY_KIND_EVENTS }
+func ReadsArchive(query *api.Query) bool {
+	return query.GetKind() == api.QueryKind_QUERY_KIND_EVENTS || query.GetKind() == api.QueryKind_QUERY_KIND_TASK_HISTORY
+}
 
 func newQueryRejection(err error) *api.QueryResult {
 	return &api.QueryResult{Code: getRejectionCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
@@ -85,6 +87,8 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 			return result, s.queryEvents(archive, operator, query, result)
 		}
 		result.Events, result.NextPageToken = fillPage(s.listLevel1Events(operator, query), 0)
+	case api.QueryKind_QUERY_KIND_TASK_HISTORY:
+		return result, s.queryTaskHistory(archive, operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENT_HISTORY:
 		result.EventHistory = s.describeHistory()
 	case api.QueryKind_QUERY_KIND_COMMAND:

@@ -1,5 +1,6 @@
 # Alert rules for Quorate. They expect one job for the four managers of each cluster, and one for its workers,
-# with names that start with quorate-manager and quorate-worker.
+# with names that start with quorate-manager and quorate-worker. The rules about single services need a job for
+# `quorate gateway`, with a name that starts with quorate-gateway.
 #
 # A target's metrics are its own word. Each rule therefore reads a metric only from the job that should export it, and
 # either takes the agreement of two targets or names only the target that makes the claim. The rules count instances,
@@ -141,3 +142,43 @@ groups:
         annotations:
           summary: Worker {{ $labels.instance }} cannot reach three managers.
           description: It starts and stops no task. Its /readyz names the managers and the errors.
+
+  # The gateway verifies what it exports, so one target is enough. The windows keep a task that runs briefly between
+  # crashes from resetting the alerts.
+  - name: quorate-services
+    rules:
+      - alert: QuorateServiceDown
+        expr: |
+          max by (job, service) (
+            quantile_over_time(0.5, quorate_service_ready_replicas{job=~"quorate-gateway.*"}[2m]) == 0
+              and quorate_service_desired_replicas > quorate_service_completed_replicas
+          )
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: Service {{ $labels.service }} has no ready replica.
+          description: Run `quorate service ps {{ $labels.service }}` for the cause.
+
+      - alert: QuorateServiceLacksReplicas
+        expr: |
+          max by (job, service) (
+            quantile_over_time(0.5, (
+              quorate_service_desired_replicas{job=~"quorate-gateway.*"} - quorate_service_ready_replicas - quorate_service_completed_replicas
+            )[5m:30s]) > 0
+          )
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: Service {{ $labels.service }} has {{ $value }} ready replicas fewer than desired.
+          description: Run `quorate service ps {{ $labels.service }}` for the cause.
+
+      - alert: QuorateGatewayDown
+        expr: max by (job) (up{job=~"quorate-gateway.*"}) == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: No gateway of job {{ $labels.job }} exports replica counts, so the alerts about single services cannot fire.
+          description: The gateway is down, its token or its operator is no longer valid, or the managers have no quorum.

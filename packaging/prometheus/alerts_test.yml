@@ -190,3 +190,59 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateManagerFileLimit"}', value: 1}
           - {labels: '{alertname="QuorateWorkerHasNoLease"}', value: 1}
+
+  - name: single services
+    interval: 30s
+    input_series:
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="down"}', values: 5x80}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="down"}', values: 0x50 5x29}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="down"}', values: 0x80}
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="crashing"}', values: 1x80}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="crashing"}', values: 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="crashing"}', values: 0x80}
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="short"}', values: 5x80}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="short"}', values: 4x80}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="short"}', values: 0x80}
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="scaling"}', values: 2x9 9x70}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="scaling"}', values: 2x11 9x68}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="scaling"}', values: 0x80}
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="job"}', values: 3x80}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="job"}', values: 0x80}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="job"}', values: 3x80}
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="stopped"}', values: 0x80}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="stopped"}', values: 0x80}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="stopped"}', values: 0x80}
+      - {series: 'quorate_service_desired_replicas{job="quorate-worker", instance="a", service="foreign"}', values: 5x80}
+      - {series: 'quorate_service_ready_replicas{job="quorate-worker", instance="a", service="foreign"}', values: 0x80}
+      - {series: 'quorate_service_completed_replicas{job="quorate-worker", instance="a", service="foreign"}', values: 0x80}
+    promql_expr_test:
+      - expr: count by (alertname, service) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="QuorateServiceDown", service="crashing"}', value: 1}
+          - {labels: '{alertname="QuorateServiceDown", service="down"}', value: 1}
+      - expr: count by (alertname, service) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuorateServiceDown", service="crashing"}', value: 1}
+          - {labels: '{alertname="QuorateServiceDown", service="down"}', value: 1}
+          - {labels: '{alertname="QuorateServiceLacksReplicas", service="crashing"}', value: 1}
+          - {labels: '{alertname="QuorateServiceLacksReplicas", service="down"}', value: 1}
+          - {labels: '{alertname="QuorateServiceLacksReplicas", service="short"}', value: 1}
+      - expr: count(ALERTS{service="down"})
+        eval_time: 30m
+        exp_samples: []
+
+  - name: all gateways are down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="quorate-gateway", instance="a"}', values: 0x30}
+      - {series: 'up{job="quorate-gateway", instance="b"}', values: 1x9 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QuorateGatewayDown"}', value: 1}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -35,6 +36,17 @@ func CommandKey(commandID []byte) Key {
 	return Key{'c', value, value}
 }
 
+// TaskKey selects the end of a task, and the events that name it as replaced or as a replacement.
+func TaskKey(taskID uint64) Key {
+	value := string(binary.AppendUvarint(nil, taskID))
+	return Key{'t', value, value}
+}
+
+// SlotKey selects the events of the tasks in one slot of a service.
+func SlotKey(service string, slot uint32) Key {
+	return Key{'n', string(binary.BigEndian.AppendUint32([]byte(service), slot)), service}
+}
+
 // FieldKey selects the events that changed a field.
 func FieldKey(field string) Key { return Key{'f', field, field} }
 
@@ -64,6 +76,11 @@ func appendKeys(keys []Key, event *api.Event) []Key {
 	}
 	if len(event.CommandId) > 0 {
 		keys = append(keys, CommandKey(event.CommandId))
+	}
+	if task := event.Task; task != nil {
+		if keys = append(keys, TaskKey(task.Id), SlotKey(event.Target, task.Slot)); task.ReplacementId != 0 {
+			keys = append(keys, TaskKey(task.ReplacementId))
+		}
 	}
 	for _, change := range event.Changes {
 		keys = append(keys, FieldKey(change.Field), NewKey('v', change.Field+"="+change.NewValue))

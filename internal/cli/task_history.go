@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/api"
+)
+
+var taskHistoryListing = listing[*api.TaskInfo]{
+	headers: []any{"ID", "NAME", "NODE", "STARTED", "ENDED", "CAUSE", "REPLACEMENT", "MESSAGE", "COMMAND"},
+	getRow: func(task *api.TaskInfo) []any {
+		return []any{
+			task.Id, formatTaskName(task.Service, task.Slot), task.Worker, formatTaskTime(task.GetEnd().GetStartedAtMs()), formatTaskTime(task.UpdatedAtMs),
+			task.FormatEndCause(), formatReplacement(task), task.Message, hex.EncodeToString(task.GetCause().GetCommandId()),
+		}
+	},
+}
+
+func formatTaskTime(unixMilliseconds int64) string {
+	if unixMilliseconds == 0 {
+		return "never"
+	}
+	return time.UnixMilli(unixMilliseconds).Format(time.RFC3339)
+}
+
+func (a *app) newTaskCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "history [TASK_ID]",
+		Short: "Show when and why tasks ended, and where their replacements went",
+		Long: "Show when and why tasks ended, and where their replacements went, newest first.\n" +
+			"TASK_ID selects that task and the task that it replaced. Removed services and workers keep their history.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	query, flags := &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY}, command.Flags()
+	printer := taskHistoryListing.addFlags(a, command)
+	flags.StringVar(&query.Service, "service", "", "only the tasks of this service")
+	flags.Uint32Var(&query.Slot, "slot", 0, "with --service: only the tasks of this slot, the number after the dot in a task's name")
+	flags.StringVar(&query.Worker, "node", "", "only the tasks of this worker")
+	flags.Uint32VarP(&query.Limit, "limit", "n", api.DefaultPastTaskCount, "largest number of tasks to show")
+	timeValue := valueType[time.Time]{"time", func(text string) (time.Time, error) { return parseSince(text, time.Now()) }}
+	timeValue.bind(flags, "since", "only the tasks that ended at or after a time, or within a duration", func(value time.Time) { query.SinceMs = value.UnixMilli() })
+	timeValue.bind(flags, "until", "only what happened before a time, or more than a duration ago", func(value time.Time) { query.UntilMs = max(1, value.UnixMilli()) })
+	command.PreRunE = func(_ *cobra.Command, arguments []string) (err error) {
+		if flags.Changed("slot") && (query.Service == "" || query.Slot == 0) {
+			return newUsageError("--slot needs --service, and a number from 1; select a task of a global service with --node")
+		}
+		if query.Limit == 0 {
+			return newUsageError("--limit is 0, expected a positive number")
+		}
+		for _, argument := range arguments {
+			if query.TaskId, err = strconv.ParseUint(argument, 10, 64); err != nil || query.TaskId == 0 {
+				return newUsageError("%q is not a task ID; select the tasks of a name such as web.3 with --service web --slot 3", argument)
+			}
+		}
+		return nil
+	}
+	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
+		result, err := s.read(ctx, query)
+		if err != nil {
+			return err
+		}
+		if len(result.Tasks) == 0 && query.TaskId != 0 {
+			printLine(a.stderr, "Warning: the retained history has neither the end of task %d nor a task that it replaced", query.TaskId)
+		} else if len(result.Tasks) == 0 {
+			printLine(a.stderr, "Warning: no task in the retained history matches")
+		}
+		return printer.printItems(result.Tasks)
+	})
+	return newGroup("task", "Explain what happened to tasks", command)
+}
