@@ -65,7 +65,7 @@ func TestJSONSpellsValuesAsTheCommandLineDoes(t *testing.T) {
 	if err := apijson.Write(&output, values, false); err != nil {
 		t.Fatal(err)
 	}
-	expected := `[{"command_id":"ab01","kind":"worker_down","worker":""},{"key":"__8","name":"","role":"99","service_prefix":""},{"name":"","revision":7}]` + "\n"
+	expected := `[{"command_id":"ab01","kind":"worker_down","signer":"","worker":""},{"backup_only":false,"expires_at_ms":0,"key":"__8","name":"","role":"99","service_prefix":"","suspended":false},{"name":"","revision":7}]` + "\n"
 	if output.String() != expected {
 		t.Errorf("got %s, expected %s", output.String(), expected)
 	}
