@@ -34,10 +34,27 @@ the manager is its own second voucher.
 That broke an assumption of the download, which stayed with one snapshot while it had two vouchers. A faulty manager could offer an old snapshot
 that the wiped manager remembered, and withhold the chunks. Each peer now has its own download, and peers that offer the same one share it.
 
-## What is weaker
+## Damage to the last record
 
-The mark exposed damage to the log's last record. Now, if power fails before the sync marker after the journal's last record is written
-back, and that record is also damaged, it looks like a torn tail. Only a peer can then expose it.
+The mark exposed damage to the log's last record, and the first journal did not. If power failed before the sync marker after the last record was
+written back, and that record was damaged, it looked like a torn tail. The manager then forgot a vote that it had sent, and could sign a
+conflicting one, unless its log or a peer that answered its start had seen the vote. The test for damage missed a second case, because it flipped
+single bits: the marker shares a sector with the record, so one zeroed sector removed both, even without a power loss.
+
+One sync cannot tell the two apart. Whatever it writes beside the record may reach the disk without the record, so a witness alone
+would turn a clean power loss into damage.
+
+| option | verdict |
+| --- | --- |
+| Rejoin after every torn tail. | Not built. A power loss of two managers would stop the cluster for good. |
+| Sync the marker before the vote leaves. | Doubles the syncs of every vote, and the marker still shares the sector. |
+| Sync the marker after a delay. | Not built. The next record follows within 250 ms anyway, and the damage can come while the power is off. |
+| A copy of the record in the same sync (chosen). | Either copy suffices, so there is nothing to tell apart. Two slots at the start of the file take turns, so a torn write spares the previous copy. |
+
+Above 128 KiB, a slot gets a marker and a second sync instead of a copy. In four alternating runs of `BenchmarkJournalAppend` on a shared machine, an
+append of 2 KiB took 227, 205, 238 and 270 us before, and 225, 211, 247 and 190 us after. The cost for large blocks was not measured.
+`TestDamageAfterAPowerLossNeverLosesTheLastRecordSilently` zeroes each sector after a power loss, and failed in all six cases before.
+Damage to both copies still looks like a torn write.
 
 ## The previous release
 

@@ -203,23 +203,28 @@ func TestCommitsContinueIfTheLiarFallsSilentWhenARejoinEnds(t *testing.T) {
 // Z equivocates in view 1, and X is final with the votes of Z, A and B. A loses its vote. Only Z and C, which saw
 // nothing of X, answer it, and Z offers it the rival again.
 func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
-	for name, test := range map[string]struct {
-		loseVote      func(s *scenario, oldData directoryImage)
-		expectedPhase node.Phase
-	}{
-		"old data directory":   {func(s *scenario, oldData directoryImage) { s.replaceDataOfA(oldData) }, node.PhaseVoting},
-		"empty data directory": {func(s *scenario, _ directoryImage) { s.replaceDataOfA(nil) }, node.PhaseVoting},
-		"no journal":           {func(s *scenario, _ directoryImage) { s.loseJournalOfA() }, node.PhaseRejoining},
-		"damaged journal record": {func(s *scenario, _ directoryImage) {
-			image := s.machines[managerA].disk.copyDirectory(keyDirectoryPath)
-			for _, content := range image {
+	// damageVote changes the last copyCount occurrences of A's vote in its journal.
+	damageVote := func(s *scenario, copyCount int) {
+		image := s.machines[managerA].disk.copyDirectory(keyDirectoryPath)
+		for _, content := range image {
+			for range copyCount {
 				if offset := bytes.LastIndex(content, s.findSentVote(managerA, 1).Signature); offset > 0 {
 					content[offset] ^= 1
 				}
 			}
-			s.loseJournalOfA()
-			s.machines[managerA].disk.replaceDirectory(keyDirectoryPath, image)
-		}, node.PhaseRejoining},
+		}
+		s.loseJournalOfA()
+		s.machines[managerA].disk.replaceDirectory(keyDirectoryPath, image)
+	}
+	for name, test := range map[string]struct {
+		loseVote      func(s *scenario, oldData directoryImage)
+		expectedPhase node.Phase
+	}{
+		"old data directory":              {func(s *scenario, oldData directoryImage) { s.replaceDataOfA(oldData) }, node.PhaseVoting},
+		"empty data directory":            {func(s *scenario, _ directoryImage) { s.replaceDataOfA(nil) }, node.PhaseVoting},
+		"no journal":                      {func(s *scenario, _ directoryImage) { s.loseJournalOfA() }, node.PhaseRejoining},
+		"damaged journal record":          {func(s *scenario, _ directoryImage) { damageVote(s, 1) }, node.PhaseVoting},
+		"damaged journal record and copy": {func(s *scenario, _ directoryImage) { damageVote(s, 2) }, node.PhaseRejoining},
 		"crash during the rejoin": {func(s *scenario, _ directoryImage) {
 			s.loseJournalOfA()
 			s.startAll()

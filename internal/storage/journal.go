@@ -15,9 +15,9 @@ import (
 // Journal is a short sequence of records, each of which is durable when its write returns. It is not safe for
 // concurrent use. After one failed write or sync, every later one fails.
 //
-// It alternates between two preallocated files in the segment format, and overwrites them in place. A write therefore
-// costs one fdatasync that changes no file system metadata, also if it starts a generation. Generation g is in file
-// g mod 2, with g as its segment number and a salt that is one more than that of generation g-1.
+// It alternates between two preallocated files (see journal_slots.go), and overwrites them in place. A write
+// therefore changes no file system metadata, also if it starts a generation. Generation g is in file g mod 2, with g as
+// its segment number and a salt that is one more than that of generation g-1.
 type Journal struct {
 	path    string
 	lock    io.Closer
@@ -26,10 +26,13 @@ type Journal struct {
 	end     uint32
 	buffer  []byte
 	failure error
+	// olderSlot is the index of the slot that the next write replaces.
+	slotBytes, olderSlot int
 }
 
 type journalFile struct {
 	vfs.File
+	// size is that of the segment.
 	size int64
 }
 
@@ -49,7 +52,8 @@ func ResetJournal(fs vfs.FS, path string, record []byte) (*Journal, error) {
 		if err := WriteFile(fs, paths[1], zeros); err != nil {
 			return err
 		}
-		content := header.appendFrame(header.encode(), segmentHeaderSize, record)
+		content := append(make([]byte, journalSlotCount*journal.slotBytes), header.encode()...)
+		content = header.appendFrame(content, segmentHeaderSize, record)
 		if err := WriteFile(fs, paths[0], append(content, zeros[min(len(content), len(zeros)):]...)); err != nil {
 			return err
 		}
@@ -69,7 +73,7 @@ func lockJournal(fs vfs.FS, path string, initialize func(*Journal) error) (*Jour
 	if err != nil {
 		return nil, fmt.Errorf("lock journal %s, which another process may be using: %w", path, err)
 	}
-	journal := &Journal{path: path, lock: lock}
+	journal := &Journal{path: path, lock: lock, slotBytes: getJournalSlotBytes(fs)}
 	if err := initialize(journal); err != nil {
 		return nil, errors.Join(fmt.Errorf("journal %s: %w", path, err), journal.Close())
 	}
@@ -78,9 +82,9 @@ func lockJournal(fs vfs.FS, path string, initialize func(*Journal) error) (*Jour
 
 func getMinJournalFileBytes(fs vfs.FS) int {
 	if vfs.Root(fs) != vfs.Default {
-		return segmentHeaderSize
+		return journalSlotCount*memoryJournalSlotBytes + segmentHeaderSize
 	}
-	return JournalGenerationBytes + diskPreallocationBytes
+	return journalSlotCount*diskJournalSlotBytes + JournalGenerationBytes + diskPreallocationBytes
 }
 
 // Append adds record, which must not be empty, to the current generation.
@@ -97,8 +101,7 @@ func (j *Journal) Rotate(record []byte) error {
 			return err
 		}
 		// With this marker, the previous generation counts as damaged if it is ever the newest one again.
-		_, err := previousFile.WriteAt(previous.appendFrame(j.buffer[:0], math.MaxUint32, nil), int64(previousEnd))
-		return err
+		return j.writeSegment(previousFile, previous.appendFrame(j.buffer[:0], math.MaxUint32, nil), previousEnd)
 	})
 }
 
@@ -132,20 +135,32 @@ func (j *Journal) runWrite(write func() error) error {
 
 func (j *Journal) getCurrentFile() *journalFile { return &j.files[j.header.number%2] }
 
+func (j *Journal) writeSegment(file *journalFile, data []byte, offset uint32) error {
+	_, err := file.WriteAt(data, int64(journalSlotCount*j.slotBytes)+int64(offset))
+	return err
+}
+
 // writeRecord writes prefix and the frame of record at offset, and syncs them.
 func (j *Journal) writeRecord(offset uint32, prefix, record []byte) error {
 	if limit := maxJournalFileBytes - int(j.end); len(record) == 0 || len(record) > limit {
 		return fmt.Errorf("record has %d bytes, expected 1 to %d", len(record), limit)
 	}
 	j.buffer = j.header.appendFrame(prefix, j.end, record)
-	file, end := j.getCurrentFile(), offset+uint32(len(j.buffer))
+	file, frame, end := j.getCurrentFile(), j.buffer[len(prefix):], offset+uint32(len(j.buffer))
 	if int64(end)+frameHeaderSize > file.size && isOnDisk(file) {
 		j.buffer, file.size = append(j.buffer, preallocationZeros[:]...), int64(end)+diskPreallocationBytes
 	}
-	if _, err := file.WriteAt(j.buffer, int64(offset)); err != nil {
-		return err
+	err, isCopied := j.writeSegment(file, j.buffer, offset), len(frame) <= j.slotBytes
+	if err == nil && isCopied {
+		err = j.writeSlot(frame)
 	}
-	return j.syncThrough(end)
+	if err == nil {
+		err = j.syncThrough(end)
+	}
+	if err == nil && !isCopied {
+		err = j.syncMarker()
+	}
+	return err
 }
 
 // syncThrough syncs the current file, whose records end at end, and leaves a sync marker there.
@@ -154,8 +169,7 @@ func (j *Journal) syncThrough(end uint32) error {
 		return err
 	}
 	j.end = end
-	_, err := j.getCurrentFile().WriteAt(j.header.appendFrame(j.buffer[:0], end, nil), int64(end))
-	return err
+	return j.writeSegment(j.getCurrentFile(), j.header.appendFrame(j.buffer[:0], end, nil), end)
 }
 
 func (h *segmentHeader) deriveGeneration(number uint64) segmentHeader {
@@ -165,10 +179,11 @@ func (h *segmentHeader) deriveGeneration(number uint64) segmentHeader {
 }
 
 // readFiles opens both files, and returns their contents.
-func (j *Journal) readFiles(fs vfs.FS) (contents [2][]byte, err error) {
+func (j *Journal) readFiles(fs vfs.FS) (contents [2]journalContent, err error) {
+	var rawContents [2][]byte
 	missingCount := 0
 	for index, path := range ListJournalFiles(j.path) {
-		if contents[index], err = ReadFile(fs, path); errors.Is(err, os.ErrNotExist) {
+		if rawContents[index], err = ReadFile(fs, path); errors.Is(err, os.ErrNotExist) {
 			missingCount++
 		} else if err != nil {
 			return contents, err
@@ -178,24 +193,25 @@ func (j *Journal) readFiles(fs vfs.FS) (contents [2][]byte, err error) {
 		return contents, ErrEmpty
 	}
 	for index, path := range ListJournalFiles(j.path) {
-		if size := len(contents[index]); size < getMinJournalFileBytes(fs) {
+		if size := len(rawContents[index]); size < getMinJournalFileBytes(fs) {
 			return contents, fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrDamaged, path, size, getMinJournalFileBytes(fs))
 		}
 		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return contents, err
 		}
-		j.files[index] = journalFile{file, int64(len(contents[index]))}
+		contents[index] = splitJournalContent(rawContents[index], j.slotBytes)
+		j.files[index] = journalFile{file, int64(len(contents[index].segment))}
 	}
 	return contents, nil
 }
 
 // findCurrentGeneration returns the header of the newest generation that has a record. Any intact header yields the
 // salts of its neighbors, so a generation is found even if its own header is torn.
-func findCurrentGeneration(contents [2][]byte) (segmentHeader, error) {
+func findCurrentGeneration(contents *[2]journalContent) (segmentHeader, error) {
 	var newest segmentHeader
 	for _, content := range contents {
-		header, err := decodeSegmentHeader(content, binary.LittleEndian.Uint64(content[len(segmentMagic):]))
+		header, err := decodeSegmentHeader(content.segment, binary.LittleEndian.Uint64(content.segment[len(segmentMagic):]))
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return newest, err
 		}
@@ -205,7 +221,7 @@ func findCurrentGeneration(contents [2][]byte) (segmentHeader, error) {
 	}
 	for distance := uint64(0); newest.number != 0 && distance < 3; distance++ {
 		header := newest.deriveGeneration(newest.number + 1 - distance)
-		scan, _ := header.scanRecords(contents[header.number%2], func(Position, []byte) error { return nil })
+		scan, _ := contents[header.number%2].scanGeneration(header, func([]byte) error { return nil })
 		if scan.syncedOffset > scan.end {
 			return header, fmt.Errorf("%w: synced records are missing after offset %d of generation %d", ErrDamaged, scan.end, header.number)
 		}
@@ -221,26 +237,31 @@ func (j *Journal) recoverFiles(fs vfs.FS, replay func([]byte) error) error {
 	if err != nil {
 		return err
 	}
-	if j.header, err = findCurrentGeneration(contents); err != nil {
+	if j.header, err = findCurrentGeneration(&contents); err != nil {
 		return err
 	}
-	var scan segmentScan
+	var scan generationScan
 	for _, header := range [...]segmentHeader{j.header.deriveGeneration(j.header.number - 1), j.header} {
-		if scan, err = header.scanRecords(contents[header.number%2], func(_ Position, record []byte) error { return replay(record) }); err != nil {
+		if scan, err = contents[header.number%2].scanGeneration(header, replay); err != nil {
 			return err
 		}
 	}
 	// After a failed fdatasync, the last record can be in the page cache, marked clean, and not on disk. The marker
 	// after it overwrites the frame of a torn record.
-	file, unsynced := j.getCurrentFile(), contents[j.header.number%2][scan.syncedOffset:scan.end]
-	if _, err := file.WriteAt(j.header.encode(), 0); err != nil {
+	file, unsynced := j.getCurrentFile(), contents[j.header.number%2].segment[scan.rewriteOffset:scan.end]
+	if err := j.writeSegment(file, j.header.encode(), 0); err != nil {
 		return err
 	}
-	if _, err := file.WriteAt(j.header.appendFrame(unsynced, scan.syncedOffset, nil), int64(scan.syncedOffset)); err != nil {
+	if err := j.writeSegment(file, j.header.appendFrame(unsynced, scan.syncedOffset, nil), scan.rewriteOffset); err != nil {
 		return err
 	}
 	if err := syncDirectory(fs, fs.PathDir(j.path)); err != nil {
 		return err
 	}
-	return j.syncThrough(scan.end)
+	if err := j.syncThrough(scan.end); err != nil {
+		return err
+	}
+	// The last record may lack its copy, and the caller may now rely on it.
+	j.olderSlot = scan.olderSlot
+	return j.syncMarker()
 }

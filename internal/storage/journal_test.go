@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -103,7 +105,54 @@ func TestDamagedJournalNeverLosesARecordSilently(t *testing.T) {
 	}
 }
 
-func TestJournalWriteCostsOneSyncAndChangesNoMetadata(t *testing.T) {
+func TestDamageAfterAPowerLossNeverLosesTheLastRecordSilently(t *testing.T) {
+	for _, size := range []int{100, 2 * memoryJournalSlotBytes} {
+		for name, finish := range map[string]func(*Journal, *vfs.MemFS, []byte) error{
+			"append": func(j *Journal, _ *vfs.MemFS, record []byte) error { return j.Append(record) },
+			"rotate": func(j *Journal, _ *vfs.MemFS, record []byte) error { return j.Rotate(record) },
+			"append and reopen": func(j *Journal, fs *vfs.MemFS, record []byte) error {
+				require.NoError(t, errors.Join(j.Append(record), j.Close()))
+				_, _, err := openJournalRecords(fs)
+				return err
+			},
+		} {
+			t.Run(fmt.Sprint(name, " ", size), func(t *testing.T) {
+				fs, _ := createTwoGenerations(t)
+				journal, _, err := openJournalRecords(fs)
+				last := newRecord(4, size)
+				require.NoError(t, errors.Join(err, journal.Append(newRecord(5, 8)), finish(journal, fs, last)))
+				const sectorBytes = 512
+				for _, path := range ListJournalFiles(journalPath) {
+					for offset := 0; offset < len(require.Value(ReadFile(fs, path))); offset += sectorBytes {
+						damaged := fs.CrashClone(vfs.CrashCloneCfg{})
+						editFile(t, damaged, path, func(content []byte) []byte {
+							clear(content[min(offset, len(content)):min(offset+sectorBytes, len(content))])
+							return content
+						})
+						expectCurrentGenerationOrDamage(t, damaged, [][]byte{last})
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRepairOfTheLastRecordIsDurable(t *testing.T) {
+	fs, records := createTwoGenerations(t)
+	editFile(t, fs, ListJournalFiles(journalPath)[1], func(content []byte) []byte {
+		content[bytes.LastIndex(content, records[3])] ^= 1
+		return content
+	})
+	for range 3 {
+		journal, recovered, err := openJournalRecords(fs)
+		require.NoError(t, err)
+		expectRecords(t, recovered, records)
+		records = append(records, newRecord(len(records), 8))
+		require.NoError(t, errors.Join(journal.Append(records[len(records)-1]), journal.Close()))
+	}
+}
+
+func TestJournalWriteCostsOneSyncOrTwoIfLargeAndChangesNoMetadata(t *testing.T) {
 	path, counts := filepath.Join(t.TempDir(), journalPath), map[errorfs.OpKind]int{}
 	journal := require.Value(ResetJournal(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		counts[op.Kind]++
@@ -114,8 +163,8 @@ func TestJournalWriteCostsOneSyncAndChangesNoMetadata(t *testing.T) {
 	for range 3 {
 		require.NoError(t, errors.Join(journal.Append(newRecord(1, JournalGenerationBytes)), journal.Rotate(newRecord(2, 1000))))
 	}
-	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 6 {
-		t.Errorf("6 records took the operations %v, expected only writes and 6 fdatasyncs", counts)
+	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 9 {
+		t.Errorf("3 small and 3 large records took the operations %v, expected only writes and 9 fdatasyncs", counts)
 	}
 	for _, file := range ListJournalFiles(path) {
 		if info := require.Value(os.Stat(file)); info.Size() != int64(getMinJournalFileBytes(vfs.Default)) || info.Mode().Perm() != 0o600 {

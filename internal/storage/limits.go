@@ -10,6 +10,10 @@ const (
 
 	// maxJournalFileBytes keeps the offsets of a Journal within 31 bits.
 	maxJournalFileBytes = 1<<31 - 1<<20
+	// diskJournalSlotBytes is the largest frame that a Journal copies, instead of syncing twice. memoryJournalSlotBytes
+	// replaces it on vfs.MemFS.
+	diskJournalSlotBytes   = 128 << 10
+	memoryJournalSlotBytes = 1 << 10
 	// diskSegmentBytes is the size past which Append starts a new segment.
 	diskSegmentBytes = 64 << 20
 	// diskPreallocationBytes is how far past the last record a segment is filled with zeros.
