@@ -13,3 +13,11 @@ func FormatChanges(changes []*Change) string {
 	}
 	return strings.Join(parts, ", ")
 }
+
+// ListEventStreams returns all streams in order.
+func ListEventStreams() (streams []EventStream) {
+	for stream := EventStream(1); int(stream) < len(EventStream_name); stream++ {
+		streams = append(streams, stream)
+	}
+	return streams
+}

@@ -326,6 +326,8 @@ type ExportHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The streams that the file holds.
+	Streams       []EventStream `protobuf:"varint,3,rep,packed,name=streams,proto3,enum=quorate.v1.EventStream" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *ExportHeader) GetFormatVersion() uint32 {
 func (x *ExportHeader) GetClusterId() []byte {
 	if x != nil {
 		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *ExportHeader) GetStreams() []EventStream {
+	if x != nil {
+		return x.Streams
 	}
 	return nil
 }
@@ -519,11 +528,12 @@ const file_history_proto_rawDesc = "" +
 	"\x03gap\x18\x03 \x01(\v2\x15.quorate.v1.ExportGapR\x03gap\x12<\n" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x1c.quorate.v1.ExportCheckpointR\n" +
-	"checkpoint\"T\n" +
+	"checkpoint\"\x87\x01\n" +
 	"\fExportHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\fR\tclusterId\"l\n" +
+	"cluster_id\x18\x02 \x01(\fR\tclusterId\x121\n" +
+	"\astreams\x18\x03 \x03(\x0e2\x17.quorate.v1.EventStreamR\astreams\"l\n" +
 	"\tExportGap\x12/\n" +
 	"\x06stream\x18\x01 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12.\n" +
 	"\x04last\x18\x02 \x01(\v2\x1a.quorate.v1.StreamPositionR\x04last\"\xad\x01\n" +
@@ -569,16 +579,17 @@ var file_history_proto_depIdxs = []int32{
 	10, // 4: quorate.v1.ExportRecord.event:type_name -> quorate.v1.Event
 	6,  // 5: quorate.v1.ExportRecord.gap:type_name -> quorate.v1.ExportGap
 	7,  // 6: quorate.v1.ExportRecord.checkpoint:type_name -> quorate.v1.ExportCheckpoint
-	9,  // 7: quorate.v1.ExportGap.stream:type_name -> quorate.v1.EventStream
-	8,  // 8: quorate.v1.ExportGap.last:type_name -> quorate.v1.StreamPosition
-	11, // 9: quorate.v1.ExportCheckpoint.history:type_name -> quorate.v1.EventHistory
-	12, // 10: quorate.v1.ExportCheckpoint.proof:type_name -> quorate.v1.CheckpointProof
-	13, // 11: quorate.v1.ExportCheckpoint.handovers:type_name -> quorate.v1.Handover
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 7: quorate.v1.ExportHeader.streams:type_name -> quorate.v1.EventStream
+	9,  // 8: quorate.v1.ExportGap.stream:type_name -> quorate.v1.EventStream
+	8,  // 9: quorate.v1.ExportGap.last:type_name -> quorate.v1.StreamPosition
+	11, // 10: quorate.v1.ExportCheckpoint.history:type_name -> quorate.v1.EventHistory
+	12, // 11: quorate.v1.ExportCheckpoint.proof:type_name -> quorate.v1.CheckpointProof
+	13, // 12: quorate.v1.ExportCheckpoint.handovers:type_name -> quorate.v1.Handover
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }

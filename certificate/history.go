@@ -3,6 +3,7 @@ package certificate
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/quorate/quorate/api"
 )
@@ -35,4 +36,29 @@ func HashState(history *api.EventHistory) Hash {
 		input = append(input, chainHash[:]...)
 	}
 	return sha256.Sum256(input)
+}
+
+// VerifyEventCheckpoint checks that three managers of trust's cluster have signed the time and the heads in
+// certified.History, and returns what they signed. The other fields of its streams are not certified.
+func VerifyEventCheckpoint(trust *Trust, certified *api.ExportCheckpoint) (Checkpoint, error) {
+	trust, err := trust.Extend(certified.GetHandovers()...)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	claimed, err := DecodeCheckpoint(certified.GetProof().GetCertificate().GetCheckpoint())
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	managers, err := trust.GetManagers(claimed.Epoch)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	checkpoint, err := managers.VerifyCheckpointProof(certified.Proof)
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	if HashState(certified.History) != checkpoint.StateHash {
+		return Checkpoint{}, fmt.Errorf("the heads of the event streams are not those of the state at height %d", checkpoint.Height)
+	}
+	return checkpoint, nil
 }

@@ -69,6 +69,9 @@ func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 			return nil, page.height, &RejectedError{Code: result.Code, Message: result.Message}
 		}
+		if err := checkEventFilters(query, result.Events); err != nil {
+			return nil, page.height, err
+		}
 		itemCount := countItems(query.Kind, result)
 		if len(result.NextPageToken) == 0 || limit > 0 && itemCount >= limit {
 			return result, page.height, nil

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -16,28 +19,54 @@ import (
 	"github.com/quorate/quorate/internal/wait"
 )
 
-func (a *app) newEventsCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "events",
-		Short: "Show who signed what, from certified state",
-		Long:  "Show who signed what, from certified state. With --format json, each event is one line.",
-		Args:  cobra.NoArgs,
+func newStreamValue() valueType[api.EventStream] {
+	streams := map[string]api.EventStream{}
+	for _, stream := range api.ListEventStreams() {
+		streams[apijson.FormatEnum(stream)] = stream
 	}
-	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS}
-	flags := command.Flags()
-	follow := flags.BoolP("follow", "f", false, "keep printing new events")
-	flags.Uint32VarP(&query.Limit, "tail", "n", 100, "number of newest events to print; 0 prints all that are retained")
+	return newChoiceValue(streams)
+}
+
+func addEventFilterFlags(flags *pflag.FlagSet, query *api.Query) {
 	flags.StringVar(&query.Service, "service", "", "only events of this service")
 	flags.StringVar(&query.Worker, "node", "", "only events of this worker")
+	flags.StringVar(&query.Signer, "signer", "", "only events of this operator or join token")
+	flags.StringVar(&query.Action, "action", "", "only events with this action, such as service.scale")
+	flags.StringVar(&query.Change, "change", "", "only events that changed `FIELD[=VALUE]`, such as replicas=0")
+	newStreamValue().bind(flags, "stream", "only events of this stream (default: all but tasks)", func(stream api.EventStream) { query.Stream = stream })
+	// A bound of 0 would be none.
+	timeValue := valueType[time.Time]{"time", func(text string) (time.Time, error) { return parseSince(text, time.Now()) }}
+	timeValue.bind(flags, "since", "only events from a time on, or of the last duration", func(value time.Time) { query.SinceMs = max(1, value.UnixMilli()) })
+	timeValue.bind(flags, "until", "only events before a time, or from more than a duration ago", func(value time.Time) { query.UntilMs = max(1, value.UnixMilli()) })
+}
+
+func (a *app) newEventsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "events",
+		Short:   "Show who changed what, from certified state",
+		Long:    "Show who changed what, from certified state. With --format json, each event is one line.",
+		Example: "  quorate events --service web --change replicas=0\n  quorate events --signer ci --since 2h --until 1h",
+		Args:    cobra.NoArgs,
+	}
+	command.AddCommand(a.newEventsExportCommand(), a.newEventsVerifyCommand())
+	query, flags := &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS}, command.Flags()
+	follow := flags.BoolP("follow", "f", false, "keep printing new events")
+	flags.Uint32VarP(&query.Limit, "tail", "n", 100, "number of newest events to print; 0, the default with --since, prints all")
+	addEventFilterFlags(flags, query)
 	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
-		if query.Limit == 0 {
-			query.Limit = math.MaxUint32
+		switch {
+		case query.Limit > api.MaxQueryEvents:
+			return newUsageError("--tail is %d, expected at most %d, or 0 for all events", query.Limit, api.MaxQueryEvents)
+		case query.UntilMs != 0 && query.UntilMs <= query.SinceMs:
+			return newUsageError("--until %s is not after --since %s", formatTime(query.UntilMs), formatTime(query.SinceMs))
+		case query.Limit == 0 || query.SinceMs != 0 && !flags.Changed("tail"):
+			query.Limit, query.FromOldest = api.MaxQueryEvents, true
 		}
 		height, err := s.printEvents(ctx, query, 0)
-		if err == nil && query.AfterEvent == 0 && query.Service+query.Worker != "" {
-			printLine(a.stderr, "Warning: no retained event concerns %s", strings.TrimSpace(query.Service+" "+query.Worker))
+		if subjects := strings.Fields(query.Service + " " + query.Worker + " " + query.Signer + " " + query.Action + " " + query.Change); err == nil && query.AfterEvent == 0 && len(subjects) > 0 {
+			printLine(a.stderr, "Warning: no retained event concerns %s", strings.Join(subjects, " and "))
 		}
-		for query.Limit = math.MaxUint32; err == nil && *follow; {
+		for query.Limit, query.FromOldest = api.MaxQueryEvents, true; err == nil && *follow; {
 			if height, err = s.printEvents(ctx, query, height); ctx.Err() != nil {
 				return nil
 			} else if errors.Is(err, client.ErrRefused) {
@@ -54,24 +83,21 @@ func (a *app) newEventsCommand() *cobra.Command {
 // printEvents prints the events that query selects, and advances query past them. Unless height is 0, it first waits
 // for a change since then. It returns the height that it has read.
 func (s *session) printEvents(ctx context.Context, query *api.Query, height uint64) (_ uint64, err error) {
-	for ; ; height = 0 {
+	for output := bufio.NewWriter(s.stdout); ; height = 0 {
 		var result *api.QueryResult
 		if result, height, err = s.client.WaitForChange(ctx, query, height); err != nil {
 			return 0, err
 		}
+		// The writer keeps its first error for Flush.
 		for _, event := range result.Events {
-			if s.useJSON {
-				err = apijson.Write(s.stdout, event, false)
+			if query.AfterEvent = event.Number; s.useJSON {
+				_ = apijson.Write(output, event, false)
 			} else {
-				_, err = fmt.Fprintln(s.stdout, sanitize(formatEvent(event)))
+				printLine(output, "%s", formatEvent(event))
 			}
-			if err != nil {
-				return 0, err
-			}
-			query.AfterEvent = event.Number
 		}
-		if len(result.NextPageToken) == 0 {
-			return height, nil
+		if err := output.Flush(); err != nil || !query.FromOldest || len(result.Events) < api.MaxQueryEvents {
+			return height, err
 		}
 	}
 }
@@ -81,8 +107,12 @@ func formatEvent(event *api.Event) string {
 	if event.Signer != "" {
 		parts = append(parts, "by "+event.Signer, apijson.FormatEnum(event.Code), fmt.Sprintf("command=%x", event.CommandId))
 	}
-	if event.Message != "" {
-		parts = append(parts, "("+event.Message+")")
+	if len(event.Workers) > 0 {
+		parts = append(parts, "nodes="+strings.Join(event.Workers, ","))
+	}
+	// The message of an applied operation only summarizes its changes.
+	if details := cmp.Or(api.FormatChanges(event.Changes), event.Message); details != "" {
+		parts = append(parts, "("+details+")")
 	}
 	return strings.Join(parts, " ")
 }

@@ -24,6 +24,8 @@ const (
 	maxObservationInterval = 100 * time.Millisecond
 	// eventRetryDelay is the pause of `events --follow` after a refused read.
 	eventRetryDelay = 250 * time.Millisecond
+	// exportInterval is the pause between two rounds of `events export --follow`. Each adds a checkpoint of about 3 KiB.
+	exportInterval = 10 * time.Second
 	// maxPolledGoals is the most services or workers whose progress is read at once.
 	maxPolledGoals = 128
 	// progressLineInterval is the least time between progress lines when standard error is not a terminal.

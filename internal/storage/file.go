@@ -34,7 +34,7 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 	if err == nil && parent != directory {
 		// An earlier process may have died between creating directory and syncing parent. If this user cannot read
 		// parent, or its file system is read-only, someone else provided directory.
-		err = syncDirectory(fs, parent)
+		err = SyncDirectory(fs, parent)
 		if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 			return nil
 		}
@@ -49,10 +49,11 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fs, parent)
+	return SyncDirectory(fs, parent)
 }
 
-func syncDirectory(fs vfs.FS, directory string) error {
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
 	file, err := fs.OpenDir(directory)
 	if err != nil {
 		return err
@@ -102,7 +103,7 @@ func RemoveFile(fs vfs.FS, path string) error {
 	if err := fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return syncDirectory(fs, fs.PathDir(path))
+	return SyncDirectory(fs, fs.PathDir(path))
 }
 
 // MoveEntry durably renames the file or directory at oldPath.
@@ -110,10 +111,10 @@ func MoveEntry(fs vfs.FS, oldPath, newPath string) error {
 	if err := fs.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	if err := syncDirectory(fs, fs.PathDir(newPath)); err != nil {
+	if err := SyncDirectory(fs, fs.PathDir(newPath)); err != nil {
 		return err
 	}
-	return syncDirectory(fs, fs.PathDir(oldPath))
+	return SyncDirectory(fs, fs.PathDir(oldPath))
 }
 
 // pendingFile is a temporary file that commit renames to path.
@@ -164,7 +165,7 @@ func (p *pendingFile) commit() error {
 	if err := p.fs.Rename(p.path+TemporarySuffix, p.path); err != nil {
 		return err
 	}
-	return syncDirectory(p.fs, p.fs.PathDir(p.path))
+	return SyncDirectory(p.fs, p.fs.PathDir(p.path))
 }
 
 // abort discards the temporary file. After commit it does nothing.

@@ -255,7 +255,7 @@ func (j *Journal) recoverFiles(fs vfs.FS, replay func([]byte) error) error {
 	if err := j.writeSegment(file, j.header.appendFrame(unsynced, scan.syncedOffset, nil), scan.rewriteOffset); err != nil {
 		return err
 	}
-	if err := syncDirectory(fs, fs.PathDir(j.path)); err != nil {
+	if err := SyncDirectory(fs, fs.PathDir(j.path)); err != nil {
 		return err
 	}
 	if err := j.syncThrough(scan.end); err != nil {

@@ -51,7 +51,7 @@ func OpenMark(fs vfs.FS, path string) (*Mark, error) {
 		return nil, err
 	}
 	// The previous process may have ended before it synced the value, or the directory entry, that was just read.
-	if err := errors.Join(mark.writeSlots(), syncDirectory(fs, fs.PathDir(path))); err != nil {
+	if err := errors.Join(mark.writeSlots(), SyncDirectory(fs, fs.PathDir(path))); err != nil {
 		return nil, errors.Join(err, mark.Close())
 	}
 	return mark, nil

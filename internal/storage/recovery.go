@@ -149,7 +149,7 @@ func (l *Log) repairTail(content []byte) error {
 		return err
 	}
 	// The previous process may have ended between the rename of the last segment and the directory sync.
-	if err := syncDirectory(l.fs, l.directory); err != nil {
+	if err := SyncDirectory(l.fs, l.directory); err != nil {
 		return err
 	}
 	l.syncedOffset = l.end
