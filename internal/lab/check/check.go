@@ -34,6 +34,7 @@ const (
 	RuleCommitGap      Rule = "P5 commit gap"
 	RuleUnsentCommand  Rule = "P5 refused or unsent command"
 	RuleUncausedMove   Rule = "P6 move without cause"
+	RuleUnknownMove    Rule = "P6 move by an unknown command"
 	RuleWorkerDown     Rule = "P6 worker down"
 	RuleIncomplete     Rule = "incomplete history"
 	RuleProcessFailure Rule = "process failure"

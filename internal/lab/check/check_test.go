@@ -99,6 +99,9 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 		{"stop attributed to another service's command", RuleUncausedMove, func(f *fixture) {
 			f.changeBlock(4, 3, func(b *history.Block) { b.Changes[1].Service = "other" })
 		}},
+		{"stop attributed to a command that no client sent", RuleUnknownMove, func(f *fixture) {
+			f.changeBlock(4, 3, func(b *history.Block) { b.Changes[1].Command = 7 })
+		}},
 		{"healthy worker is down", RuleWorkerDown, func(f *fixture) { f.final.DownWorkers = []int{1} }},
 		{"three managers' histories are missing", RuleIncomplete, func(f *fixture) {
 			for _, manager := range f.managers[1:] {

@@ -87,7 +87,11 @@ func (c *checker) applyChange(agreed *block, change history.Change) {
 		known.removed = agreed
 		if c.isInFinalState(agreed.Height) && !c.hasCause(agreed, change) {
 			c.report.TasksMovedWithoutCause++
-			c.addViolation(RuleUncausedMove, "height %d stops task %d of %s on %s for %s",
+			rule := RuleUncausedMove
+			if change.Command != 0 && c.byID[change.Command] == nil {
+				rule = RuleUnknownMove
+			}
+			c.addViolation(rule, "height %d stops task %d of %s on %s for %s",
 				agreed.Height, change.ID, change.Service, c.getWorkerName(change.Worker), c.describeCause(change))
 		}
 	}
