@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -48,21 +49,53 @@ func TestWrongTokenAndStoppedProcessAreNamed(t *testing.T) {
 	page.waitForText("#banner", "last verified at")
 }
 
+// openAsOperator gives operator a key, adds it, and opens a dashboard that runs as it.
+func openAsOperator(t *testing.T, cluster *testcluster.Cluster, operator *api.Operator) *browser {
+	t.Helper()
+	config := client.Config{Name: operator.Name, Key: certificate.GenerateKey(), Trust: cluster.Trust}
+	key, path := config.Key.Public(), filepath.Join(t.TempDir(), "operator.yaml")
+	require.NoError(t, config.Save(path))
+	operator.Key = key[:]
+	cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: operator}})
+	address, _ := startDashboard(t, path)
+	return openBrowser(t, address)
+}
+
+func TestExpiringAndSuspendedKeysAreNamed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	page := openAsOperator(t, cluster, &api.Operator{Name: "monitor", Role: api.Role_ROLE_VIEWER, ExpiresAtMs: time.Now().Add(time.Hour).UnixMilli()})
+	page.waitForText("#warnings", "the key of monitor, which this dashboard uses, expires")
+	cluster.Apply(&api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: "monitor"}}})
+	requireCause(page, "Operator key refused")
+	page.waitForText("#banner small", "is suspended")
+	cluster.Apply(&api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: &api.UpdateOperator{Name: "monitor", Resume: true, ExpiresAtMs: new(int64(0))}}})
+	page.waitForText("body:not(.stale) #health", "Healthy")
+}
+
+func TestProposalsAreShownToAdministrator(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	page := openAsOperator(t, cluster, &api.Operator{Name: "second", Role: api.Role_ROLE_ADMIN})
+	cluster.Apply(&api.Operation{Kind: &api.Operation_SetApprovalThreshold{SetApprovalThreshold: &api.SetApprovalThreshold{Threshold: 2}}})
+	cluster.Apply(&api.Operation{Kind: &api.Operation_CreateProposal{CreateProposal: &api.CreateProposal{Changes: []*api.AccessChange{
+		{Kind: &api.AccessChange_SetApprovalThreshold{SetApprovalThreshold: &api.SetApprovalThreshold{Threshold: 1}}},
+	}}}})
+	page.waitForText("#warnings", "1 access change awaits approval")
+	page.waitForText("#proposals", "set_approval_threshold.threshold1")
+	page.saveScreenshot("proposal")
+}
+
 func TestRemovedOperatorIsNamed(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	config := client.Config{Name: "monitor", Key: certificate.GenerateKey(), Trust: cluster.Trust}
-	key, path := config.Key.Public(), filepath.Join(t.TempDir(), "monitor.yaml")
-	require.NoError(t, config.Save(path))
-	cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: config.Name, Key: key[:], Role: api.Role_ROLE_VIEWER}}})
-	address, _ := startDashboard(t, path)
-	page := openBrowser(t, address)
+	page := openAsOperator(t, cluster, &api.Operator{Name: "monitor", Role: api.Role_ROLE_VIEWER})
 	page.waitForText("#health", "Healthy")
 	// The page must not name another cause first.
 	evaluateExpression[bool](page, `window.titles = new Set(), new MutationObserver(() => titles.add(document.querySelector("#health").textContent))
 		.observe(document.querySelector("#health"), { subtree: true, characterData: true, childList: true }), true`)
 
-	cluster.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: config.Name}}})
+	cluster.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "monitor"}}})
 	requireCause(page, "Operator key refused")
 	if evaluateExpression[bool](page, `titles.has("No quorum")`) {
 		t.Error("the page said that there is no quorum before it named the key")

@@ -33,6 +33,9 @@ func appendFields(fields []field, prefix string, message protoreflect.Message) [
 		case !message.Has(descriptor):
 		case descriptor.IsList():
 			fields = appendList(fields, path, descriptor, value.List())
+		case descriptor.Message() != nil && descriptor.ContainingOneof() != nil && proto.Size(value.Message().Interface()) == 0:
+			// The choice of a kind is a value, even if the kind has no fields.
+			fields = append(fields, field{path, "{}"})
 		case descriptor.Message() != nil:
 			fields = appendFields(fields, path+".", value.Message())
 		default:

@@ -1,6 +1,8 @@
 package dashboard_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -128,18 +130,36 @@ func TestServiceAndDrainedWorkerShowHistory(t *testing.T) {
 	page.waitForText("#revisions tbody tr", "task.image nginx:1 → nginx:2")
 	page.waitForText("#revisions tbody tr", "task.env.MODE blue → green")
 	page.waitForText("#revisions tbody tr:nth-child(2)", "nginx:1")
-	page.waitForText("#events", "service.deploy")
+	page.waitForText("#events", "image nginx:1 → nginx:2")
 	if text := page.getText("#events"); strings.Contains(text, "other") {
 		t.Errorf("the events of web include those of another service:\n%s", text)
 	}
+	page.waitForText("#past-tasks", "the service was updated")
 	page.saveScreenshot("service")
 
 	page.showView("view=worker&name=worker1")
 	page.waitForText("#summary .badge", "drained")
 	page.waitForText("#spec", "regionregion1")
-	page.waitForText("#events", "worker.update")
+	page.waitForText("#events", "availability active → drain")
 	page.waitForText("#tasks", "This worker has no tasks now.")
+	for _, expected := range []string{"web.", "nginx:2", "worker2", "its worker was drained", "admin"} {
+		page.waitForText("#past-tasks tbody tr", expected)
+	}
+	page.waitUntil(`[...document.querySelectorAll("#past-tasks tbody tr:first-child time")].filter(time => Date.now() - new Date(time.dateTime) < 600000).length === 2`)
 	page.saveScreenshot("worker")
+
+	page.clickLink("#navigation", "Events")
+	page.run(chromedp.SendKeys("#events input[name=service]", "other"+kb.Enter))
+	page.waitUntil(`location.hash.includes("service=other") && !document.querySelector("#events").textContent.includes("web")`)
+	page.waitForText("#events tbody tr", "replicas 1 → 0")
+	// The deploy and the 250 scale commands fill five pages and one row.
+	for range 5 {
+		newestKey := evaluateExpression[string](page, `document.querySelector("#events tbody tr").dataset.key`)
+		page.clickLink("#events", "Older")
+		page.waitUntil(`document.querySelector("#events tbody tr").dataset.key !== %q`, newestKey)
+	}
+	page.waitForText("#events tbody tr", "service.deploy")
+	page.waitForText("#events [aria-disabled=true]", "Older")
 }
 
 func TestFailuresComeFirstAndTasksArePaged(t *testing.T) {
@@ -157,6 +177,9 @@ func TestFailuresComeFirstAndTasksArePaged(t *testing.T) {
 	page.waitForText("#summary", "250 restarting")
 	page.waitUntil(`document.querySelectorAll("#tasks tbody .badge.bad").length === 10`)
 	page.waitForText("#tasks tbody tr", "exited with code 1: segmentation fault")
+	page.waitForText("#tasks .pager", "1–10 of 500")
+	page.waitForText("#past-tasks .pager", "1–10 of 250")
+	page.waitForText("#warnings", "service web: down")
 	page.saveScreenshot("crash")
 }
 
@@ -197,16 +220,26 @@ func TestResolvedFailureIsNoProblem(t *testing.T) {
 	cluster, page := openCluster(t, spec)
 	page.clickLink("#services", "web")
 	failTasks(cluster, "transient error")
+	var replacementID uint64
+	cluster.WaitUntil(func(ctx context.Context) error {
+		tasks, err := cluster.Client.ListTasks(ctx, "web")
+		if err != nil || len(tasks) != 2 || tasks[0].State != api.TaskState_TASK_STATE_RUNNING {
+			return errors.Join(err, fmt.Errorf("the tasks are %v, expected a running one and its failed predecessor", tasks))
+		}
+		replacementID = tasks[0].Id
+		return nil
+	})
+	// A list with this service is newer than the restart.
+	cluster.Apply(newDeployOperation(newSpec("marker", "nginx:1", 0)))
+	page.waitForText(fmt.Sprintf(`#tasks [data-key="%d"]`, replacementID), "running")
 	page.waitForText("#past-tasks", "transient error")
-	page.waitUntil(`document.querySelector("#past-tasks tbody time")?.dateTime`)
-	page.waitForText("#tasks tbody tr", "running")
-	page.waitForText("#summary .badge", "running")
-	page.waitForText("#health .good", "Healthy")
-	text := page.getText("#summary") + page.getText("#tasks")
+	page.waitUntil(`document.querySelectorAll("#tasks tbody tr").length === 1 && document.querySelector("#summary .badge").textContent === "running" &&
+		!document.querySelector("#summary p")`)
 	page.clickLink("#navigation", "Overview")
-	page.waitForText("#services", "1/1")
-	if text += page.getText("#services") + page.getText("#warnings"); strings.Contains(text, "transient error") || strings.Contains(text, "fail") {
-		t.Errorf("the page shows the resolved failure as a problem:\n%s", text)
+	page.waitForText("#services", "marker")
+	page.waitForText("#health .good", "Healthy")
+	if row := page.getText("#services [data-key=web]"); !strings.Contains(row, "running") || strings.Contains(row, "transient error") {
+		t.Errorf("the row of web is %q, expected no trace of the resolved failure", row)
 	}
 }
 

@@ -34,6 +34,10 @@ type totals struct {
 	CommandCount uint64            `json:"command_count"`
 	LatencyMs    float64           `json:"latency_ms"`
 	Fleet        *api.FleetSummary `json:"fleet"`
+	// These describe the dashboard's own operator. They are empty at feature level 1.
+	OperatorName        string `json:"operator_name"`
+	OperatorPrefix      string `json:"operator_prefix"`
+	OperatorExpiresAtMs int64  `json:"operator_expires_at_ms"`
 }
 
 // buildSections returns the sections of v by name. It omits those whose queries are unanswered, and the page then
@@ -49,7 +53,8 @@ func (v *view) buildSections(current readings) map[string]any {
 	}
 	sections["totals"] = totals{
 		Height: current[sourceCluster].height, TimeMs: cluster.TimeMs, CommandCount: cluster.CommandCount, Fleet: cluster.Fleet,
-		LatencyMs: float64(current[sourceCluster].duration.Microseconds()) / 1000,
+		LatencyMs:    float64(current[sourceCluster].duration.Microseconds()) / 1000,
+		OperatorName: cluster.Reader.GetName(), OperatorPrefix: cluster.Reader.GetServicePrefix(), OperatorExpiresAtMs: cluster.Reader.GetExpiresAtMs(),
 	}
 	services := classifyServices(current[sourceServices].result.GetServices(), cluster.TimeMs)
 	workers := classifyWorkers(current[sourceWorkers].result.GetWorkers())
@@ -66,7 +71,7 @@ func (v *view) buildSections(current readings) map[string]any {
 			sections[name] = build(current[from].result)
 		}
 	}
-	pageSize := listPageSize
+	pageSize, hasHistory := listPageSize, cluster.FeatureLevel >= 2
 	if v.kind == "overview" {
 		pageSize = panelPageSize
 		addSection("regions", sourceWorkers, func(result *api.QueryResult) any { return describeRegions(result.Workers) })
@@ -79,7 +84,7 @@ func (v *view) buildSections(current readings) map[string]any {
 	addSection("events", sourceEvents, func(result *api.QueryResult) any {
 		query := v.queries[sourceEvents]
 		// Level 1 would ignore these filters.
-		if cluster.FeatureLevel < 2 && (query.BeforeEvent != 0 || query.Signer != "") {
+		if !hasHistory && (query.BeforeEvent != 0 || query.Signer != "") {
 			return notice{"Older events and the filter by signer need feature level 2."}
 		}
 		return describeEvents(result.Events, int(query.Limit)-1)
@@ -95,7 +100,7 @@ func (v *view) buildSections(current readings) map[string]any {
 		})
 		addSection("spec", sourceService, func(result *api.QueryResult) any { return flattenMessage(result.Services[0].Spec) })
 		addSection("revisions", sourceService, func(result *api.QueryResult) any { return describeRevisions(result.Services[0]) })
-		v.addTaskSections(sections, current)
+		v.addTaskSections(sections, current, hasHistory)
 	case "worker":
 		if index := slices.IndexFunc(workers, func(worker workerEntry) bool { return worker.name == v.name }); index >= 0 {
 			sections["worker"], sections["spec"] = describeWorker(workers[index]), flattenMessage(workers[index].item.Spec)
@@ -103,14 +108,12 @@ func (v *view) buildSections(current readings) map[string]any {
 			absence := notice{fmt.Sprintf("worker %q does not exist", v.name)}
 			sections["worker"], sections["spec"] = absence, absence
 		}
-		v.addTaskSections(sections, current)
+		v.addTaskSections(sections, current, hasHistory)
 	}
 	return sections
 }
 
-// addTaskSections treats a rejected query as an empty list: a removed service still has past tasks, and feature level 1
-// has no history.
-func (v *view) addTaskSections(sections map[string]any, current readings) {
+func (v *view) addTaskSections(sections map[string]any, current readings, hasHistory bool) {
 	if !current[sourceTasks].isAnswered() || !current[sourcePastTasks].isAnswered() {
 		return
 	}
@@ -122,4 +125,10 @@ func (v *view) addTaskSections(sections map[string]any, current readings) {
 	past := listPastTasks(listed, current[sourcePastTasks].result.GetTasks())
 	sections["tasks"] = buildTable(searchEntries(listCurrentTasks(listed, past, service), v.search, listTaskKeywords), v.page, panelPageSize, describeTask)
 	sections["past_tasks"] = buildTable(filterEntries(past, v.search, listTaskKeywords), v.pastPage, panelPageSize, describeTask)
+	if rejection := current[sourceTasks].getRejection(); rejection != "" {
+		sections["tasks"] = notice{rejection}
+	}
+	if rejection := current[sourcePastTasks].getRejection(); rejection != "" && hasHistory {
+		sections["past_tasks"] = notice{rejection}
+	}
 }

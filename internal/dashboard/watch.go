@@ -106,8 +106,8 @@ func watchQuery(reader Reader, query *api.Query) producer {
 			publish(next)
 			pause := min(max(minReadPause, readPauseFactor*next.duration), maxReadPause)
 			switch {
-			case next.err != nil, query.Kind == api.QueryKind_QUERY_KIND_CLUSTER:
-				// The totals include the time, so each block changes them.
+			case next.height == 0, query.Kind == api.QueryKind_QUERY_KIND_CLUSTER:
+				// A failed read has no height to wait from. The totals include the time, so each block changes them.
 				sinceHeight, pause = 0, statusInterval
 			case next.result.EqualVT(previous.result):
 				sinceHeight, pause = next.height, 0

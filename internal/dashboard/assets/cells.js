@@ -10,14 +10,19 @@ const dayFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "sho
 const fullFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "full", timeStyle: "long" });
 
 /**
- * Shows the local time, with the day unless that is today.
- * @param {number} timeMs 0 if unknown.
+ * Returns the local time, with the day unless that is today.
+ * @param {number} timeMs
  */
+export function formatTime(timeMs) {
+  const date = new Date(timeMs);
+  return (date.toDateString() === new Date().toDateString() ? "" : `${dayFormat.format(date)} `) + clockFormat.format(date);
+}
+
+/** @param {number} timeMs 0 if unknown. */
 export function createTime(timeMs) {
   if (!timeMs) return "";
   const date = new Date(timeMs);
-  const day = date.toDateString() === new Date().toDateString() ? "" : `${dayFormat.format(date)} `;
-  return setAttributes(createElement("time", "nowrap", day, clockFormat.format(date)), { datetime: date.toISOString(), title: fullFormat.format(date) });
+  return setAttributes(createElement("time", "nowrap", formatTime(timeMs)), { datetime: date.toISOString(), title: fullFormat.format(date) });
 }
 
 /**
@@ -56,7 +61,8 @@ export function createReservationBar(reserved, capacity) {
 /** @param {import("./schema.js").Change[]} changes */
 export function createChanges(changes) {
   return createElement("span", "changes", ...changes.map((change) => createElement("span", "",
-    createElement("span", "muted", change.field), " ", change.old_value ?? "none", " → ", createElement("b", "", change.new_value ?? "none"))));
+    createElement("span", "muted", change.field), " ", change.old_value ?? "", change.old_value ? " → " : "",
+    createElement("b", "", change.new_value ?? "none"))));
 }
 
 /** @param {import("./schema.js").Field[]} fields */

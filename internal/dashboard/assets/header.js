@@ -2,7 +2,9 @@
 // What every view shows at the top: whether the page is current, and the cluster's problems.
 
 import { formatAddress, getParameter, getViewKind } from "./address.js";
+import { formatTime } from "./cells.js";
 import { createBadge, createElement, createLink, formatNumber, getElement, sanitizeText, setAttributes } from "./elements.js";
+import { expiryWarningMs } from "./limits.js";
 import { classifyManager } from "./managers.js";
 import { patchChildren } from "./patch.js";
 
@@ -29,7 +31,7 @@ const failures = {
  * @param {Sections} sections
  * @returns {Problem[]}
  */
-function listProblems({ managers: status, warnings = [], proposals = [] }) {
+function listProblems({ managers: status, totals, warnings = [], proposals = [] }) {
   const problems = warnings.map(({ kind, state, count, names }) => ({
     key: `${kind} ${state.name}`, tone: state.tone, count,
     text: count === 1 ? `${kind} ${names[0]}: ${state.name}`
@@ -45,6 +47,10 @@ function listProblems({ managers: status, warnings = [], proposals = [] }) {
   if (proposals.length > 0) {
     const count = proposals.length;
     problems.push({ key: "proposals", tone: "warning", count, text: `${count} access ${count === 1 ? "change awaits" : "changes await"} approval`, address: "#" });
+  }
+  if (totals?.operator_expires_at_ms && totals.operator_expires_at_ms - totals.time_ms < expiryWarningMs) {
+    const text = `the key of ${totals.operator_name}, which this dashboard uses, expires ${formatTime(totals.operator_expires_at_ms)}`;
+    problems.push({ key: "expiry", tone: "warning", count: 1, text, address: "#" });
   }
   return ["bad", "warning"].flatMap((tone) => problems.filter((problem) => problem.tone === tone));
 }
@@ -76,7 +82,7 @@ export function renderHeader(sections, { state, detail }, verifiedAt) {
   getElement("main").hidden = getElement("warnings").hidden = Boolean(failure) && !sections.totals && state !== "no_quorum";
   if (failure) {
     // A time, unlike an age, does not make a screen reader repeat the alert each second.
-    const age = verifiedAt ? ` The grey data was last verified at ${verifiedAt.toLocaleTimeString("en-GB")}.` : "";
+    const age = verifiedAt ? ` The grey data was last verified at ${formatTime(verifiedAt.getTime())}.` : "";
     patchChildren(getElement("banner"), [createElement("p", "", createElement("b", "", `${failure[0]}.`), " ", failure[1], age), createElement("small", "", detail)]);
   }
 
@@ -90,12 +96,16 @@ export function renderHeader(sections, { state, detail }, verifiedAt) {
   patchChildren(getElement("health"), [createBadge(health)]);
   const items = problems.map(({ key, tone, text, address }) => setAttributes(createElement("li", tone, createLink(address, text)), { "data-key": key }));
   // This line keeps the page from shifting when a warning comes or goes.
-  const placeholder = createElement("li", "muted", isComplete ? "No service, worker or manager has a problem." : "Checking…");
+  const services = sections.totals?.operator_prefix ? `service with the prefix ${sections.totals.operator_prefix}` : "service";
+  const placeholder = createElement("li", "muted", isComplete ? `No manager, worker or ${services} has a problem.` : failure ? "The state of the cluster is unknown." : "Checking…");
   patchChildren(getElement("warnings"), items.length > 0 ? items : [placeholder]);
 
   patchChildren(getElement("navigation"), createNavigation());
   const { managers, totals } = sections;
-  const identity = [managers && `cluster ${managers.cluster_id.slice(0, 12)} · epoch ${managers.epoch}`, totals && `certified at height ${formatNumber(totals.height)}`];
+  const identity = [
+    totals?.operator_name, managers && `cluster ${managers.cluster_id.slice(0, 12)} · epoch ${managers.epoch}`,
+    totals && `certified at height ${formatNumber(totals.height)}`,
+  ];
   patchChildren(getElement("identity"), [new Text(sanitizeText(identity.filter(Boolean).join(" · ")))]);
   const title = [(failure || (isComplete && problemCount > 0)) && health.name, getParameter("name") || getParameter("view"), "Quorate"];
   document.title = sanitizeText(title.filter(Boolean).join(" · "));

@@ -8,6 +8,8 @@ export const reconnectDelayMs = 1000;
 export const searchDelayMs = 60;
 /** The longest time between two samples that a plot connects. */
 export const maxSampleGapMs = 5000;
+/** How long before the expiry of its operator's key the page warns. */
+export const expiryWarningMs = 7 * 86_400_000;
 /** The longest time that a plot covers. */
 export const plotWindowMs = 300_000;
 /** The longest displayed text. A faulty manager may claim a megabyte. */

@@ -11,7 +11,8 @@
  * @typedef {{services?: number, workers?: number, down_workers?: number, running_tasks?: number, starting_tasks?: number,
  *   stopping_tasks?: number, pending_tasks?: number, desired_tasks?: number, restarting_tasks?: number,
  *   failed_tasks?: number}} FleetSummary A count of 0 is absent.
- * @typedef {{height: number, time_ms: number, command_count: number, latency_ms: number, fleet: FleetSummary}} Totals
+ * @typedef {{height: number, time_ms: number, command_count: number, latency_ms: number, fleet: FleetSummary,
+ *   operator_name: string, operator_prefix: string, operator_expires_at_ms: number}} Totals
  * @typedef {{kind: "service" | "worker", state: State, count: number, names: string[]}} Warning
  * @typedef {{index: number, turnaround_us: number}} PeerClaims
  * @typedef {{phase: string, height: number, view: number, version: string, connected_workers: number, error: string,
@@ -43,7 +44,7 @@
  * @typedef {{totals?: Totals, managers?: StatusDocument, warnings?: Warning[], proposals?: ProposalRow[],
  *   regions?: RegionRow[] | Notice, services?: Table<ServiceRow> | Notice, workers?: Table<WorkerRow> | Notice,
  *   events?: EventPage | Notice, service?: ServiceRow | Notice, worker?: WorkerRow | Notice, spec?: Field[] | Notice,
- *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow>, past_tasks?: Table<TaskRow>}} Sections
+ *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow> | Notice, past_tasks?: Table<TaskRow> | Notice}} Sections
  * @typedef {Sections & {connection: Connection}} Message
  */
 

@@ -166,7 +166,7 @@ function createTarget({ action, target, is_rejected: isRejected }) {
   const [subject] = action.split(".");
   if (isRejected) return target;
   if (subject === "worker") return createDetailLink("worker", target);
-  return ["service", "rollout", "task"].includes(subject) ? createDetailLink("service", target) : target;
+  return ["service", "rollout", "task", "grant"].includes(subject) ? createDetailLink("service", target) : target;
 }
 
 /** @param {import("./schema.js").EventRow} event */
@@ -198,7 +198,7 @@ export function createEventTable({ rows, has_older: hasOlder }) {
 /** @param {import("./schema.js").ProposalRow[]} proposals */
 export function createProposalTable(proposals) {
   return createTable(proposals, (proposal) => proposal.id, [
-    ["Proposal", "name", (proposal) => setAttributes(createElement("span", "", proposal.id.slice(0, 16)), { title: proposal.id })],
+    ["Proposal", "name", (proposal) => createElement("span", "", proposal.id)],
     ["Approved by", "labeled", (proposal) => proposal.approvers.join(", ")],
     ["Expires", "labeled", (proposal) => createTime(proposal.expires_at_ms)],
     ["Changes", "cause", (proposal) => createFields(proposal.fields)],

@@ -77,7 +77,7 @@ function createOverview(sections, { rate, latency }) {
     " are a manager's own claims. Everything else is certified by three managers, or checked on this machine.");
   return [
     createTotals(sections),
-    ...(sections.proposals?.length ? [createPanel("proposals", "", ["Awaiting approval"], createProposalTable(sections.proposals))] : []),
+    ...(sections.proposals?.length ? [createPanel("proposals", "", ["Awaiting approval", createElement("small", "", "Another administrator runs: quorate proposal approve ID")], createProposalTable(sections.proposals))] : []),
     setAttributes(createElement("section", "", createElement("h2", "", "Managers", legend), createSection(sections.managers, createManagerCards)), { id: "managers" }),
     createPanel("services", "", ["Services", createLink(formatAddress({ view: "services" }), "Search all")], createSection(sections.services, createServiceTable)),
     createPanel("rate", "quarter", ["Commands per second", createElement("b", "", rate.formatValue())], rate.createImage()),
