@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -130,4 +131,20 @@ func TestInvalidQueriesOfTheTaskHistoryAreRejected(t *testing.T) {
 	}
 	atLevel1 := newClusterAtLevel(t, 1).queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY})
 	expectEqual(t, "code at feature level 1", atLevel1.Code, api.ResultCode_RESULT_CODE_INVALID)
+}
+
+// BenchmarkWriteTaskEvents measures what the task history adds to the execution of a block that stops 32 tasks.
+func BenchmarkWriteTaskEvents(b *testing.B) {
+	c := newLargeCluster(b)
+	var operations []*api.Operation
+	for index := range 16 {
+		operations = append(operations, buildScale(fmt.Sprint("web", index), 28))
+	}
+	changes, next := c.applyOperations(operations...).TaskChanges, c.state.fork()
+	expectEqual(b, "task change count", len(changes), 32)
+	for b.Loop() {
+		next.writeTaskEvents(changes)
+		next.history.EndBlock(io.Discard)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(changes)), "ns/task")
 }
