@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 )
 
 var taskHistoryListing = listing[*api.TaskInfo]{
@@ -61,7 +63,9 @@ func (a *app) newTaskCommand() *cobra.Command {
 	}
 	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
 		result, err := s.read(ctx, query)
-		if err != nil {
+		if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_INVALID {
+			return fmt.Errorf("the task history needs feature level 2: %w", err)
+		} else if err != nil {
 			return err
 		}
 		if len(result.Tasks) == 0 && query.TaskId != 0 {

@@ -3,9 +3,12 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/transport"
 )
 
 func TestMergePastTasksListsEachTaskOnce(t *testing.T) {
@@ -31,5 +34,23 @@ func TestMergePastTasksListsEachTaskOnce(t *testing.T) {
 	expected := []string{"0 PENDING false", "6 RUNNING false", "5 SHUTDOWN true", "4 STOPPING true", "3 FAILED true", "2 COMPLETE false", "1 FAILED false"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("the tasks are %q, expected %q", actual, expected)
+	}
+}
+
+func TestCurrentTasksAreListedWhileTheHistoryIsUnavailable(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Workers: 1, WrapNetwork: func(_ int, network transport.Network) transport.Network {
+		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+			if result := new(api.QueryResult); result.UnmarshalVT(response.GetRead().GetResult()) == nil && len(result.Tasks) > 0 && result.Tasks[0].End != nil {
+				response.Read, response.Error = nil, "the event archive lacks a segment"
+			}
+		})
+	}})
+	runCommand(t, cluster, 0, "service", "create", "--name", "web", "--replicas", "2", "nginx")
+	runCommand(t, cluster, 0, "service", "scale", "web=1")
+	var stdout, stderr strings.Builder
+	code := Run(t.Context(), []string{"--config", cluster.AdminConfigPath, "service", "ps", "web"}, nil, &stdout, &stderr)
+	if code != 0 || !strings.Contains(stdout.String(), "running") || !strings.Contains(stderr.String(), "Warning: past tasks are missing") {
+		t.Errorf("the exit code is %d, with the output:\n%s%s", code, &stdout, &stderr)
 	}
 }

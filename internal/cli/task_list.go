@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -128,17 +129,24 @@ func (s *session) readRegions(ctx context.Context, regions map[string]string) er
 func (s *session) listTasksWithHistory(ctx context.Context, query *api.Query, historyCount uint32, onHistoryError func(error)) ([]*api.TaskInfo, error) {
 	var past *api.QueryResult
 	var historyRead errgroup.Group
+	historyCtx, cancelHistory := context.WithCancelCause(ctx)
+	defer cancelHistory(nil)
 	if historyCount > 0 {
 		historyRead.Go(func() (err error) {
-			past, err = s.read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: query.Service, Worker: query.Worker, Limit: historyCount})
+			past, err = s.read(historyCtx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: query.Service, Worker: query.Worker, Limit: historyCount})
 			return err
 		})
 	}
 	current, err := s.read(ctx, query)
-	historyErr := historyRead.Wait()
 	if err != nil {
 		return nil, err
 	}
+	// The current tasks matter most while managers are down, which is when too few may hold the archive.
+	timer := time.AfterFunc(pastTaskTimeout, func() {
+		cancelHistory(fmt.Errorf("no verified answer within %v; `quorate task history` waits longer", pastTaskTimeout))
+	})
+	defer timer.Stop()
+	historyErr := historyRead.Wait()
 	// Feature level 1 has no task history, and rejects the query as invalid.
 	if historyErr != nil && client.GetResultCode(historyErr) != api.ResultCode_RESULT_CODE_INVALID {
 		onHistoryError(historyErr)
