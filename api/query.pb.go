@@ -469,6 +469,8 @@ const (
 	EventStream_EVENT_STREAM_CLUSTER EventStream = 4
 	// The changes of single tasks.
 	EventStream_EVENT_STREAM_TASKS EventStream = 5
+	// The ends of the tasks that scaling has stopped. They are apart so that a scaler cannot displace those of other tasks.
+	EventStream_EVENT_STREAM_SCALE_DOWNS EventStream = 6
 )
 
 // Enum value maps for EventStream.
@@ -480,6 +482,7 @@ var (
 		3: "EVENT_STREAM_REJECTIONS",
 		4: "EVENT_STREAM_CLUSTER",
 		5: "EVENT_STREAM_TASKS",
+		6: "EVENT_STREAM_SCALE_DOWNS",
 	}
 	EventStream_value = map[string]int32{
 		"EVENT_STREAM_UNSPECIFIED": 0,
@@ -488,6 +491,7 @@ var (
 		"EVENT_STREAM_REJECTIONS":  3,
 		"EVENT_STREAM_CLUSTER":     4,
 		"EVENT_STREAM_TASKS":       5,
+		"EVENT_STREAM_SCALE_DOWNS": 6,
 	}
 )
 
@@ -537,7 +541,7 @@ type Query struct {
 	Action      string `protobuf:"bytes,65,opt,name=action,proto3" json:"action,omitempty"`
 	// FIELD selects the events that changed the field, and FIELD=VALUE those that changed it to the value.
 	Change string `protobuf:"bytes,66,opt,name=change,proto3" json:"change,omitempty"`
-	// Unspecified selects all streams but EVENT_STREAM_TASKS.
+	// Unspecified selects all streams but the two of single tasks.
 	Stream EventStream `protobuf:"varint,67,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
 	// The most items to return. 0 selects the page size.
 	Limit     uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -2427,7 +2431,7 @@ type Event struct {
 	Changes []*Change `protobuf:"bytes,12,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The workers that the event concerns, other than its target.
 	Workers []string `protobuf:"bytes,13,rep,name=workers,proto3" json:"workers,omitempty"`
-	// Set in EVENT_STREAM_TASKS. The target is the task's service, and the only element of workers its worker.
+	// Set in the streams of tasks. The target is the task's service, and the only element of workers its worker.
 	Task          *TaskEvent `protobuf:"bytes,40,opt,name=task,proto3" json:"task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3213,14 +3217,15 @@ const file_query_proto_rawDesc = "" +
 	"\x1dEND_REASON_WORKER_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10END_REASON_MOVED\x10\n" +
 	"\x12\x17\n" +
-	"\x13END_REASON_CANCELED\x10\v*\xae\x01\n" +
+	"\x13END_REASON_CANCELED\x10\v*\xcc\x01\n" +
 	"\vEventStream\x12\x1c\n" +
 	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +
 	"\x15EVENT_STREAM_COMMANDS\x10\x02\x12\x1b\n" +
 	"\x17EVENT_STREAM_REJECTIONS\x10\x03\x12\x18\n" +
 	"\x14EVENT_STREAM_CLUSTER\x10\x04\x12\x16\n" +
-	"\x12EVENT_STREAM_TASKS\x10\x05B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x12EVENT_STREAM_TASKS\x10\x05\x12\x1c\n" +
+	"\x18EVENT_STREAM_SCALE_DOWNS\x10\x06B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once

@@ -33,7 +33,7 @@ func addEventFilterFlags(flags *pflag.FlagSet, query *api.Query) {
 	flags.StringVar(&query.Signer, "signer", "", "only events of this operator or join token")
 	flags.StringVar(&query.Action, "action", "", "only events with this action, such as service.scale")
 	flags.StringVar(&query.Change, "change", "", "only events that changed `FIELD[=VALUE]`, such as replicas=0")
-	newStreamValue().bind(flags, "stream", "only events of this stream (default: all but tasks)", func(stream api.EventStream) { query.Stream = stream })
+	newStreamValue().bind(flags, "stream", "only events of this stream (default: all but tasks and scale_downs)", func(stream api.EventStream) { query.Stream = stream })
 	// A bound of 0 would be none.
 	timeValue := valueType[time.Time]{"time", func(text string) (time.Time, error) { return parseSince(text, time.Now()) }}
 	timeValue.bind(flags, "since", "only events from a time on, or of the last duration", func(value time.Time) { query.SinceMs = max(1, value.UnixMilli()) })

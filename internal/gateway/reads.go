@@ -32,7 +32,7 @@ func (g *gateway) listReadRoutes() []route {
 		{getField(query, "signer"), "Only the events of this operator or join token."},
 		{getField(query, "action"), "Only the events with this action, such as service.scale."},
 		{getField(query, "change"), "Only the events that changed FIELD, or with FIELD=VALUE changed it to that value."},
-		{getField(query, "stream"), "Only the events of this stream. Default: all but tasks."},
+		{getField(query, "stream"), "Only the events of this stream. Default: all but tasks and scale_downs."},
 		{getField(query, "since_ms"), "Only the events at or after this cluster time."},
 		{getField(query, "until_ms"), "Only the events before this cluster time."},
 		{getField(query, "before_event"), "Only the events before this number."},

@@ -32,7 +32,9 @@ type queuedEvent struct {
 }
 
 func selectStream(class eventClass, event *api.Event) api.EventStream {
-	switch {
+	switch reason := event.GetTask().GetReason(); {
+	case reason == api.EndReason_END_REASON_SCALED_DOWN || reason == api.EndReason_END_REASON_CANCELED:
+		return api.EventStream_EVENT_STREAM_SCALE_DOWNS
 	case class == eventClassTask:
 		return api.EventStream_EVENT_STREAM_TASKS
 	case event.Code > api.ResultCode_RESULT_CODE_APPLIED:

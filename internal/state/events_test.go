@@ -79,7 +79,7 @@ func TestEventsHaveOldAndNewValues(t *testing.T) {
 
 func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the test writes 512 MiB of events")
+		t.Skip("the test writes 256 MiB of events")
 	}
 	c, name := newCluster(t), "team-"+strings.Repeat("x", 50)
 	c.applyOperations(buildAddOperator("thief", api.Role_ROLE_SCALER, "team-"), buildDeploy(name, 5), buildDeploy("web", 2))
@@ -90,8 +90,8 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 		result = c.executeBlock(nil, thief.buildCommand(flood...)).Results[0]
 	}
 	c.expectResult("thief", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "exhausted its budget in the event stream commands", buildScale(name, 0))
-	if stream := c.state.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]; stream.Expired != nil || stream.RetainedBytes>>20 != 512 {
-		t.Errorf("the stream is %v, expected 512 MiB and no expired event", stream)
+	if stream := c.state.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]; stream.Expired != nil || stream.RetainedBytes>>20 != 256 {
+		t.Errorf("the stream is %v, expected 256 MiB and no expired event", stream)
 	}
 	expectEqual(t, "the thief's event", formatEvents(c.listEvents("root", &api.Query{Service: name, Change: "replicas=0"})), "thief service.scale "+name+" replicas 5 -> 0")
 	expectEqual(t, "the other key's event", formatEvents(c.listEvents("root", &api.Query{Signer: "root", Action: "service.scale"})), "root service.scale web replicas 2 -> 3")
@@ -158,7 +158,7 @@ func TestEventPagesAreCompleteAndInOrder(t *testing.T) {
 	}
 	expectEqual(t, "events visible with a prefix", len(c.listEvents("alice", &api.Query{})), 9)
 	expectEqual(t, "events of a service outside the prefix", len(c.listEvents("alice", &api.Query{Service: "web"})), 0)
-	for _, query := range []*api.Query{{PageToken: []byte{1}}, {PageToken: make([]byte, 24)}, {PageToken: bytes.Repeat([]byte{0xff}, 24)}, {Stream: 6}, {Stream: -1}} {
+	for _, query := range []*api.Query{{PageToken: []byte{1}}, {PageToken: make([]byte, 24)}, {PageToken: bytes.Repeat([]byte{0xff}, 24)}, {Stream: 99}, {Stream: -1}} {
 		query.Kind = api.QueryKind_QUERY_KIND_EVENTS
 		expectEqual(t, fmt.Sprint("code of ", query), c.queryAs("root", query).Code, codeInvalid)
 	}
@@ -195,4 +195,16 @@ func TestRestoredClusterContinuesTheChainsWithoutTheOldArchive(t *testing.T) {
 	expectEqual(t, "first retained sequence", events[0].Sequence, slices.Collect(old.state.ListSegments())[0].Last.Sequence+1)
 	expectEqual(t, "expired sequence", stream.Expired.Sequence, events[0].Sequence-1)
 	expectEqual(t, "last sequence", events[len(events)-1].Sequence, 1+3*MaxOperations)
+}
+
+func TestScalingWritesNothingToTheStreamOfOtherTaskEnds(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w1"), buildDeploy("web", 0))
+	for _, replicas := range []uint32{20, 0, 20, 5} {
+		c.applyOperations(buildScale("web", replicas))
+		c.settleTasks()
+	}
+	streams := c.state.ListStreams()
+	expectEqual(t, "scale-downs", streams[api.EventStream_EVENT_STREAM_SCALE_DOWNS-1].Head.GetSequence(), 35)
+	expectEqual(t, "other task events", streams[api.EventStream_EVENT_STREAM_TASKS-1].Head.GetSequence(), 0)
 }

@@ -11,8 +11,10 @@ import (
 	"github.com/quorate/quorate/internal/state/history"
 )
 
-// The task history is the stream EVENT_STREAM_TASKS. Each end of a task is an event. A replacement that starts after
+// The task history is in taskStreams. Each end of a task is an event. A replacement that starts after
 // that end is a second event with the same service, slot and worker, so one backward search passes both.
+
+var taskStreams = []api.EventStream{api.EventStream_EVENT_STREAM_TASKS, api.EventStream_EVENT_STREAM_SCALE_DOWNS}
 
 func (s *State) writeTaskEvents(changes []fleet.TaskChange) {
 	if len(changes) == 0 {
@@ -31,7 +33,7 @@ func isTaskEnd(event *api.Event) bool {
 }
 
 func newTaskSelection(reader *api.Operator, query *api.Query) (history.Selection, error) {
-	selection := history.Selection{Streams: []api.EventStream{api.EventStream_EVENT_STREAM_TASKS}, SinceMs: query.SinceMs, UntilMs: query.UntilMs}
+	selection := history.Selection{Streams: taskStreams, SinceMs: query.SinceMs, UntilMs: query.UntilMs}
 	if query.Slot != 0 && query.Service == "" {
 		return selection, errors.New("slot needs service")
 	}

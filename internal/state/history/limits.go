@@ -3,7 +3,7 @@ package history
 import "github.com/quorate/quorate/api"
 
 // StreamCount is the number of streams. Their api.EventStream values start at 1.
-const StreamCount = 5
+const StreamCount = 6
 
 // These limits are part of the state machine's behavior: changing one needs a new feature level.
 const (
@@ -25,17 +25,18 @@ type limits struct {
 }
 
 // streamLimits bounds a stream, and the token bucket of each key in it. One key needs
-// (retainedBytes - burstBytes) / bytesPerSecond to fill a stream, which is at least 34 hours.
+// (retainedBytes - burstBytes) / bytesPerSecond to fill a stream, which is at least 26 hours.
 type streamLimits struct{ retainedBytes, burstBytes, bytesPerSecond int64 }
 
 var defaultLimits = limits{
 	segmentBytes:     1 << 20,
 	pageSegmentCount: 128,
 	streams: [...]streamLimits{
-		api.EventStream_EVENT_STREAM_ACCESS:     {retainedBytes: 256 << 20, burstBytes: 16 << 20, bytesPerSecond: 1 << 10},
-		api.EventStream_EVENT_STREAM_COMMANDS:   {retainedBytes: 8 << 30, burstBytes: 512 << 20, bytesPerSecond: 64 << 10},
-		api.EventStream_EVENT_STREAM_REJECTIONS: {retainedBytes: 512 << 20, burstBytes: 32 << 20, bytesPerSecond: 4 << 10},
-		api.EventStream_EVENT_STREAM_CLUSTER:    {retainedBytes: 1 << 30},
-		api.EventStream_EVENT_STREAM_TASKS:      {retainedBytes: 4 << 30},
+		api.EventStream_EVENT_STREAM_ACCESS:      {retainedBytes: 128 << 20, burstBytes: 16 << 20, bytesPerSecond: 1 << 10},
+		api.EventStream_EVENT_STREAM_COMMANDS:    {retainedBytes: 6 << 30, burstBytes: 256 << 20, bytesPerSecond: 64 << 10},
+		api.EventStream_EVENT_STREAM_REJECTIONS:  {retainedBytes: 256 << 20, burstBytes: 32 << 20, bytesPerSecond: 2 << 10},
+		api.EventStream_EVENT_STREAM_CLUSTER:     {retainedBytes: 256 << 20},
+		api.EventStream_EVENT_STREAM_TASKS:       {retainedBytes: 2 << 30},
+		api.EventStream_EVENT_STREAM_SCALE_DOWNS: {retainedBytes: 1 << 30},
 	},
 }
