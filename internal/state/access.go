@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -120,7 +121,7 @@ func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
 	case s.joinTokens.byName.Len()-len(displaced) >= MaxJoinTokens:
 		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d join tokens, which is the limit", MaxJoinTokens)
 	}
-	if err := s.checkKeyUnused(token.Key); err != nil {
+	if err := cmp.Or(s.checkKeyUnused(token.Key), s.checkNotProposed(token.Name, token.Key)); err != nil {
 		return err
 	}
 	for _, other := range displaced {
@@ -170,7 +171,7 @@ func (s *State) joinWorker(request *request, spec *api.WorkerSpec) error {
 }
 
 func (s *State) addWorker(commandID certificate.Hash, spec *api.WorkerSpec) error {
-	if err := s.checkKeyUnused(spec.GetKey()); err != nil {
+	if err := cmp.Or(s.checkKeyUnused(spec.GetKey()), s.checkNotProposed("", spec.GetKey())); err != nil {
 		return stable.Errorf("worker %.64q: %w", spec.GetName(), err)
 	}
 	_, err := s.fleet.AddWorker(commandID, spec)

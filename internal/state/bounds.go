@@ -44,7 +44,7 @@ func (s *State) applyBoundedCommand(request *request) error {
 		return s.applyOperation(request, operations[0])
 	}
 	trial := s.fork()
-	if err := request.applyEach(trial.applyBoundedOperation); err != nil {
+	if err := trial.applyOperations(request); err != nil {
 		return err
 	}
 	if err := checkQuotas(s, trial, request.signer.operator, request.command.Body.Operations); err != nil {
@@ -86,11 +86,12 @@ func checkReplicaRange(operator *api.Operator, scale *api.ScaleService) error {
 	return nil
 }
 
-// applyBoundedOperation enforces the replica range and the constraints. After an error, s must be discarded.
+// applyBoundedOperation is applyOperation under the signer's replica range and constraints, if it has any.
+// After an error, s must be discarded.
 func (s *State) applyBoundedOperation(request *request, operation *api.Operation) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	operator := request.signer.operator
-	bounds, scale := operator.Bounds, operation.GetScaleService()
+	bounds, scale := operator.GetBounds(), operation.GetScaleService()
 	if bounds == nil {
 		return s.applyOperation(request, operation)
 	}

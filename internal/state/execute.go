@@ -164,19 +164,19 @@ func (s *State) applyCommand(request *request) error {
 		return s.applyOperation(request, body.Operations[0])
 	}
 	trial := s.fork()
-	if err := request.applyEach(trial.applyOperation); err != nil {
+	if err := trial.applyOperations(request); err != nil {
 		return err
 	}
 	*s = *trial
 	return nil
 }
 
-// applyEach calls apply for the operations of the command, up to the first error.
-func (r *request) applyEach(apply func(*request, *api.Operation) error) error {
-	operations := r.command.Body.Operations
+// applyOperations applies the operations of the command, up to the first error. After an error, s must be discarded.
+func (s *State) applyOperations(request *request) error {
+	operations := request.command.Body.Operations
 	for index, operation := range operations {
-		r.operationIndex = index
-		if err := apply(r, operation); err != nil && len(operations) > 1 {
+		request.operationIndex = index
+		if err := s.applyBoundedOperation(request, operation); err != nil && len(operations) > 1 {
 			return fmt.Errorf("operation %d of %d: %w", index+1, len(operations), err)
 		} else if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,6 +72,20 @@ func (s *State) discardProposal(request *request, proposal *api.Proposal, reason
 	request.events = append(request.events, queuedEvent{eventClassAccess, &api.Event{
 		Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: "proposal.discard", Target: fmt.Sprintf("%x", proposal.Id), Message: reason,
 	}})
+}
+
+// checkNotProposed keeps a join token or a worker, which need no approval, from taking a key or an operator's name that an
+// open proposal needs. signerName is empty for a worker.
+func (s *State) checkNotProposed(signerName string, key []byte) error {
+	for _, proposal := range s.listProposals(s.isOpen) {
+		for _, change := range proposal.Changes {
+			operator, newcomer := change.GetAddOperator(), change.GetBeginReplacement().GetNewcomer()
+			if operator != nil && (operator.Name == signerName || bytes.Equal(operator.Key, key)) || newcomer != nil && bytes.Equal(newcomer.SigningKey, key) {
+				return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the key or the name belongs to the open proposal %x", proposal.Id)
+			}
+		}
+	}
+	return nil
 }
 
 func checkOnlyOperation(request *request, action string) error {

@@ -33,11 +33,11 @@ func buildWithdraw(id []byte) *api.Operation {
 	return &api.Operation{Kind: &api.Operation_WithdrawProposal{WithdrawProposal: &api.WithdrawProposal{Id: id}}}
 }
 
-// newThresholdCluster returns a cluster with the administrators root, bob and carol, and the deployer ci.
-func newThresholdCluster(t *testing.T, threshold uint32) *cluster {
+// newThresholdCluster returns a cluster with the threshold 2, the administrators root, bob and carol, and the deployer ci.
+func newThresholdCluster(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.applyOperations(buildAddOperator("bob", roleAdmin, ""), buildAddOperator("carol", roleAdmin, ""), buildAddOperator("ci", roleDeployer, ""),
-		buildSetThreshold(threshold))
+		buildSetThreshold(2))
 	return c
 }
 
@@ -60,7 +60,7 @@ func (c *cluster) applyWithApproval(operations ...*api.Operation) *Effects {
 
 // TestEveryOperationHasAnApprovalRule walks the schema, so that a new operation cannot be added without a decision.
 func TestEveryOperationHasAnApprovalRule(t *testing.T) {
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	var immediate []string
 	fields, changeFields := (&api.Operation{}).ProtoReflect().Descriptor().Fields(), (&api.AccessChange{}).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
@@ -83,7 +83,7 @@ func TestEveryOperationHasAnApprovalRule(t *testing.T) {
 }
 
 func TestOneAdministratorCannotChangeAccess(t *testing.T) {
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	add := buildAddOperator("second", roleAdmin, "")
 	c.expectResult("root", codeApprovalRequired, "2 administrators", buildDeploy("web", 1), add)
 	id := c.proposeAs("root", add)
@@ -108,7 +108,7 @@ func TestOneAdministratorCannotChangeAccess(t *testing.T) {
 }
 
 func TestOneAdministratorCannotPreventItsRemoval(t *testing.T) {
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	id := c.proposeAs("root", buildRemoveOperator("carol"))
 	c.expectResult("carol", codeConflict, "nothing to withdraw", buildWithdraw(id))
 	c.expectResult("carol", codeApprovalRequired, "", buildSuspend("bob"))
@@ -120,6 +120,22 @@ func TestOneAdministratorCannotPreventItsRemoval(t *testing.T) {
 	c.proposeAs("root", buildRemoveOperator("ci"))
 	c.approveAs("bob", id, true)
 	expectEqual(t, "open proposals", len(c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Proposals), 1)
+}
+
+func TestOneAdministratorCannotTakeAProposedKeyOrName(t *testing.T) {
+	c := newThresholdCluster(t)
+	newcomer := deriveManager("m4", 2)
+	id := c.proposeAs("root", buildAddOperator("dave", roleAdmin, ""), buildBegin(3, newcomer))
+	for _, key := range [][]byte{derivePublicKey("dave"), newcomer.SigningKey} {
+		token, worker := c.buildCreateToken("token", 1), buildAddWorker("w0")
+		token.GetCreateJoinToken().Key, worker.GetAddWorker().Spec.Key = key, key
+		c.expectResult("carol", codeConflict, "open proposal", token)
+		c.expectResult("carol", codeConflict, "open proposal", worker)
+	}
+	token := c.buildCreateToken("token", 1)
+	token.GetCreateJoinToken().Name = "dave"
+	c.expectResult("carol", codeConflict, "open proposal", token)
+	c.approveAs("bob", id, true)
 }
 
 func TestStaleProposalDoesNotApply(t *testing.T) {
@@ -136,14 +152,14 @@ func TestStaleProposalDoesNotApply(t *testing.T) {
 		"expired":            func(c *cluster, _ []byte) { c.jumpTime(proposalLifetimeMs) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newThresholdCluster(t, 2)
+			c := newThresholdCluster(t)
 			id := c.proposeAs("carol", buildRemoveOperator("ci"))
 			outdate(c, id)
 			c.expectResult("bob", codeNotFound, "not open", buildApprove(id))
 			expectEqual(t, "open proposals", len(c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Proposals), 0)
 		})
 	}
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	c.expectResult("root", codeConflict, "not suspended", buildPropose(buildUpdateOperator(&api.UpdateOperator{Name: "ci", Resume: true})))
 	unrelated := c.proposeAs("root", buildAddOperator("dave", roleAdmin, ""))
 	c.applyWithApproval(buildAddOperator("erin", roleAdmin, ""))
@@ -187,7 +203,7 @@ func TestThresholdStaysReachable(t *testing.T) {
 }
 
 func TestApprovedReplacementNeedsNoFurtherApproval(t *testing.T) {
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	c.applyWithApproval(buildBegin(3, deriveManager("m4", 2)))
 	cancel := c.proposeAs("carol", buildCancel())
 	c.applyOperations(c.buildStage())
@@ -200,7 +216,7 @@ func TestApprovedReplacementNeedsNoFurtherApproval(t *testing.T) {
 }
 
 func TestRestoreKeepsBoundsAndDropsProposals(t *testing.T) {
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	c.applyWithApproval(buildAddBounded("team", roleDeployer, "t-", &api.OperatorBounds{ReplicaQuota: 3}))
 	c.applyOperations(buildSuspend("ci"), buildDeploy("t-a", 3))
 	id := c.proposeAs("root", buildAddOperator("second", roleAdmin, ""))
@@ -215,7 +231,7 @@ func TestRestoreKeepsBoundsAndDropsProposals(t *testing.T) {
 }
 
 func TestEventsShowApprovalsWithOldAndNewValues(t *testing.T) {
-	c := newThresholdCluster(t, 2)
+	c := newThresholdCluster(t)
 	c.applyOperations(buildSuspend("ci"))
 	c.proposeAs("carol", buildRemoveOperator("ci"))
 	c.applyWithApproval(buildUpdateOperator(&api.UpdateOperator{Name: "ci", Resume: true, Bounds: &api.OperatorBounds{ReplicaQuota: 7}}))
