@@ -202,10 +202,9 @@ func TestSearchListsExactMatchFirst(t *testing.T) {
 	page.waitForText("#services .pager", "1–50 of 601")
 	page.waitForText("#services tbody td", "z-svc")
 	page.typeSearch("SVC")
+	// The exact match precedes even the service that is down.
+	page.waitUntil(`[...document.querySelectorAll("#services tbody tr")].slice(0, 3).map(row => row.dataset.key).join() === "svc,z-svc,a-svc-000"`)
 	page.waitForText("#services .pager", "1–50 of 600")
-	if first, second := page.getText("#services tbody td"), page.getText("#services tbody tr:nth-child(2) td"); first != "svc" || second != "z-svc" {
-		t.Errorf("the first rows are %q and %q, expected the exact match and then the service that is down", first, second)
-	}
 	page.clickLink("#services", "Next")
 	page.waitForText("#services tbody td", "a-svc-048")
 	page.showView("view=services&search=svc&page=99")

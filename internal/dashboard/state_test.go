@@ -98,6 +98,7 @@ func TestWatchIsSharedWaitsForChangeAndEnds(t *testing.T) {
 		time.Sleep(api.ChangeWaitTimeout + time.Second)
 		endStreams()
 		time.Sleep(time.Hour)
+		synctest.Wait()
 		close(reader.heights)
 		var heights []uint64
 		for height := range reader.heights {

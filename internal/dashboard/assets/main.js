@@ -80,6 +80,7 @@ getElement("login").addEventListener("submit", (event) => {
 main.addEventListener("input", ({ target }) => {
   if (!(target instanceof HTMLInputElement) || target.name !== "search") return;
   history.replaceState(null, "", changeAddress({ search: target.value.trim(), page: "", past_page: "" }));
+  render(); // The links to other pages include the search.
   clearTimeout(searchTimer);
   searchTimer = setTimeout(restartStream, searchDelayMs);
 });
