@@ -82,6 +82,9 @@ the old result, the new one and the reply. `Client.Watch` has no pause, and a sl
 its own pause. The chosen loop costs what polling costs when the cluster is busy, which is when the cost matters. In an idle cluster it
 pays 5 more listings a second, and in return a first change needs no poll to be seen.
 
+Against managers of the previous release, which answer a wait at once, my loop spun: one stream had 2,953 messages in 35 s. Only a run
+against those binaries showed it. Each iteration now lasts at least the pause.
+
 ### What counts as a problem
 
 `FleetSummary.degraded_services` counts each service with a replica that is still starting. At peak load about 65 replicas are

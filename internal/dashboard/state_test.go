@@ -78,24 +78,27 @@ func TestSplitImage(t *testing.T) {
 }
 
 // stableReader has one result, and records the height of each call.
-type stableReader struct{ heights chan uint64 }
+type stableReader struct {
+	heights      chan uint64
+	waitDuration time.Duration
+}
 
 func (r stableReader) WaitForChange(ctx context.Context, _ *api.Query, height uint64) (*api.QueryResult, uint64, error) {
 	if r.heights <- height; height != 0 {
-		return &api.QueryResult{}, 7, wait.Sleep(ctx, api.ChangeWaitTimeout)
+		return &api.QueryResult{}, 7, wait.Sleep(ctx, r.waitDuration)
 	}
 	return &api.QueryResult{}, 7, nil
 }
 
 func TestWatchIsSharedWaitsForChangeAndEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		reader, set := stableReader{make(chan uint64, 100)}, &watchSet{ctx: t.Context(), watches: map[string]*watch{}}
+		reader, set := stableReader{make(chan uint64, 100), api.ChangeWaitTimeout}, &watchSet{ctx: t.Context(), watches: map[string]*watch{}}
 		streamCtx, endStreams := context.WithCancel(t.Context())
 		for range 3 {
 			_, err := set.subscribe(streamCtx, "services", watchQuery(reader, &api.Query{}), wait.NewSignal())
 			require.NoError(t, err)
 		}
-		time.Sleep(api.ChangeWaitTimeout + time.Second)
+		time.Sleep(api.ChangeWaitTimeout + 2*time.Second)
 		endStreams()
 		time.Sleep(time.Hour)
 		synctest.Wait()
@@ -112,6 +115,18 @@ func TestWatchIsSharedWaitsForChangeAndEnds(t *testing.T) {
 			if errors.Is(err, errTooManyWatches) != (index == maxWatches) {
 				t.Fatalf("watch %d has the error %v", index, err)
 			}
+		}
+	})
+}
+
+func TestWatchPausesIfManagersDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*minReadPause-time.Millisecond)
+		defer cancel()
+		reader := stableReader{make(chan uint64, 10_000), time.Millisecond}
+		watchQuery(reader, &api.Query{})(ctx, func(reading) {})
+		if readCount := len(reader.heights); readCount != 10 {
+			t.Errorf("the watch made %d reads in 10 times minReadPause, expected 10", readCount)
 		}
 	})
 }
