@@ -355,6 +355,59 @@ func (x *Cancellation) GetExpiresAtMs() int64 {
 	return 0
 }
 
+// ByteUsage is how much of its byte budget a key had used at one cluster time.
+type ByteUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByteCount     int64                  `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	AtMs          int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ByteUsage) Reset() {
+	*x = ByteUsage{}
+	mi := &file_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ByteUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ByteUsage) ProtoMessage() {}
+
+func (x *ByteUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ByteUsage.ProtoReflect.Descriptor instead.
+func (*ByteUsage) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ByteUsage) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ByteUsage) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 // Secret is a secret without its ciphertexts.
 type Secret struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -369,7 +422,7 @@ type Secret struct {
 
 func (x *Secret) Reset() {
 	*x = Secret{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +434,7 @@ func (x *Secret) String() string {
 func (*Secret) ProtoMessage() {}
 
 func (x *Secret) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +447,7 @@ func (x *Secret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secret.ProtoReflect.Descriptor instead.
 func (*Secret) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Secret) GetLabels() []*Label {
@@ -439,7 +492,7 @@ type SecretVersion struct {
 
 func (x *SecretVersion) Reset() {
 	*x = SecretVersion{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +504,7 @@ func (x *SecretVersion) String() string {
 func (*SecretVersion) ProtoMessage() {}
 
 func (x *SecretVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +517,7 @@ func (x *SecretVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersion.ProtoReflect.Descriptor instead.
 func (*SecretVersion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SecretVersion) GetVersion() uint64 {
@@ -515,7 +568,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +580,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +593,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reporter) GetSequence() uint64 {
@@ -609,7 +662,7 @@ type TimeSample struct {
 
 func (x *TimeSample) Reset() {
 	*x = TimeSample{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +674,7 @@ func (x *TimeSample) String() string {
 func (*TimeSample) ProtoMessage() {}
 
 func (x *TimeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +687,7 @@ func (x *TimeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSample.ProtoReflect.Descriptor instead.
 func (*TimeSample) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TimeSample) GetTimeMs() int64 {
@@ -655,7 +708,7 @@ type SuspectWorker struct {
 
 func (x *SuspectWorker) Reset() {
 	*x = SuspectWorker{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +720,7 @@ func (x *SuspectWorker) String() string {
 func (*SuspectWorker) ProtoMessage() {}
 
 func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +733,7 @@ func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectWorker.ProtoReflect.Descriptor instead.
 func (*SuspectWorker) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SuspectWorker) GetHeight() uint64 {
@@ -701,7 +754,7 @@ type TaskClaims struct {
 
 func (x *TaskClaims) Reset() {
 	*x = TaskClaims{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +766,7 @@ func (x *TaskClaims) String() string {
 func (*TaskClaims) ProtoMessage() {}
 
 func (x *TaskClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +779,7 @@ func (x *TaskClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskClaims.ProtoReflect.Descriptor instead.
 func (*TaskClaims) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskClaims) GetFacts() []*TaskFact {
@@ -770,7 +823,11 @@ const file_state_proto_rawDesc = "" +
 	"\x11executed_sequence\x18\x01 \x01(\x04R\x10executedSequence\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\"2\n" +
 	"\fCancellation\x12\"\n" +
-	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\"\xb2\x01\n" +
+	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\"?\n" +
+	"\tByteUsage\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x01 \x01(\x03R\tbyteCount\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"\xb2\x01\n" +
 	"\x06Secret\x12)\n" +
 	"\x06labels\x18\x01 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12\"\n" +
 	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -811,34 +868,35 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_state_proto_goTypes = []any{
 	(*StateHeader)(nil),     // 0: quorate.v1.StateHeader
 	(*Membership)(nil),      // 1: quorate.v1.Membership
 	(*RetiredKey)(nil),      // 2: quorate.v1.RetiredKey
 	(*Session)(nil),         // 3: quorate.v1.Session
 	(*Cancellation)(nil),    // 4: quorate.v1.Cancellation
-	(*Secret)(nil),          // 5: quorate.v1.Secret
-	(*SecretVersion)(nil),   // 6: quorate.v1.SecretVersion
-	(*Reporter)(nil),        // 7: quorate.v1.Reporter
-	(*TimeSample)(nil),      // 8: quorate.v1.TimeSample
-	(*SuspectWorker)(nil),   // 9: quorate.v1.SuspectWorker
-	(*TaskClaims)(nil),      // 10: quorate.v1.TaskClaims
-	(*ManagerSet)(nil),      // 11: quorate.v1.ManagerSet
-	(*Replacement)(nil),     // 12: quorate.v1.Replacement
-	(*Label)(nil),           // 13: quorate.v1.Label
-	(*SecretShares)(nil),    // 14: quorate.v1.SecretShares
-	(*WorkerCondition)(nil), // 15: quorate.v1.WorkerCondition
-	(*TaskFact)(nil),        // 16: quorate.v1.TaskFact
+	(*ByteUsage)(nil),       // 5: quorate.v1.ByteUsage
+	(*Secret)(nil),          // 6: quorate.v1.Secret
+	(*SecretVersion)(nil),   // 7: quorate.v1.SecretVersion
+	(*Reporter)(nil),        // 8: quorate.v1.Reporter
+	(*TimeSample)(nil),      // 9: quorate.v1.TimeSample
+	(*SuspectWorker)(nil),   // 10: quorate.v1.SuspectWorker
+	(*TaskClaims)(nil),      // 11: quorate.v1.TaskClaims
+	(*ManagerSet)(nil),      // 12: quorate.v1.ManagerSet
+	(*Replacement)(nil),     // 13: quorate.v1.Replacement
+	(*Label)(nil),           // 14: quorate.v1.Label
+	(*SecretShares)(nil),    // 15: quorate.v1.SecretShares
+	(*WorkerCondition)(nil), // 16: quorate.v1.WorkerCondition
+	(*TaskFact)(nil),        // 17: quorate.v1.TaskFact
 }
 var file_state_proto_depIdxs = []int32{
-	11, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
-	12, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
-	13, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
-	6,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
-	14, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
-	15, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	16, // 6: quorate.v1.TaskClaims.facts:type_name -> quorate.v1.TaskFact
+	12, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
+	13, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
+	14, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
+	7,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
+	15, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
+	16, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	17, // 6: quorate.v1.TaskClaims.facts:type_name -> quorate.v1.TaskFact
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -861,7 +919,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

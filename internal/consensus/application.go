@@ -28,6 +28,9 @@ type Execution struct {
 	// ReplayWeight is a deterministic estimate of the execution's cost beyond that of its payload bytes, in units of
 	// 250 ns. It schedules the snapshots. It is 0 at feature level 1, and only there.
 	ReplayWeight uint64
+	// AuthorCosts estimates, for each manager, the execution time of the part of the block that it alone has authored.
+	// It must not underestimate by much: the leader's part counts as a delay of its block.
+	AuthorCosts [certificate.ManagerCount]time.Duration
 	// IsSaturated means that a limit on one block has left work for the next, so a longer pause would cost throughput.
 	IsSaturated bool
 	// Effects is opaque. It is nil for the descendants of a block that ends the epoch, which are not executed.

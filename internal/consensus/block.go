@@ -28,8 +28,8 @@ type block struct {
 	// isLast means that the block is known to have no child in its view.
 	isLast bool
 	// source is the peer whose budget holds the block until it is valid.
-	source      int
-	isJournaled bool
+	source                 int
+	isJournaled, isRelayed bool
 	// isUncertified is set until the block is valid, unless it has arrived as a final one.
 	isUncertified bool
 	// commit is set when the block commits through a certificate of its own.
@@ -45,7 +45,9 @@ type block struct {
 
 	// workSentAt is when the leader was sent the oldest work that the parent lacked.
 	workSentAt, arrivedAt time.Time
-	served                [certificate.ManagerCount]serveRecord
+	// chargedUntil is arrivedAt, plus the time to execute what the leader has added at will to the blocks up to this one.
+	chargedUntil time.Time
+	served       [certificate.ManagerCount]serveRecord
 }
 
 func (b *block) isValid() bool { return b != nil && b.status == blockValid }

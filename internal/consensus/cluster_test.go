@@ -60,6 +60,8 @@ type member struct {
 	// journal has the outputs with signatures. The first syncedCount survive a restart.
 	journal     []consensus.Output
 	syncedCount int
+	// unsignedBlocks wait for the next output with signatures.
+	unsignedBlocks []*api.Block
 	// isDown stops the manager, and isDiskStalled its syncs.
 	isDown, isDiskStalled bool
 }
@@ -125,6 +127,7 @@ func (c *cluster) restartMember(index int) {
 		Statistics: &consensus.Statistics{}, Root: root,
 	})
 	restarted.journal, restarted.isDown, restarted.isDiskStalled = restarted.journal[:restarted.syncedCount], false, false
+	restarted.unsignedBlocks = nil
 	var blocks []*api.Block
 	var records []*api.SigningRecord
 	for _, output := range restarted.journal {
@@ -164,8 +167,9 @@ func (c *cluster) stepMember(index int) {
 			stepped.syncedCount = len(stepped.journal)
 		}
 		output := stepped.Step(c.now)
-		if output.Signed != nil {
-			stepped.journal = append(stepped.journal, consensus.Output{Blocks: output.Blocks, Signed: output.Signed})
+		if stepped.unsignedBlocks = append(stepped.unsignedBlocks, output.Blocks...); output.Signed != nil {
+			stepped.journal = append(stepped.journal, consensus.Output{Blocks: stepped.unsignedBlocks, Signed: output.Signed})
+			stepped.unsignedBlocks = nil
 		}
 		if hasMore = output.WakeAt.Equal(c.now); output.Failure != nil {
 			c.t.Fatalf("manager %d: %v", index, output.Failure)

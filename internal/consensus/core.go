@@ -81,6 +81,8 @@ type Core struct {
 	// idleUntil is the last WakeAt, executingSince the start of the last execution, and resumedAt the time of the last
 	// Step that came late.
 	idleUntil, executingSince, resumedAt time.Time
+	// executingLeaderCost is the part of the last execution that is charged to its leader.
+	executingLeaderCost time.Duration
 }
 
 // peerProgress is what a Core remembers of a peer's messages.
@@ -164,8 +166,9 @@ func (c *Core) advanceProtocol() bool {
 		return true
 	}
 	if next := c.selectBlock(); next != nil {
-		// Queued messages leave before an execution can delay them.
-		if len(c.output.Messages) == 0 {
+		// Queued messages and writes leave before an execution can delay them.
+		c.relayBlock(next)
+		if c.journalIfLarge(next); len(c.output.Messages)+len(c.output.Blocks) == 0 {
 			c.executeBlock(next)
 		}
 		return true

@@ -129,6 +129,7 @@ func (c *Core) executeBlock(target *block) {
 		target.checkpoint.NextManagersHash = certificate.HashManagerSet(execution.NextManagers)
 	}
 	target.checkpointHash = target.checkpoint.Hash()
+	c.chargeLeader(target, parent)
 }
 
 func (c *Core) validateBlock(target, parent *block) (Execution, error) {
@@ -166,7 +167,7 @@ func getChildHeight(parent *block) uint64 {
 }
 
 func (c *Core) rejectBlock(target *block, reason error) {
-	target.status, target.payload = blockInvalid, nil
+	target.status, target.payload, target.isJournaled = blockInvalid, nil, false
 	if c.plan.isFinal {
 		c.output.Failure = fmt.Errorf("%w: the final block at height %d is invalid here: %w", ErrDiverged, target.Height, reason)
 	}

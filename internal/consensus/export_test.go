@@ -29,3 +29,9 @@ func (c *Core) ComputeCongestionPause(cost time.Duration, isSaturated bool) time
 	}
 	return c.computeCongestionPause(cost)
 }
+
+// GetChargedDelay returns by how much the block of the last vote counts as later than it arrived.
+func (c *Core) GetChargedDelay() time.Duration {
+	voted := c.blocks[c.addRound(c.view).own.getLastVote().header.hash]
+	return voted.chargedUntil.Sub(voted.arrivedAt)
+}

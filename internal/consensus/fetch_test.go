@@ -11,7 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/simulation/ledger"
 )
 
-// largePayloadBytes is above the size up to which followers relay blocks.
+// largePayloadBytes is above the size at which a response to a block request ends.
 const largePayloadBytes = 1<<20 + 1
 
 // signUnrootedChain returns a last block of lockView and 99 ancestors in ancestorView, newest first. No block has the

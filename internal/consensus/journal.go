@@ -37,13 +37,21 @@ func (c *Core) addSigningRecord() *api.SigningRecord {
 	return c.output.Signed
 }
 
-// journalChain journals the valid block target and its uncommitted ancestors.
+// journalChain journals target, whose parent is valid, and its uncommitted ancestors.
 func (c *Core) journalChain(target *block) {
 	start := len(c.output.Blocks)
 	for ; target != c.root && !target.isJournaled; target = c.blocks[target.header.ParentHash] {
 		target.isJournaled, c.output.Blocks = true, append(c.output.Blocks, c.buildBlockMessage(target))
 	}
 	slices.Reverse(c.output.Blocks[start:])
+}
+
+// journalIfLarge lets the sync of target, which is about to be executed, overlap that execution. A small block shares the
+// sync of its vote.
+func (c *Core) journalIfLarge(target *block) {
+	if len(target.payload) >= OverlapSyncBytes && !c.plan.isFinal && c.plan.lock == nil {
+		c.journalChain(target)
+	}
 }
 
 // ConfirmSynced tells the Core that its oldest recordCount unconfirmed signing records are durable.

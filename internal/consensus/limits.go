@@ -61,6 +61,10 @@ const (
 	// A leader pauses for 1/congestionPauseDivisor of the excess commit delay, up to maxCongestionPause.
 	congestionPauseDivisor = 2
 	maxCongestionPause     = 30 * time.Millisecond
+	// blockCost is the time that a leader is charged for each block. It is below the shortest block interval.
+	blockCost = 250 * time.Microsecond
+	// OverlapSyncBytes is the size from which a block is synced during its execution.
+	OverlapSyncBytes = 128 << 10
 	// forwardInterval is the shortest time between two calls of Application.ForwardWork.
 	forwardInterval = time.Millisecond
 	// fetchDelay and fetchDelayPerByte give blocks in transit the time to arrive before they are requested.

@@ -39,6 +39,7 @@ type Output struct {
 	// The caller appends Blocks and then Signed to the signing journal, so that a crash keeps Signed only with Blocks.
 	// It publishes the read barrier, syncs the journal in the background, and then calls ConfirmSynced. Until then,
 	// the Core neither sends nor counts the signatures.
+	// Blocks without Signed need no confirmation.
 	Blocks []*api.Block
 	Signed *api.SigningRecord
 	// Messages are sent at once.

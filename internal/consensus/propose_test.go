@@ -3,6 +3,8 @@ package consensus_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quorate/quorate/api"
 )
 
 func TestLeaderPausesOnlyWhileCommitsAreLate(t *testing.T) {
@@ -24,4 +26,26 @@ func TestLeaderPausesOnlyWhileCommitsAreLate(t *testing.T) {
 	expectPause(15*time.Millisecond, false, 3500*time.Microsecond, 6500*time.Microsecond)
 	expectPause(time.Millisecond, false, 2*time.Millisecond, 2*time.Millisecond)
 	expectPause(15*time.Millisecond, true, 0, 0)
+}
+
+func TestBlocksThatArriveAtOnceCountAsLate(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(100 * time.Millisecond)
+	var withheld []*api.PeerMessage
+	c.intercept = func(from, to int, message *api.PeerMessage) bool {
+		if from == faulty && to == 0 && message.Block != nil {
+			withheld = append(withheld, message)
+		}
+		return to != 0
+	}
+	c.runLoad(33 * time.Millisecond)
+	for index, message := range withheld {
+		c.deliverNow(faulty, 0, message)
+		if delay, expected := c.members[0].GetChargedDelay(), time.Duration(index)*250*time.Microsecond; delay != expected {
+			t.Errorf("block %d of the burst counts as %v late, expected %v", index, delay, expected)
+		}
+	}
+	if len(withheld) < 10 {
+		t.Errorf("the burst has %d blocks, expected at least 10", len(withheld))
+	}
 }

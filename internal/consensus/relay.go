@@ -21,19 +21,22 @@ func (c *Core) listStarvedPeers(current *round, includesFetchers bool) (starved 
 	return starved &^ SelectPeer(c.getLeader()) &^ SelectPeer(c.self)
 }
 
-// relayBlock passes on the valid block target, to those that have not voted for it.
-func (c *Core) relayBlock(current *round, target *block) {
-	recipients := c.listStarvedPeers(current, len(target.payload) <= maxParallelFetchBytes)
-	if recipients == 0 || target.header.IsSole() || len(target.payload) > maxFetchedBytes {
+// relayBlock passes on target, which is about to be executed for a vote, to those that have not voted for it.
+func (c *Core) relayBlock(target *block) {
+	current := c.findRound(target.View)
+	if current == nil || target.isRelayed || target.header.IsSole() {
 		return
 	}
-	voted := current.findSlot(target.Height)
+	target.isRelayed = true
+	recipients, voted := c.listStarvedPeers(current, len(target.payload) <= maxParallelFetchBytes), current.findSlot(target.Height)
+	if voted == nil || voted.hash != target.hash {
+		return
+	}
 	for peer, vote := range voted.votes {
 		if recipients.Contains(peer) && vote == nil && peer != target.source {
 			c.serveBlocks(peer, target.hash, 0)
 		}
 	}
-	c.relayLeaderVote(current, voted)
 }
 
 // relayLeaderVote passes on the leader's vote for target once the block is valid, because the recipients take the sender

@@ -47,7 +47,8 @@ func getLatest(first time.Time, others ...time.Time) time.Time {
 func (c *Core) measureLocalDelay() {
 	if !c.executingSince.IsZero() {
 		cost := c.now.Sub(c.executingSince)
-		c.policy.RecordLocalCost(c.now, cost)
+		c.policy.RecordLocalCost(c.now, max(cost-c.executingLeaderCost, 0))
+		c.executingLeaderCost = 0
 		// The pause lets slower followers keep up, and the next block share its fixed costs among more commands.
 		pause := max(min(cost/2, maxBatchingPause), c.computeCongestionPause(cost))
 		c.timers.nextProposalAt, c.executingSince = getLatest(c.timers.nextProposalAt, c.now.Add(pause)), time.Time{}
@@ -55,6 +56,18 @@ func (c *Core) measureLocalDelay() {
 	if !c.idleUntil.IsZero() && c.now.Sub(c.idleUntil) > stallThreshold && c.now.Sub(c.resumedAt) > max(stallInterval, 2*c.GetTimeout()) {
 		c.resumedAt = c.now
 	}
+}
+
+// chargeLeader counts the work that a leader is free to add, namely more blocks and its own part of each, as a delay of
+// target and its descendants. Otherwise it could meet every deadline while the followers' execution falls behind, and
+// even widen their margins. No other manager or client can add to that work.
+func (c *Core) chargeLeader(target, parent *block) {
+	c.executingLeaderCost = target.execution.AuthorCosts[certificate.GetLeader(target.View)]
+	target.chargedUntil = target.arrivedAt
+	if !target.header.IsFirst() {
+		target.chargedUntil = getLatest(target.arrivedAt, parent.chargedUntil.Add(blockCost))
+	}
+	target.chargedUntil = target.chargedUntil.Add(c.executingLeaderCost)
 }
 
 func (c *Core) measureVote(current *round, target *block) {
@@ -92,7 +105,7 @@ func (c *Core) measureCommit(final *block) {
 	}
 	// The previous leader can delay the first block, so only the timeout applies to that.
 	sentAt := getLatest(final.workSentAt, c.timers.firstVotedAt, c.resumedAt)
-	if c.policy.RecordResponse(c.now, leader, sentAt, getLatest(final.arrivedAt, votedAt)) {
+	if c.policy.RecordResponse(c.now, leader, sentAt, getLatest(final.chargedUntil, votedAt)) {
 		c.complain(current)
 	}
 }

@@ -60,7 +60,7 @@ func (c *Core) castBlockVote(current *round, target *block) {
 		history.LastEndingVoteView, history.LastEndingVoteHeight = target.View, target.Height
 	}
 	c.measureVote(current, target)
-	c.relayBlock(current, target)
+	c.relayLeaderVote(current, current.findSlot(target.Height))
 	vote := c.signer.SignBlockVote(target.checkpoint, target.signed)
 	current.own.blockVotes = append(current.own.blockVotes, verifiedVote{vote: vote, header: target.verifiedHeader})
 	if target.isLast {

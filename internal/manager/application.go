@@ -87,7 +87,7 @@ func (a application) HasWork(opaque replica.State) bool {
 func (a application) ForwardWork(opaque replica.State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool) {
 	parent := opaque.(*blockState)
 	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, func(signer certificate.PublicKey) bool {
-		return parent.isFull || slices.Contains(parent.saturatedSigners, signer)
+		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
 	})
 	if len(commands) > 0 {
 		gossip = api.Encode(&api.Gossip{Commands: commands})

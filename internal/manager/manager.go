@@ -47,6 +47,8 @@ type Config struct {
 	Version string
 	// OnCommit, if set, is called for each committed block, in order, also when the log is replayed.
 	OnCommit func(Commit)
+	// EditReport, if set, may change each report before it is signed. Only tests of a faulty manager set it.
+	EditReport func(*api.Report)
 }
 
 // Commit describes a committed block to Config.OnCommit.

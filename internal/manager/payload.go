@@ -1,12 +1,14 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
 )
@@ -44,6 +46,9 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
+	for _, report := range block.Reports {
+		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.Facts))
+	}
 	execution.Effects = &blockEffects{block, effects}
 	if !parent.IsLevel1() {
 		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
@@ -89,7 +94,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		if applied := parent.GetReportSequence(int(signed.Signer)); body.Sequence <= applied {
 			return state.Block{}, nil, fmt.Errorf("report of manager %d has sequence %d, expected more than %d", signed.Signer, body.Sequence, applied)
 		}
-		block.Reports = append(block.Reports, state.Report{Signer: int(signed.Signer), Body: body})
+		block.Reports = append(block.Reports, state.Report{Signer: int(signed.Signer), Body: body, ByteCount: len(signed.Report)})
 	}
 
 	block.Commands = m.pool.FindVerified(payload.Commands)
@@ -111,7 +116,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)
 	}
 	saturatedSigners, err := checkCommandOrder(parent, block.Commands)
-	if err != nil {
+	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
 		return state.Block{}, nil, err
 	}
 	return block, saturatedSigners, m.verifyCommands(unverified)
@@ -148,4 +153,18 @@ func checkCommandOrder(parent *state.State, commands []*state.Command) (saturate
 		}
 	}
 	return saturatedSigners, nil
+}
+
+// checkByteBudgets requires a positive byte budget before each charged command.
+func checkByteBudgets(parent *state.State, commands []*state.Command) error {
+	chargedBytes := map[certificate.PublicKey]int{}
+	for _, command := range commands {
+		if charged := command.GetChargedBytes(); charged > 0 {
+			if budget := parent.GetByteBudget(command.Signer); chargedBytes[command.Signer] >= budget {
+				return fmt.Errorf("command %s is beyond the budget of %d bytes of signer %s", command.ID, budget, command.Signer)
+			}
+			chargedBytes[command.Signer] += charged
+		}
+	}
+	return nil
 }

@@ -67,6 +67,9 @@ func (m *Manager) publishReport(status replica.Status, report *api.Report) {
 	report.FeatureLevel = state.FeatureLevel
 	liveness := m.witness.GetLiveness(time.Now())
 	report.SilentWorkers, report.HeardWorkers, report.WorkerConditions = liveness.SilentWorkers, liveness.HeardWorkers, liveness.Conditions
+	if m.config.EditReport != nil {
+		m.config.EditReport(report)
+	}
 	managers := status.Trust.Current()
 	signed := &api.SignedReport{Signer: uint32(status.Index), Report: api.Encode(report)}
 	signed.Signature = status.Keys.Signing.Sign(managers.Scope(certificate.DomainReport), signed.Report)

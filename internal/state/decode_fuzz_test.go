@@ -28,7 +28,7 @@ func FuzzDecodeCommand(f *testing.F) {
 				block.Commands = []*Command{command}
 			}
 			if report, err := DecodeReport(encodedReport, 1000); err == nil && GetReportLevel(encodedReport) <= c.state.ActiveFeatureLevel() {
-				block.Reports = []Report{{0, report}, {1, report}, {2, report}}
+				block.Reports = []Report{{Signer: 0, Body: report}, {Signer: 1, Body: report}, {Signer: 2, Body: report}}
 			}
 			_, effects := c.state.Execute(block)
 			if len(effects.Results) > 0 && effects.Results[0].Code == codeApplied &&

@@ -25,6 +25,8 @@ import (
 type Report struct {
 	Signer int
 	Body   *api.Report
+	// ByteCount is the size that was signed. Execution ignores it.
+	ByteCount int
 }
 
 // Block is the decoded payload of a block whose signatures the caller has verified.
@@ -90,6 +92,8 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 	if !next.IsLevel1() {
 		effects.EvictedResults = next.sessions.evictResults()
 		next.sweepCancellations()
+		next.chargeBytes(block.Commands)
+		next.sweepByteUsages()
 	}
 	if effects.NextManagers = next.NextManagers(); effects.NextManagers != nil {
 		next.endEpoch()
@@ -198,7 +202,7 @@ func (s *State) listTables() []hashedTable {
 		&s.secrets, &s.payloads,
 		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
-		&s.grants, &s.cancellations, &s.proposals,
+		&s.grants, &s.cancellations, &s.proposals, &s.byteUsages,
 	}
 	if s.IsLevel1() {
 		return tables[:level1TableCount]

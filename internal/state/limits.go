@@ -40,6 +40,17 @@ const (
 	// secret write or rollback, and a block postpones further commands that hold one.
 	maxRevisionCost = 8192
 
+	// A command counts with its bytes and chargedBytesPerField, and takes the part beyond FreeCommandBytes from its
+	// signer's byte budget. That gains byteRatePerWorker for each worker in a second, at least MinByteRate, and holds
+	// ByteBurstSeconds of that gain.
+	chargedBytesPerField = 16
+	FreeCommandBytes     = 2 << 10
+	MinByteRate          = 1 << 20
+	byteRatePerWorker    = 512
+	ByteBurstSeconds     = 6
+	// maxByteRefillMs keeps the refill far from overflow, and covers any usage.
+	maxByteRefillMs = 3_600_000
+
 	maxMessageBytes = 512
 	maxTargetBytes  = 128
 	maxAddressBytes = 260

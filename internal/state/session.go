@@ -18,7 +18,7 @@ const (
 	// Executable commands consume their sequence number and produce a result, which may be a rejection.
 	Executable Class = iota
 	// Future commands may become executable: an earlier sequence number is missing, cluster time is too far
-	// behind the session's expiry, the signer is over its storage limit, or the epoch has ended.
+	// behind the session's expiry, the signer is over its storage limit or byte budget, or the epoch has ended.
 	Future
 	// Executed commands have produced their result.
 	Executed
@@ -130,6 +130,7 @@ func (s *State) admitCommand(command *Command) admission {
 	isEarly := timeMs == 0 || command.Session.ExpiresAtMs > timeMs+api.MaxSessionLifetime.Milliseconds()
 	freesResults := body.AcknowledgedSequence > session.GetAcknowledgedSequence()
 	if isEarly || body.Sequence != session.GetExecutedSequence()+1 || s.membership.EpochEnded ||
+		command.GetChargedBytes() > 0 && s.GetByteBudget(command.Signer) <= 0 ||
 		!freesResults && s.sessions.exceedsUsage(command.Signer, signerLimitBytes, clusterLimitBytes) {
 		return admission{class: Future}
 	}

@@ -77,6 +77,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		table.ReadSnapshot(reader, &s.grants)
 		table.ReadSnapshot(reader, &s.cancellations)
 		table.ReadSnapshot(reader, &s.proposals)
+		table.ReadSnapshot(reader, &s.byteUsages)
 	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())

@@ -43,6 +43,8 @@ type State struct {
 	// cancellations is keyed by encodeCancellationKey.
 	cancellations table.Table[string, *api.Cancellation]
 	secrets       table.Table[string, *api.Secret]
+	// byteUsages is keyed by signer.
+	byteUsages table.Table[string, *api.ByteUsage]
 	// payloads is keyed by encodePayloadKey.
 	payloads  table.Table[string, *api.SecretPayload]
 	witnesses witnessStore
@@ -128,6 +130,7 @@ func (s *State) fork() *State {
 		fleet:       s.fleet.Fork(),
 	}
 	fork.cancellations, fork.proposals, fork.nextExpiryMs = s.cancellations.Fork(), s.proposals.Fork(), s.nextExpiryMs
+	fork.byteUsages = s.byteUsages.Fork()
 	for class := range s.events {
 		fork.events[class] = s.events[class].Fork()
 	}

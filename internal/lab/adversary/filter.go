@@ -33,6 +33,7 @@ type Filter struct {
 	// which Leader.Failure applies in it, or 0.
 	ledView, failureHeight uint64
 	ledSince               time.Time
+	paddedAt               time.Time
 
 	// now, to and output belong to the current call of FilterMessage.
 	now    time.Time
@@ -68,6 +69,15 @@ func (f *Filter) GetCommandDelay(now time.Time, region, operatorRank int, digest
 		return 0
 	}
 	return commands.Delays[region%len(commands.Delays)].Duration()
+}
+
+// TakePaddingFacts returns how many useless facts to add to a report that is signed now.
+func (f *Filter) TakePaddingFacts(now time.Time) int {
+	if f.isHonest(now) || now.Sub(f.paddedAt) < f.strategy.Padding.Interval.Duration() {
+		return 0
+	}
+	f.paddedAt = now
+	return f.strategy.Padding.FactCount
 }
 
 // FilterMessage returns what to send to manager to in place of the blocks, votes, certificates and ping in message, which

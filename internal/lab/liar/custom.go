@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/crc32"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -12,12 +13,16 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/lab/adversary"
 	"github.com/quorate/quorate/internal/transport"
 )
 
 // colludingPrefix starts the service name in each command of the colluding client. No valid name does, so the command is
 // rejected when it executes.
 const colludingPrefix = "colluding client "
+
+// paddingFactFramingBytes is the encoded size of a padding fact without its message.
+const paddingFactFramingBytes = 17
 
 // customStrategy adds the parts of an adversary.Strategy that are not consensus messages.
 type customStrategy struct {
@@ -131,4 +136,20 @@ func (s selectiveStream) Send(message api.Message) {
 		}
 	}
 	s.Stream.Send(message)
+}
+
+// EditReport is the manager.Config.EditReport that applies the padding of a strategy.
+func (l *Liar) EditReport(report *api.Report) {
+	custom, isCustom := l.mode.Load().strategy.(*customStrategy)
+	if !isCustom {
+		return
+	}
+	custom.filter.Lock()
+	count := min(custom.filter.TakePaddingFacts(time.Now()), adversary.MaxPaddingFacts-len(report.Facts))
+	custom.filter.Unlock()
+	message := strings.Repeat("x", adversary.PaddingFactBytes-paddingFactFramingBytes)
+	for range count {
+		report.Facts = append(report.Facts, &api.TaskFact{TaskId: rand.Uint64(), Exited: true, Message: message})
+	}
+	l.countAction(PaddingFacts, count)
 }

@@ -51,7 +51,7 @@ func startFixture(t *testing.T, leaderOffset uint64) *fixture {
 				t.Fatal(err)
 			}
 		}
-		config.Network, config.Now = liars[index].Network(), liars[index].Now
+		config.Network, config.Now, config.EditReport = liars[index].Network(), liars[index].Now, liars[index].EditReport
 	}})
 	operators[0].Key = f.AdminConfig.Key
 	for name, replicas := range map[string]uint32{"stable": stableReplicas, "web": 3} {
@@ -276,10 +276,10 @@ func TestCustomStrategyDelaysCommandsAndRunsAColludingClient(t *testing.T) {
 	custom := adversary.NewWithholdingStrategy()
 	custom.Commands.Delays[0], custom.Peers[(f.liarIndex+1)%certificate.ManagerCount].Delays.Block = 1, 1
 	custom.Client = adversary.Client{CommandsPerSecond: 20, CommandBytes: 100_000}
-	custom.Client.Recipients[f.liarIndex] = true
+	custom.Client.Recipients[f.liarIndex], custom.Padding.FactCount = true, 10
 	f.setBehavior(liar.Behavior{Name: liar.CustomStrategy, Strategy: custom})
 	f.runUntil(func() error {
-		return f.checkActions(nil, liar.DelayedCommands, liar.DelayedProposals, liar.ColludingCommands)
+		return f.checkActions(nil, liar.DelayedCommands, liar.DelayedProposals, liar.ColludingCommands, liar.PaddingFacts)
 	})
 }
 

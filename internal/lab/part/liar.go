@@ -24,7 +24,7 @@ func (m *managerPart) attachLiar(config *manager.Config) (err error) {
 	}); err != nil {
 		return err
 	}
-	config.Network, config.Now = m.liar.Network(), m.liar.Now
+	config.Network, config.Now, config.EditReport = m.liar.Network(), m.liar.Now, m.liar.EditReport
 	m.Watch(func(c *Conditions) {
 		var behavior liar.Behavior
 		isMember := !m.IsSupervised || c.Members[m.options.Index] == m.options.Number

@@ -131,7 +131,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 	drawOptionalValue := func(minimum, maximum float64) milliseconds {
 		return m.drawValue(minimum, maximum) * milliseconds(min(1, m.IntN(4)))
 	}
-	switch m.IntN(18) {
+	switch m.IntN(19) {
 	case 0, 1, 2:
 		m.mutateDelay(peer.Delays.SelectField(adversary.Kind(m.IntN(int(adversary.KindPing)))))
 	case 3:
@@ -174,7 +174,11 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 	case 14:
 		if s.Client = (adversary.Client{CommandsPerSecond: float64(drawOptionalValue(0.5, 100))}); s.Client.CommandsPerSecond != 0 {
 			s.Client.Recipients = [...]bool{m.drawBool(), m.drawBool(), m.drawBool(), m.drawBool()}
-			s.Client.CommandBytes = m.IntN(2) * min(int(maxClientBytesPerSecond/s.Client.CommandsPerSecond), adversary.MaxClientCommandBytes)
+			s.Client.CommandBytes = min(int(drawOptionalValue(1<<12, 1<<22)), adversary.MaxClientCommandBytes)
+		}
+	case 15:
+		if s.Padding = (adversary.Padding{FactCount: int(drawOptionalValue(64, adversary.MaxPaddingFacts))}); s.Padding.FactCount != 0 {
+			s.Padding.Interval = drawOptionalValue(4, 2000)
 		}
 	default:
 		follower := &s.Follower

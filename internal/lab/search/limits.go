@@ -18,8 +18,6 @@ const (
 	// complexityCostPerByte, of a strategy's JSON, removes the parts that have no effect.
 	complexityCostPerByte = time.Microsecond
 
-	// maxClientBytesPerSecond bounds the colluding client. More is a flood by an operator, which no leader policy can stop.
-	maxClientBytesPerSecond = 1 << 20
 	// minHonestMs starts an attack together with the measured commands.
 	minHonestMs = 19_000
 )

@@ -9,7 +9,9 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/lab/adversary"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/witness"
 )
 
 // commandCounts holds a number of commands for each session. As a consensus.State, it counts the executed ones.
@@ -31,7 +33,12 @@ type application struct {
 	executionTime time.Duration
 }
 
-const forwardedCommandBytes = 5
+const (
+	forwardedCommandBytes = 5
+	// paddingMarker and a number of facts start a payload that has a padded report of the faulty manager.
+	paddingMarker      = 254
+	paddingHeaderBytes = 3
+)
 
 func (a *application) addCommand(operator int, added *command) {
 	added.holders |= consensus.SelectPeer(a.index)
@@ -59,6 +66,11 @@ func (a *application) HasWork(parent consensus.State) bool {
 }
 
 func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
+	if filter := a.managers[a.index].filter; filter != nil {
+		if factCount := filter.TakePaddingFacts(a.getTime()); factCount > 0 {
+			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(factCount)), make([]byte, factCount*adversary.PaddingFactBytes)...)
+		}
+	}
 	for operator := range a.iteratePendingSessions {
 		for sequence := parent.(*commandCounts)[operator]; sequence < a.received[operator]; sequence++ {
 			size := a.sessions[operator][sequence].size
@@ -76,6 +88,12 @@ var errInvalidPayload = errors.New("the payload has a command that no operator h
 func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _ uint64, payload []byte) (consensus.Execution, error) {
 	executed := *parent.(*commandCounts)
 	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
+	execution := consensus.Execution{State: &executed}
+	if len(payload) > 0 && payload[0] == paddingMarker {
+		factCount := int(binary.BigEndian.Uint16(payload[1:]))
+		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(factCount*adversary.PaddingFactBytes, factCount)
+		payload, a.executionTime = payload[paddingHeaderBytes+factCount*adversary.PaddingFactBytes:], a.executionTime+time.Duration(factCount)*executionCostPerFact
+	}
 	for len(payload) > 0 {
 		operator := int(payload[0])
 		if operator >= len(executed) || int(executed[operator]) == len(a.sessions[operator]) {
@@ -88,7 +106,7 @@ func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _
 		executed[operator]++
 		a.executionTime += a.Noise.CommandCost
 	}
-	return consensus.Execution{State: &executed}, nil
+	return execution, nil
 }
 
 // ForwardWork forwards one command of each session, and no large one, as the real pool does.

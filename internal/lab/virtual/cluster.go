@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/state"
 )
 
 // checksumScheme is sound because an adversary.Filter signs only as its own manager.
@@ -60,7 +61,9 @@ type cluster struct {
 	// finalBlocks holds the longest committed chain of an honest manager, which last grew at committedAt.
 	finalBlocks []*api.SyncEntry
 	committedAt time.Duration
-	failure     error
+	// budgetRefilledAt is when the byte budget of the colluding client is full again. It sends nothing beyond that budget.
+	budgetRefilledAt time.Duration
+	failure          error
 }
 
 // Run runs scenario. It fails if a consensus core does.
@@ -127,7 +130,9 @@ func (c *cluster) sendOperatorCommand() {
 
 func (c *cluster) sendColludingCommand() {
 	client := c.Strategy.Client
-	if client.MaySend(len(c.sessions[operatorCount]) - int(c.managers[c.Faulty].committed[operatorCount])) {
+	hasBudget := c.budgetRefilledAt-c.now < state.ByteBurstSeconds*time.Second
+	if hasBudget && client.MaySend(len(c.sessions[operatorCount])-int(c.managers[c.Faulty].committed[operatorCount])) {
+		c.budgetRefilledAt = max(c.budgetRefilledAt, c.now) + time.Duration(max(client.CommandBytes-state.FreeCommandBytes, 0))*time.Second/state.MinByteRate
 		c.sendCommand(operatorCount, &command{size: client.CommandBytes}, client.Recipients)
 	}
 	if next := c.now + client.GetInterval(); next < c.getEndTime() {

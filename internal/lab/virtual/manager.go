@@ -229,8 +229,8 @@ func (m *manager) stepCore() {
 
 func (m *manager) handleOutput(output *consensus.Output) {
 	m.failure = cmp.Or(m.failure, output.Failure)
-	if output.Signed != nil {
-		m.syncJournal(output.Blocks)
+	if output.Signed != nil || output.Blocks != nil {
+		m.syncJournal(output)
 	}
 	for _, envelope := range output.Messages {
 		for to := range m.links {
@@ -247,13 +247,16 @@ func (m *manager) handleOutput(output *consensus.Output) {
 	}
 }
 
-func (m *manager) syncJournal(blocks []*api.Block) {
+func (m *manager) syncJournal(output *consensus.Output) {
 	if m.now >= m.syncStartsAt {
 		m.syncStartsAt = max(m.now, m.syncEndsAt)
 		m.syncEndsAt = m.syncStartsAt + minSyncCost + m.drawDuration(minSyncCost)
 	}
-	for _, appended := range blocks {
+	for _, appended := range output.Blocks {
 		m.syncEndsAt += time.Duration(len(appended.Payload)) * syncCostPerByte
+	}
+	if output.Signed == nil {
+		return
 	}
 	m.scheduleEvent(m.syncEndsAt, func() {
 		m.core.ConfirmSynced(1)

@@ -35,13 +35,15 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*
 	}
 	slices.SortFunc(heads, compareArrival)
 	var runnable []*entry
+	chargedBytes := 0
 	for _, next := range heads {
 		pending := signer.sessions[next.command.Session]
 		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
-			if p.isOverdue(parent, next.command) {
+			charged := next.command.GetChargedBytes()
+			if p.isOverdue(parent, next.command) || charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer) {
 				break
 			}
-			runnable = append(runnable, next)
+			runnable, chargedBytes = append(runnable, next), chargedBytes+charged
 		}
 	}
 	return runnable

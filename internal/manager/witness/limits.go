@@ -16,6 +16,9 @@ const (
 	maxReportFactBytes = api.MaxReportBytes / 2
 	// smallReportFactBytes replaces maxReportFactBytes in a small report, which every honest leader proposes.
 	smallReportFactBytes = 16 << 10
+	// reportCostPerByte and reportCostPerFact are what a leader is charged for its own reports.
+	reportCostPerByte = 12 * time.Nanosecond
+	reportCostPerFact = 2 * time.Microsecond
 	// factFramingBytes covers the tag and the length of a fact in a report.
 	factFramingBytes = 3
 

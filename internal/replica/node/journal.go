@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
 )
 
@@ -95,7 +96,7 @@ func (j *signingJournal) appendOutput(blocks []*api.Block, signed *api.SigningRe
 		j.appendPending(&api.JournalRecord{Signing: []*api.SigningRecord{signed}})
 		j.pendingSignedCount++
 	}
-	j.mustWrite = j.mustWrite || signed != nil || len(j.pending) >= overlapSyncBytes
+	j.mustWrite = j.mustWrite || signed != nil || len(j.pending) >= consensus.OverlapSyncBytes
 }
 
 func (j *signingJournal) hasManifest(manifest *api.SnapshotManifest) bool {

@@ -35,9 +35,6 @@ var DefaultTuning = Tuning{
 
 // The signing journal and the log.
 const (
-	// overlapSyncBytes is the size from which blocks are synced during their execution. Smaller ones share the sync of
-	// the vote.
-	overlapSyncBytes = 128 << 10
 	// A generation of the journal grows by journalAmplification times its summary, up to maxJournalGrowthBytes, so that
 	// summaries are a small part of what is written.
 	journalAmplification  = 16

@@ -1,0 +1,8 @@
+package witness
+
+import "time"
+
+// EstimateReportCost returns a generous estimate of the time to verify, execute and sync a report.
+func EstimateReportCost(byteCount, factCount int) time.Duration {
+	return time.Duration(byteCount)*reportCostPerByte + time.Duration(factCount)*reportCostPerFact
+}
