@@ -30,7 +30,9 @@ type viewTimers struct {
 	polledHash           certificate.Hash
 	hasWork              bool
 	// hasOmittedWork means that forwarded work has timed out while other blocks kept arriving.
-	hasOmittedWork     bool
+	hasOmittedWork bool
+	// hadEarlyComplaint means that a complaint about the view arrived before the view began.
+	hadEarlyComplaint  bool
 	blockRequestCounts [FromLog + 1]int
 }
 
@@ -125,6 +127,15 @@ func (c *Core) GetTimeout() time.Duration {
 	return c.policy.GetProposalTimeout(c.now, c.getLeader(), c.countFailedViews())
 }
 
+// getBaseFetchTime returns how much longer the first block after a view change may take: the deposed leader may have
+// given the base only to the most distant manager.
+func (c *Core) getBaseFetchTime() time.Duration {
+	if c.entry == nil || c.entry.proof.GetClosingVotes() == nil || !c.timers.firstVotedAt.IsZero() {
+		return 0
+	}
+	return c.policy.GetLongestResponseTime(certificate.GetLeader(c.base.View))
+}
+
 // runTimers complains if the current view has failed, and reports whether it did.
 func (c *Core) runTimers() bool {
 	current := c.addRound(c.view)
@@ -137,7 +148,7 @@ func (c *Core) runTimers() bool {
 		return false
 	}
 	switch {
-	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.GetTimeout())):
+	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.GetTimeout()+c.getBaseFetchTime())):
 		c.timers.hasOmittedWork = c.now.Sub(c.timers.votedAt) < c.GetTimeout()/4
 	case c.hasUncommittedVote(current) && c.isDue(getLatest(c.timers.uncommittedSince, c.timers.enteredAt, c.resumedAt).Add(c.getCommitTimeout())):
 	case c.hasOverstayed():

@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/state/table"
 )
 
 func (c *cluster) listEvents(keyName string, query *api.Query) (events []*api.Event) {
@@ -87,6 +88,8 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	c.expectResult("thief", codeApplied, "", buildScale(name, 0))
 	flood, thief := buildAlternatingScales(name), c.openSession("thief")
 	for result := (&api.Result{Code: codeApplied}); result.Code == codeApplied; thief.acknowledged = thief.sequence {
+		// The byte budget would stop the flood sooner.
+		c.state.byteUsages = table.Table[string, *api.ByteUsage]{}
 		result = c.executeBlock(nil, thief.buildCommand(flood...)).Results[0]
 	}
 	c.expectResult("thief", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "exhausted its budget in the event stream commands", buildScale(name, 0))

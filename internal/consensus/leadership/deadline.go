@@ -51,7 +51,21 @@ func (r *peerRecord) getRoundTripLimit() time.Duration {
 	return max(unknownRoundTrip, r.triangleOfOthers*3/2)
 }
 
-func (r *peerRecord) isTooDistant() bool { return r.getMinRoundTrip() > r.getRoundTripLimit() }
+// exceedsRoundTripLimit reports whether the round trip to peer exceeds its limit. For this manager, it predicts the verdict of the
+// others. It waits until all round trips of the limit are known: a manager that is alone in its verdict leaves a complaint
+// with which the faulty one can depose an honest leader.
+func (p *Policy) exceedsRoundTripLimit(peer int) bool {
+	record, roundTrip := &p.peers[peer], p.peers[peer].getMinRoundTrip()
+	if peer == p.self {
+		roundTrip = p.maxTimeout
+		for other := range p.peers {
+			if other != peer {
+				roundTrip = min(roundTrip, p.peers[other].getMinRoundTrip())
+			}
+		}
+	}
+	return roundTrip > record.getRoundTripLimit() && p.knowsTriangleWithout(peer)
+}
 
 // getLeaderRoundTrip returns the round trip that leader has to meet: the one for which it was chosen.
 func (p *Policy) getLeaderRoundTrip(leader int) time.Duration {

@@ -53,7 +53,7 @@ func (p *Policy) SetConnected(peer int, isConnected bool) { p.peers[peer].isConn
 // RecordPing records a ping of peer. roundTrip is 0 if the ping did not measure one.
 func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip time.Duration) {
 	record := &p.peers[peer]
-	record.lastSeenAt, record.isVoting = now, isVoting
+	record.lastSeenAt, record.isVoting, p.firstPingAt = now, isVoting, cmp.Or(p.firstPingAt, now)
 	if roundTrip <= 0 {
 		return
 	}
@@ -68,13 +68,6 @@ func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip ti
 	record.excesses[record.pingCount%jitterSampleCount] = excess
 	record.pingCount++
 	p.creditOthers(peer, pingCreditFactor*(excess-p.GetBlockInterval()-deadlineMargin-record.measureJitter()*3/2))
-}
-
-func (p *Policy) getOwnRoundTrip(peer int) time.Duration {
-	if peer == p.self {
-		return 0
-	}
-	return cmp.Or(p.peers[peer].getMinRoundTrip(), unknownRoundTrip)
 }
 
 // ListRoundTrips returns this manager's round trip to each manager in microseconds, for a ping.
@@ -99,13 +92,15 @@ func (p *Policy) getRoundTrip(first, second int) time.Duration {
 	if first == second {
 		return 0
 	}
-	getMeasurement := func(from, to int) time.Duration {
-		if from == p.self {
-			return p.getOwnRoundTrip(to)
-		}
-		return cmp.Or(p.peers[from].reportedRoundTrips[to], unknownRoundTrip)
+	return max(cmp.Or(p.getMeasurement(first, second), unknownRoundTrip), cmp.Or(p.getMeasurement(second, first), unknownRoundTrip))
+}
+
+// getMeasurement returns the round trip that manager from has measured to manager to, or 0.
+func (p *Policy) getMeasurement(from, to int) time.Duration {
+	if from == p.self {
+		return p.peers[to].getMinRoundTrip()
 	}
-	return max(getMeasurement(first, second), getMeasurement(second, first))
+	return p.peers[from].reportedRoundTrips[to]
 }
 
 // measureTriangleWithout returns how long the network delays a commit among the other three than omitted: from a
@@ -123,18 +118,31 @@ func (p *Policy) measureTriangleWithout(omitted int) time.Duration {
 	return max(sum/2, longest)
 }
 
+// knowsTriangleWithout reports whether each link among the other three than omitted is measured at one of its ends.
+func (p *Policy) knowsTriangleWithout(omitted int) bool {
+	for first := range p.peers {
+		for second := range first {
+			if first != omitted && second != omitted && p.getMeasurement(first, second)+p.getMeasurement(second, first) == 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // IsAvailable reports whether peer is this manager, or is connected, responds and says that it votes.
 func (p *Policy) IsAvailable(now time.Time, peer int) bool {
 	record := &p.peers[peer]
 	return peer == p.self || record.isConnected && record.isVoting && now.Sub(record.lastSeenAt) < pingTimeout+2*p.getLocalCost()
 }
 
-// FindOnlyUnavailablePeer returns NoPeer unless exactly one is unavailable. With more, the fault may be local.
+// FindOnlyUnavailablePeer returns NoPeer unless exactly one is unavailable. With more, the fault may be local, and so it
+// may be with a peer whose first ping can still be on its way.
 func (p *Policy) FindOnlyUnavailablePeer(now time.Time) int {
 	found := NoPeer
 	for index := range p.peers {
 		if !p.IsAvailable(now, index) {
-			if found != NoPeer {
+			if found != NoPeer || p.peers[index].lastSeenAt.IsZero() && now.Sub(p.firstPingAt) < pingTimeout {
 				return NoPeer
 			}
 			found = index

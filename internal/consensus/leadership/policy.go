@@ -29,6 +29,7 @@ type Policy struct {
 	term          termRecord
 	// shortTermAt is when this manager last chose a short term.
 	shortTermAt time.Time
+	firstPingAt time.Time
 
 	refreshedAt time.Time
 	isStale     bool
@@ -49,7 +50,7 @@ type peerRecord struct {
 
 	// These fields are derived by refresh.
 	distance, triangleOfOthers, jitterOfOthers time.Duration
-	isExcluded, isPreferred                    bool
+	isExcluded, isPreferred, isTooDistant      bool
 	// Each other excluded manager doubles the tolerance: either that one is faulty, or honest managers miss deadlines.
 	excludedOthersCount int
 }
@@ -70,7 +71,11 @@ func (p *Policy) refresh(now time.Time) {
 	for index := range p.peers {
 		record := &p.peers[index]
 		record.applyDecay(max(0, elapsed))
-		record.triangleOfOthers, record.isExcluded, jitters[index] = p.measureTriangleWithout(index), p.deservesExclusion(now, index), record.measureJitter()
+		record.triangleOfOthers, jitters[index] = p.measureTriangleWithout(index), record.measureJitter()
+		record.isTooDistant = p.exceedsRoundTripLimit(index)
+	}
+	for index := range p.peers {
+		p.peers[index].isExcluded = p.deservesExclusion(now, index)
 	}
 	for index := range p.peers {
 		record := &p.peers[index]

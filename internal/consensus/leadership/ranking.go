@@ -30,7 +30,7 @@ func (p *Policy) measureDistance(peer int) time.Duration {
 }
 
 func (p *Policy) isEligible(now time.Time, peer int) bool {
-	return p.IsAvailable(now, peer) && !p.peers[peer].isExcluded && !p.peers[peer].isTooDistant()
+	return p.IsAvailable(now, peer) && !p.peers[peer].isExcluded && !p.peers[peer].isTooDistant
 }
 
 // rankLeaders prefers the two nearest eligible managers, and any that is as near as the second.

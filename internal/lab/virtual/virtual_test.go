@@ -108,6 +108,34 @@ func TestOneManagerDeposesNoLeaderOnAnyNetwork(t *testing.T) {
 	}
 }
 
+// At the start, the first ping from a distant region arrives last.
+func TestDistantManagerDoesNotComplainAboutAPeerThatItHasNotHeardYet(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		result := runScenario(t, func(s *Scenario) {
+			s.Network, _ = NewNetwork(20, 40, 200, 30, 200, 200)
+			s.Strategy, s.Faulty, s.Rate, s.Seed, s.Duration = newComplainingStrategy(), 1, 10, seed, time.Second
+			s.Strategy.HonestFor = 13_000
+		})
+		requireDepositions(t, result, consensus.AllManagers, 0)
+	}
+}
+
+func TestSuccessorHasTimeToFetchItsBaseFromADistantManager(t *testing.T) {
+	t.Parallel()
+	strategy := newComplainingStrategy()
+	strategy.HonestFor, strategy.Leader.Overstays = 19_000, true
+	for _, near := range []int{0, 2} {
+		strategy.Peers[near].RoundTripError, strategy.Peers[near].Delays.Block = 168, adversary.Never
+	}
+	result := runScenario(t, func(s *Scenario) {
+		s.Network, _ = NewNetwork(20, 40, 200, 30, 200, 200)
+		s.Strategy, s.Faulty, s.Rate = strategy, 1, 50
+	})
+	requireDepositions(t, result, consensus.SelectPeer(1), 1)
+	requireDepositions(t, result, consensus.AllManagers, 1)
+}
+
 func TestFaultyLeaderIsDeposedOnce(t *testing.T) {
 	t.Parallel()
 	const faulty = 1
