@@ -77,6 +77,15 @@ groups:
           summary: Two or more managers have committed no block for minutes.
           description: Check the managers' disks and the network between them.
 
+      - alert: QuorateEventArchiveIncomplete
+        expr: quorate_manager_missing_event_segments{job=~"quorate-manager.*"} > 0
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: Manager {{ $labels.instance }} lacks part of the event history.
+          description: It cannot answer queries for those events, and has not been able to copy them from its peers.
+
       - alert: QuorateManagerFileLimit
         expr: process_open_fds{job=~"quorate-manager.*"} / process_max_fds > 0.8
         for: 5m

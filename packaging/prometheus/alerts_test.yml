@@ -175,6 +175,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateNoQuorum"}', value: 1}
 
+  - name: one manager cannot complete its event archive
+    interval: 1m
+    input_series:
+      - {series: 'quorate_manager_missing_event_segments{job="quorate-manager", instance="a"}', values: 3x70}
+      - {series: 'quorate_manager_missing_event_segments{job="quorate-manager", instance="b"}', values: 900x30 0x39}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="QuorateEventArchiveIncomplete"}', value: 1}
+
   - name: local problems
     interval: 1m
     input_series:
