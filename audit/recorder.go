@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -165,13 +166,26 @@ func (r *recorder) runMonitor(ctx context.Context, reader *client.Client) {
 	}
 }
 
+// readEvents records the new events of all streams, up to the newest one that a query without a stream returns.
 func (r *recorder) readEvents(ctx context.Context, reader *client.Client) error {
-	result, _, err := reader.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, AfterEvent: r.lastEventNumber, Limit: 100_000})
-	for _, event := range result.GetEvents() {
-		r.updateRecord(func(record *record) { record.Events = append(record.Events, event) })
-		r.lastEventNumber = event.Number
+	var events []*api.Event
+	query := &api.Query{AfterEvent: r.lastEventNumber}
+	for _, query.Stream = range []api.EventStream{api.EventStream_EVENT_STREAM_UNSPECIFIED, api.EventStream_EVENT_STREAM_TASKS, api.EventStream_EVENT_STREAM_SCALE_DOWNS} {
+		for event, err := range reader.ListEvents(ctx, query) {
+			if err != nil {
+				return err
+			}
+			events = append(events, event)
+		}
+		if len(events) == 0 {
+			return nil
+		}
+		query.BeforeEvent = cmp.Or(query.BeforeEvent, events[len(events)-1].Number)
 	}
-	return err
+	slices.SortFunc(events, func(left, right *api.Event) int { return cmp.Compare(left.Number, right.Number) })
+	r.updateRecord(func(record *record) { record.Events = append(record.Events, events...) })
+	r.lastEventNumber = query.BeforeEvent
+	return nil
 }
 
 func (r *recorder) readTasks(ctx context.Context, reader *client.Client) ([]*api.TaskInfo, error) {

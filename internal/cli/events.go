@@ -105,7 +105,14 @@ func (s *session) printEvents(ctx context.Context, query *api.Query, height uint
 func formatEvent(event *api.Event) string {
 	parts := []string{formatTime(event.TimeMs), event.Action, event.Target}
 	if event.Signer != "" {
-		parts = append(parts, "by "+event.Signer, apijson.FormatEnum(event.Code), fmt.Sprintf("command=%x", event.CommandId))
+		// The event of a task names the command that caused it, and has no code.
+		if parts = append(parts, "by "+event.Signer); event.Code != api.ResultCode_RESULT_CODE_UNSPECIFIED {
+			parts = append(parts, apijson.FormatEnum(event.Code))
+		}
+		parts = append(parts, fmt.Sprintf("command=%x", event.CommandId))
+	}
+	if task := event.Task; task != nil {
+		parts = append(parts, fmt.Sprintf("task=%d", task.Id))
 	}
 	if len(event.Workers) > 0 {
 		parts = append(parts, "nodes="+strings.Join(event.Workers, ","))
