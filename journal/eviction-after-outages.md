@@ -24,6 +24,7 @@ It has no lease and starts nothing, but only two managers found it silent, so it
 My first plan was to count such a heartbeat as silence. While one honest manager is down, a faulty one could then evict any worker by withholding its replies.
 So there are two steps. Two managers that hear of a missing lease make the worker unschedulable, which moves nothing. It counts as silent only if the managers
 that it misses have recent reports in the state, so the fault is on its own side. The same report field carries a changed capacity and the refusal of a second agent.
+The first step [later](rare-failures.md) got the same condition as the second.
 
 ## Late replies
 

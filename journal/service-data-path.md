@@ -53,9 +53,33 @@ clients run. Programs that advertise their own address, as clustered databases d
 
 ## Start time
 
-With the overlay, a scale command takes about 140 ms longer than the engine's own create and start on its default bridge ([figures](../docs/containers.md#start-time)),
-where the target is 15 ms. We have not measured which part is the overlay's. The suspect is the engine's setup of its embedded DNS server, which only a container
-on a user-defined network gets. The update of the packet filter overlaps the container's creation.
+With the overlay, a scale command took about 140 ms longer than the engine's own create and start on its default bridge, where the target is 15 ms.
+Nearly all of that is the engine's. For a container on any user-defined network, Docker 20.10 sets up its embedded DNS server: `strace` shows one more
+execution of `dockerd` and eleven of `iptables`, one after another. No option turns that off.
+
+These are medians in ms, from two runs on a shared machine.
+
+| | 15 containers each | 30 containers each |
+| --- | ---: | ---: |
+| Engine, default bridge | 423 | 451 |
+| Engine, user-defined bridge | 533 | 577 |
+| Engine, no network | 312 | |
+| Engine, in the network namespace of a running container | 179 | |
+| Quorate | 572 | 592 |
+| Swarm, default bridge | | 625 |
+
+Single starts vary by more than our share, so the benchmark also reports the time until the engine's `create` event, where the second run had 40.1 against 27.5 ms.
+Timestamps in the driver, under load, split our share into 8.7 ms until the order arrives, 2.4 ms for the image inspection, and 0.2 ms from the creation to the start.
+The update of the packet filter is hidden by the creation.
+
+| option | gain | verdict |
+| --- | --- | --- |
+| The default bridge for tasks without networks | about 120 ms | No. It takes no fixed address, so isolation would need a second mechanism, and 23 of 24 public stack files use networks. It would mainly speed up the benchmark. |
+| No network, and our own interface afterwards | up to 220 ms | No. The engine has no pause between the namespace and the first instruction, so a task would start without its network. |
+| Namespaces prepared ahead, in idle containers | about 350 ms | Not built. It doubles the containers and needs an image. The engine also refuses a host name, DNS servers and host ports for a container that joins another, and they are unknown in advance. It is the one way below the engine's own time. |
+| Cache the image inspection | 2 ms | No. It goes stale when an image is removed, and the inspection is also what waits for a restarting engine. |
+
+The driver is therefore unchanged. It misses the target against the default bridge, and is at about the target against the same kind of network.
 
 ## One refused connection in 2,909
 

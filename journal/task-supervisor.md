@@ -43,6 +43,12 @@ confirmed, in each answer to a read, and the agent fails such a task if two of t
 fail any new task. A purely local rule (fail every task of the first assignment after a new boot) was rejected: a job that is never restarted
 would not run at all if it was assigned during a reboot. One window remains: the task starts, its start is not confirmed, and both its process and its record vanish.
 
+## Processes that leave the group
+
+A daemon that called `setsid` outlived its task. A cgroup would hold it, but needs root or a delegated subtree. The task's token finds only processes that keep their
+environment, by a scan of the whole machine. The supervisor is now a child subreaper, so every orphan of the task becomes its child, and it kills children until none is left.
+What remains: a process that has changed its user, the daemon of a health probe, and one without the token after the supervisor itself was killed.
+
 ## Probes
 
 The old task of a start-first update answered the new one's TCP probe. The driver now compares the listeners in `/proc/net/tcp` with the descriptors

@@ -38,7 +38,7 @@ driver beside the Engine API's description, its client's source and the OCI dist
 The changed example tests follow changed behavior, and none was weaker. Three property checks could be stricter, and now are. A start of an
 earlier revision was not checked at all, and no start was checked against a missing lease. The convergence check accepted any surplus slot during
 a rollout as a canary. And the allowance for global tasks on a draining worker also covered new slots. A failure with "slots by phase do not add up",
-whose seed was lost, did not recur.
+whose seed was lost, did not recur; it was [explained later](rare-failures.md).
 
 New end-to-end tests cover a registry with TLS and bearer tokens, an index with several platforms, and the gateway's resolution. They found no fault.
 The engine does not verify the certificate of a registry on loopback, so only the client's check is tested. A privileged container is created but
@@ -47,4 +47,4 @@ not started: the test machine lacks capabilities, and its engine reports "unable
 ## Open
 
 The first read of a container's log copies it from the engine within 3 s. At a load average above 200, a log of more than 8 MiB
-took longer, and the read failed with an error.
+took longer, and the read failed with an error. This was [fixed later](rare-failures.md).

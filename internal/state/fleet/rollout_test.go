@@ -279,3 +279,17 @@ func TestTasksThatAreReinstatedDuringAnUpdateObeyAnEarlierUpdatesPlacement(t *te
 	s.runUntilSettled()
 	s.requireCounts(s.countImages(), map[string]int{"v1": 1})
 }
+
+func TestPendingCanaryCountsBesideTheReplicasAfterAScaleDown(t *testing.T) {
+	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "v1", 2)
+	s.deployService(service)
+	s.runUntilSettled()
+	service.Placement = &api.Placement{Constraints: []string{"node.labels.disk==none"}}
+	s.deployImage(service, "v2")
+	s.runUntilSettled()
+	s.scaleService("web", 1)
+	s.runUntilSettled()
+	info := s.getService("web")
+	s.require(info.GetDesiredTasks() == 1 && info.GetRunningTasks() == 1 && info.GetPendingTasks() == 1, "service: %v", info)
+	s.checkConverged(s.fleet.services.Get(0))
+}
