@@ -41,7 +41,8 @@ func (c *connection) fail(reason error) {
 	c.stream.Close()
 }
 
-// handshakeRecorder is the client's network. It notes when each manager has proved its key, before the greeting is sent.
+// handshakeRecorder is the client's network. It notes when each manager has proved its key, and whether it was
+// ready then, before the greeting is sent.
 type handshakeRecorder struct {
 	transport.Network
 	client *Client
@@ -56,6 +57,9 @@ func (r handshakeRecorder) Dial(ctx context.Context, address string, channel tra
 	defer r.client.mutex.Unlock()
 	if index, found := r.client.epoch.trust.Current().FindIndex(stream.PeerKey()); found && r.client.epoch.trust.Current().Set().Managers[index].Address == address {
 		r.client.epoch.authenticatedAt[index] = time.Now()
+		announcer, canAnnounce := stream.(transport.ReadinessAnnouncer)
+		r.client.epoch.hasAnnouncedReadiness[index] = canAnnounce && announcer.HasAnnouncedReadiness()
+		r.client.wakeDispatcher()
 	}
 	return stream, nil
 }

@@ -33,6 +33,8 @@ type epoch struct {
 	dialErrors  [certificate.ManagerCount]error
 	// authenticatedAt is when the manager last completed a TLS handshake, unless that stream has failed.
 	authenticatedAt [certificate.ManagerCount]time.Time
+	// hasAnnouncedReadiness is set if the manager said in that handshake that it is ready.
+	hasAnnouncedReadiness [certificate.ManagerCount]bool
 }
 
 func newEpoch(ctx context.Context, trust *certificate.Trust) *epoch {
@@ -77,7 +79,36 @@ type grant struct {
 // getGrant reports whether three managers are ready. Each value is the second highest of theirs, which lies between
 // two honest values: one liar can neither raise nor lower it beyond them.
 func (e *epoch) getGrant(now time.Time) (grant, bool) {
-	clocks, credits := make([]int64, 0, certificate.ManagerCount), make([]uint32, 0, certificate.ManagerCount)
+	clocks, credits := e.listReadyValues(now)
+	if len(clocks) < certificate.Quorum || e.ctx.Err() != nil {
+		return grant{}, false
+	}
+	return grant{clockMs: clocks[len(clocks)-2], credits: int(credits[len(credits)-2])}, true
+}
+
+// getSendGrant is getGrant, except that the third ready manager may have said so in its TLS handshake, which carries no
+// values. The other two, of which one is honest, must then agree on them.
+func (e *epoch) getSendGrant(now time.Time) (grant, bool) {
+	if granted, ready := e.getGrant(now); ready || e.ctx.Err() != nil {
+		return granted, ready
+	}
+	clocks, credits := e.listReadyValues(now)
+	// The conversion makes a difference that overflows large.
+	if len(clocks) != certificate.Witnesses || credits[0] != credits[1] || uint64(clocks[1]-clocks[0]) > maxAgreeingClockSkewMs {
+		return grant{}, false
+	}
+	for index, connection := range e.connections {
+		hasSentReadiness := connection != nil && connection.readiness != nil
+		if e.hasAnnouncedReadiness[index] && !hasSentReadiness && now.Sub(e.authenticatedAt[index]) <= readinessLifetime {
+			return grant{clockMs: clocks[0], credits: int(credits[0])}, true
+		}
+	}
+	return grant{}, false
+}
+
+// listReadyValues returns the clocks and the credits of the ready managers, each in rising order.
+func (e *epoch) listReadyValues(now time.Time) (clocks []int64, credits []uint32) {
+	clocks, credits = make([]int64, 0, certificate.ManagerCount), make([]uint32, 0, certificate.ManagerCount)
 	for index, connection := range e.connections {
 		if readiness, err := e.getReadiness(index, now); err == nil {
 			clocks = append(clocks, readiness.ClockMs+now.Sub(connection.readinessAt).Milliseconds())
@@ -86,10 +117,7 @@ func (e *epoch) getGrant(now time.Time) (grant, bool) {
 	}
 	slices.Sort(clocks)
 	slices.Sort(credits)
-	if len(clocks) < certificate.Quorum || e.ctx.Err() != nil {
-		return grant{}, false
-	}
-	return grant{clockMs: clocks[len(clocks)-2], credits: int(credits[len(credits)-2])}, true
+	return clocks, credits
 }
 
 // checkKeyLimit returns an error that matches ErrOverloaded if two managers, and so an honest one, say that the

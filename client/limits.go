@@ -31,6 +31,8 @@ const (
 	maxQueuedCommands = 1 << 16
 	// maxInFlightBytes is the size of the commands without a result at which no more are sent.
 	maxInFlightBytes = 8 << 20
+	// maxAgreeingClockSkewMs is how far apart the clocks of two managers may be if they alone date a command.
+	maxAgreeingClockSkewMs = 250
 	// maxBatchCommands is the most commands in one message, and the most that are signed before the first is sent.
 	maxBatchCommands = 64
 	// From minBatchingCommands in flight on, the pause between messages is 1/batchingPauseDivisor of the age of the
@@ -72,10 +74,14 @@ const (
 	// minBodyDelay and maxBodyDelay bound the wait for the result from the preferred manager before others are asked.
 	minBodyDelay = 3 * time.Millisecond
 	maxBodyDelay = time.Second
+	// maxSmallWorkerCount is the most named workers for which every manager sends the result, not only its digest.
+	maxSmallWorkerCount = 256
 	// certifiedReadDelay is how long a read relies on the managers' read heights alone.
 	certifiedReadDelay = 500 * time.Millisecond
 	// changeWaitMargin is what a client adds to api.ChangeWaitTimeout.
 	changeWaitMargin = time.Second
+	// minChangePollInterval is the shortest wait for a change that ends without one.
+	minChangePollInterval = 100 * time.Millisecond
 	// pinnedFailureDelay is how long a read goes on after two managers have failed to serve its height.
 	pinnedFailureDelay = time.Second
 	// statusTimeout bounds a request for a manager's status.

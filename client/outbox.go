@@ -136,7 +136,7 @@ func (c *Client) takeBatch(now time.Time) (batch []*Pending, commands []*api.Sig
 		o.blockedSince, o.backlogDeadline = time.Time{}, time.Time{}
 		return nil, nil
 	}
-	granted, ready := c.epoch.getGrant(now)
+	granted, ready := c.epoch.getSendGrant(now)
 	if !ready || !c.prepareSession(granted.clockMs) {
 		c.refuseOverdue(now, ready)
 		return nil, nil

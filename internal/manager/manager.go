@@ -178,7 +178,8 @@ func (m *Manager) Run(ctx context.Context) error {
 	group.Go(func() error { return m.replica.Run(ctx) })
 	group.Go(func() error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
-		return m.config.Network.Serve(ctx, m.config.Listener, getKey, m.serveStream)
+		isReady := func() bool { return m.CheckReady() == nil }
+		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), m.config.Listener, getKey, m.serveStream)
 	})
 	group.Go(func() error { return m.archive.RunWriter(ctx) })
 	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {

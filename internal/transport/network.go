@@ -35,7 +35,7 @@ func (n *network) listALPNs(channels ...Channel) (protocols []string) {
 
 func parseALPN(connection *tls.Conn) (version string, channel Channel) {
 	version, name, _ := strings.Cut(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix), "/")
-	return version, Channel(name)
+	return version, Channel(strings.TrimSuffix(name, readySuffix))
 }
 
 // network implements Network, with one TCP connection for each stream.
@@ -75,7 +75,7 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 func (n *network) dialWire(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (_ *wire, peerKey certificate.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	config, err := newClientTLSConfig(n.listALPNs(channel), key)
+	config, err := newClientTLSConfig(n.listOfferedALPNs(channel), key)
 	if err != nil {
 		return nil, peerKey, err
 	}
@@ -115,6 +115,7 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 	}
 	admission := newAdmission(&n.limits)
 
+	n.enableReadinessAnnouncement(ctx, server.config)
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
