@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -64,6 +65,7 @@ func (c *Client) readAtOrAfter(ctx context.Context, query *api.Query, height uin
 // WaitForChange is one step of Watch. It returns the result of query once that differs from the one at height, which
 // an earlier read has returned. It returns the result of Read, changed or not, if two managers report no change within
 // api.ChangeWaitTimeout, if they no longer hold height, or if height is 0. So no manager can hide a change for long.
+// If the managers do not wait, as those of the previous release, that read starts 100 ms after the call.
 func (c *Client) WaitForChange(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
 	return c.readChange(ctx, query, height, func(Update) {})
 }
@@ -75,10 +77,13 @@ func (c *Client) readChange(ctx context.Context, query *api.Query, height uint64
 		return c.Read(ctx, query)
 	}
 	return c.readFrom(ctx, query, func(ctx context.Context, current *epoch, query *api.Query) (page, error) {
+		startedAt := time.Now()
 		first, second, isChanged := c.collectChanges(ctx, current, query, height)
 		changedHeight := max(first.height, second.height)
 		switch isAgreed := first.withBody && first.digest == second.digest && !hasNextPage(first.body); {
 		case !isChanged:
+			// Managers of the previous release respond at once. The read reports an error of ctx.
+			_ = wait.Sleep(ctx, minChangePollInterval-time.Since(startedAt))
 			return c.readFreshPage(ctx, current, query)
 		case isAgreed && first.height == second.height:
 			// The next wait compares with the state at the returned height, so equal digests alone would not do.

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestWatchIsPacedIfTheManagersDoNotWaitForAChange(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		const expectedWaitCount = 10
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		waitCount := 0
+		// The fake managers ignore wait_for_change, as those of the previous release do.
+		f.setFilter(func(request *api.ClientRequest, _ *api.ClientResponse) bool {
+			if request.GetRead().GetWaitForChange() {
+				if waitCount++; waitCount == expectedWaitCount {
+					cancel()
+				}
+			}
+			return true
+		}, 0)
+		startedAt := time.Now()
+		for update := range f.dial().Watch(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES}, 0) {
+			if update.Err != nil && ctx.Err() == nil {
+				t.Fatal(update.Err)
+			}
+		}
+		if elapsed, expected := time.Since(startedAt), (expectedWaitCount-1)*minChangePollInterval; elapsed < expected {
+			t.Errorf("%d waits took %v of simulated time, expected at least %v", expectedWaitCount, elapsed, expected)
+		}
+	})
+}
