@@ -524,14 +524,16 @@ func (EventStream) EnumDescriptor() ([]byte, []int) {
 
 // Query is a read of the committed state.
 type Query struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Kind       QueryKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=quorate.v1.QueryKind" json:"kind,omitempty"`
-	Service    string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	Worker     string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
-	Stack      string                 `protobuf:"bytes,4,opt,name=stack,proto3" json:"stack,omitempty"`
-	Secret     string                 `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
-	CommandId  []byte                 `protobuf:"bytes,6,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	AfterEvent uint64                 `protobuf:"varint,7,opt,name=after_event,json=afterEvent,proto3" json:"after_event,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    QueryKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=quorate.v1.QueryKind" json:"kind,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Worker  string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	// For the workers, from feature level 2: only those that have one of these names, each with stopping_task_count.
+	Workers    []string `protobuf:"bytes,30,rep,name=workers,proto3" json:"workers,omitempty"`
+	Stack      string   `protobuf:"bytes,4,opt,name=stack,proto3" json:"stack,omitempty"`
+	Secret     string   `protobuf:"bytes,5,opt,name=secret,proto3" json:"secret,omitempty"`
+	CommandId  []byte   `protobuf:"bytes,6,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	AfterEvent uint64   `protobuf:"varint,7,opt,name=after_event,json=afterEvent,proto3" json:"after_event,omitempty"`
 	// Further filters of events, from feature level 2. The time range includes since_ms and excludes until_ms.
 	BeforeEvent uint64 `protobuf:"varint,60,opt,name=before_event,json=beforeEvent,proto3" json:"before_event,omitempty"`
 	FromOldest  bool   `protobuf:"varint,61,opt,name=from_oldest,json=fromOldest,proto3" json:"from_oldest,omitempty"`
@@ -611,6 +613,13 @@ func (x *Query) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+func (x *Query) GetWorkers() []string {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
 }
 
 func (x *Query) GetStack() string {
@@ -2127,9 +2136,11 @@ type WorkerInfo struct {
 	// The managers have recently refused a second agent with the worker's key.
 	HasDuplicateAgent bool `protobuf:"varint,21,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
 	// The worker's container engine does not respond, so it cannot start or stop tasks and gets no new ones.
-	LacksEngine   bool `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksEngine bool `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	// The tasks that were told to stop and have not exited. Set only in the result of a query with workers.
+	StoppingTaskCount *uint32 `protobuf:"varint,30,opt,name=stopping_task_count,json=stoppingTaskCount,proto3,oneof" json:"stopping_task_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerInfo) Reset() {
@@ -2244,6 +2255,13 @@ func (x *WorkerInfo) GetLacksEngine() bool {
 		return x.LacksEngine
 	}
 	return false
+}
+
+func (x *WorkerInfo) GetStoppingTaskCount() uint32 {
+	if x != nil && x.StoppingTaskCount != nil {
+		return *x.StoppingTaskCount
+	}
+	return 0
 }
 
 // SecretInfo describes a secret without its value.
@@ -2919,11 +2937,12 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"\vquery.proto\x12\n" +
 	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\xd5\x05\n" +
+	"spec.proto\"\xef\x05\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x14\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x18\n" +
+	"\aworkers\x18\x1e \x03(\tR\aworkers\x12\x14\n" +
 	"\x05stack\x18\x04 \x01(\tR\x05stack\x12\x16\n" +
 	"\x06secret\x18\x05 \x01(\tR\x06secret\x12\x1d\n" +
 	"\n" +
@@ -3080,7 +3099,7 @@ const file_query_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
 	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
-	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xd4\x03\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xa1\x04\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -3096,7 +3115,9 @@ const file_query_proto_rawDesc = "" +
 	"\vlacks_lease\x18\x14 \x01(\bR\n" +
 	"lacksLease\x12.\n" +
 	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
-	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\"\xce\x01\n" +
+	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x123\n" +
+	"\x13stopping_task_count\x18\x1e \x01(\rH\x00R\x11stoppingTaskCount\x88\x01\x01B\x16\n" +
+	"\x14_stopping_task_count\"\xce\x01\n" +
 	"\n" +
 	"SecretInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
@@ -3353,6 +3374,7 @@ func file_query_proto_init() {
 	file_certificate_proto_init()
 	file_command_proto_init()
 	file_spec_proto_init()
+	file_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

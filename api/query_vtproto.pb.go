@@ -45,6 +45,11 @@ func (m *Query) CloneVT() *Query {
 	r.MatchRollbackTarget = m.MatchRollbackTarget
 	r.TaskId = m.TaskId
 	r.Slot = m.Slot
+	if rhs := m.Workers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Workers = tmpContainer
+	}
 	if rhs := m.CommandId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -474,6 +479,10 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
 	r.LacksEngine = m.LacksEngine
+	if rhs := m.StoppingTaskCount; rhs != nil {
+		tmpVal := *rhs
+		r.StoppingTaskCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -768,6 +777,15 @@ func (this *Query) EqualVT(that *Query) bool {
 	}
 	if this.IncludeStoppedTasks != that.IncludeStoppedTasks {
 		return false
+	}
+	if len(this.Workers) != len(that.Workers) {
+		return false
+	}
+	for i, vx := range this.Workers {
+		vy := that.Workers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.TaskId != that.TaskId {
 		return false
@@ -1552,6 +1570,9 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 	if this.LacksEngine != that.LacksEngine {
 		return false
 	}
+	if p, q := this.StoppingTaskCount, that.StoppingTaskCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2017,6 +2038,17 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.Workers) > 0 {
+		for iNdEx := len(m.Workers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Workers[iNdEx])
+			copy(dAtA[i:], m.Workers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Workers[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.IncludeStoppedTasks {
 		i--
@@ -3316,6 +3348,13 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoppingTaskCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StoppingTaskCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LacksEngine {
 		i--
 		if m.LacksEngine {
@@ -4049,6 +4088,12 @@ func (m *Query) SizeVT() (n int) {
 	if m.IncludeStoppedTasks {
 		n += 3
 	}
+	if len(m.Workers) > 0 {
+		for _, s := range m.Workers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.TaskId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TaskId))
 	}
@@ -4645,6 +4690,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	}
 	if m.LacksEngine {
 		n += 3
+	}
+	if m.StoppingTaskCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.StoppingTaskCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5281,6 +5329,38 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeStoppedTasks = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Workers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Workers = append(m.Workers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TaskId", wireType)
@@ -9152,6 +9232,26 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksEngine = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppingTaskCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoppingTaskCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

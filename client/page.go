@@ -121,7 +121,8 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 
 func isResultSmall(query *api.Query) bool {
 	return query.Kind == api.QueryKind_QUERY_KIND_CLUSTER || query.Kind == api.QueryKind_QUERY_KIND_COMMAND ||
-		query.Kind == api.QueryKind_QUERY_KIND_SERVICE && query.OmitTasks
+		query.Kind == api.QueryKind_QUERY_KIND_SERVICE && query.OmitTasks ||
+		query.Kind == api.QueryKind_QUERY_KIND_WORKERS && len(query.Workers) > 0 && len(query.Workers) <= maxSmallWorkerCount
 }
 
 func countTrue(flags [certificate.ManagerCount]bool) (count int) {

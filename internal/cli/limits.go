@@ -22,6 +22,8 @@ const (
 	// maxObservationInterval.
 	minObservationInterval = 5 * time.Millisecond
 	maxObservationInterval = 100 * time.Millisecond
+	// drainStallDelay is how long the drain of a worker makes no progress before further reads check whether it is blocked.
+	drainStallDelay = time.Second
 	// eventRetryDelay is the pause of `events --follow` after a refused read.
 	eventRetryDelay = 250 * time.Millisecond
 	// exportInterval is the pause between two rounds of `events export --follow`. Each adds a checkpoint of about 3 KiB.

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -116,7 +115,9 @@ func (a *app) newNodeChangeCommand(verb, summary string, change *api.UpdateWorke
 			return err
 		}
 		wait.detach = wait.detach || change.GetAvailability() != api.Availability_AVAILABILITY_DRAIN
-		return s.waitAndPrint(ctx, wait, outcome, names, s.observeDrain)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		return s.waitAndPrint(ctx, wait, outcome, names, s.observeDrains(ctx, names))
 	})
 	return command
 }
@@ -152,56 +153,6 @@ func (a *app) newNodeUpdateCommand() *cobra.Command {
 	}}.bind(flags, "role", "accepted as in Docker; every node is a worker", func(string) {})
 	command.MarkFlagsOneRequired("availability", "label-add", "label-rm", "role")
 	return command
-}
-
-func (s *session) observeDrain(name string) observer {
-	var initialCount uint32
-	previousRemaining := uint64(math.MaxUint64)
-	readNext := s.watchQuery(newWorkerTasksQuery(name))
-	return func(ctx context.Context) (observation, error) {
-		result, err := readNext(ctx)
-		if err != nil {
-			return observation{}, err
-		}
-		current := describeStoppingTasks(name, result.Tasks, &initialCount)
-		// A drain that is complete or advancing needs no explanation, which would cost further reads.
-		isAdvancing := current.remaining < previousRemaining
-		if previousRemaining = current.remaining; current.done || isAdvancing {
-			return current, nil
-		}
-		node, err := s.getWorker(ctx, name)
-		if err != nil {
-			return observation{}, err
-		}
-		if node.Availability != api.Availability_AVAILABILITY_DRAIN {
-			return observation{}, errors.New("another command has ended the drain of " + name)
-		}
-		current.cause = node.Message
-		current.isBlocked, err = s.areReplacementsPending(ctx, result.Tasks)
-		return current, err
-	}
-}
-
-// areReplacementsPending reports whether each of tasks belongs to a service with replicas that fit on no worker.
-func (s *session) areReplacementsPending(ctx context.Context, tasks []*api.TaskInfo) (bool, error) {
-	isPending := map[string]bool{}
-	for _, task := range tasks {
-		if !task.Assigned {
-			return false, nil
-		}
-		if isPending[task.Service] {
-			continue
-		}
-		service, err := s.getService(ctx, task.Service)
-		if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
-			return false, nil
-		}
-		if service.GetPendingTasks() == 0 {
-			return false, err
-		}
-		isPending[task.Service] = true
-	}
-	return true, nil
 }
 
 func (a *app) newNodeRemoveCommand() *cobra.Command {

@@ -167,8 +167,13 @@ func (s *session) observeRemoval(name string) observer {
 
 // describeStoppingTasks describes the progress of the live ones among tasks toward 0 from the highest count so far.
 func describeStoppingTasks(name string, tasks []*api.TaskInfo, highestCount *uint32) observation {
-	taskCount, warning := countTasks(tasks, liveTaskStates...), ""
-	if lostCount := countTasks(tasks, api.TaskState_TASK_STATE_LOST); lostCount > 0 {
+	return describeRemainingTasks(name, countTasks(tasks, liveTaskStates...), countTasks(tasks, api.TaskState_TASK_STATE_LOST), highestCount)
+}
+
+// describeRemainingTasks is describeStoppingTasks for taskCount live tasks and lostCount on down workers.
+func describeRemainingTasks(name string, taskCount, lostCount uint32, highestCount *uint32) observation {
+	warning := ""
+	if lostCount > 0 {
 		warning = fmt.Sprintf("%s: %d tasks are on down workers, and may run until those reconnect", name, lostCount)
 	}
 	*highestCount = max(*highestCount, taskCount)

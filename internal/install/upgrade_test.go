@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/bootstrap"
 	"github.com/quorate/quorate/internal/require"
 )
@@ -42,6 +43,19 @@ func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 		c.runProgram(binary, append([]string{"receipt", "verify"}, findPaths(t, c.directory, "receipts", "*")...)...)
 	}
 	require.NoError(t, c.checkTasks())
+}
+
+func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c := startPreviousRelease(t)
+	c.deployProbe(c.oldBinary)
+	c.runProgram(c.newBinary, append([]string{"node", "drain"}, workerNames...)...)
+	for _, name := range workerNames {
+		result, _, err := c.admin.Read(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: name})
+		if err != nil || len(result.Tasks) > 0 {
+			t.Errorf("after the drain, worker %s has the tasks %v (error %v), expected none", name, result.GetTasks(), err)
+		}
+	}
 }
 
 func (c *processCluster) raiseFeatureLevel() {

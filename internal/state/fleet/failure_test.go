@@ -58,6 +58,28 @@ func TestDrainStartsTheReplacementFirstAndSaysWhatBlocksIt(t *testing.T) {
 	s.require(s.getWorker("worker-0").GetTaskCount() == 0 && s.listAssignedTasks("web")[0].GetSlot() == 1, "tasks: %v", s.listTasks("web"))
 }
 
+func TestQueryOfNamedWorkersCountsTheirStoppingTasks(t *testing.T) {
+	s := newRegionalSimulation(t, 1)
+	s.deployService(makeServiceSpec("web", "v1", 1))
+	s.runUntilSettled()
+	s.addWorkers(1, 2, nil)
+	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Workers: []string{"worker-1", "missing", "worker-0", "worker-1"}}
+	requireCounts := func(assignedCount, stoppingCount uint32) {
+		workers := s.fleet.Query(query, "").GetWorkers()
+		s.require(len(workers) == 2 && workers[0].Spec.Name == "worker-0" && workers[1].Spec.Name == "worker-1", "workers: %v", workers)
+		s.require(workers[0].TaskCount == assignedCount && workers[0].StoppingTaskCount != nil && *workers[0].StoppingTaskCount == stoppingCount,
+			"worker: %v, expected %d assigned and %d stopping tasks", workers[0], assignedCount, stoppingCount)
+	}
+	s.setAvailability("worker-0", drain)
+	requireCounts(1, 0)
+	s.runStep(0)
+	requireCounts(0, 1)
+	s.runUntilSettled()
+	requireCounts(0, 0)
+	query.Workers = make([]string, MaxWorkers+1)
+	s.require(s.fleet.Query(query, "").GetCode() == api.ResultCode_RESULT_CODE_INVALID, "a query of more than MaxWorkers names was answered")
+}
+
 func TestDrainMovesBatchesWithinTheDisruptionBudget(t *testing.T) {
 	s := newRegionalSimulation(t, 2)
 	service := makeServiceSpec("web", "v1", 12)

@@ -130,7 +130,7 @@ func TestPagesAddUpToTheWholeAnswer(t *testing.T) {
 		{Kind: api.QueryKind_QUERY_KIND_SERVICES}, {Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "shop_api"},
 		{Kind: api.QueryKind_QUERY_KIND_TASKS}, {Kind: api.QueryKind_QUERY_KIND_TASKS, Stack: "shop"},
 		{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: "worker-0"}, {Kind: api.QueryKind_QUERY_KIND_WORKERS},
-		{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS},
+		{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS}, {Kind: api.QueryKind_QUERY_KIND_WORKERS, Workers: []string{"worker-1", "worker-0"}},
 	} {
 		whole := s.readAllPages(query)
 		for query.Limit = 1; query.Limit <= 3; query.Limit++ {

@@ -82,6 +82,8 @@ func (p *pageBuilder) build() error {
 		}
 	}
 	switch kind := p.query.GetKind(); {
+	case kind == api.QueryKind_QUERY_KIND_WORKERS && selected == nil && len(p.query.GetWorkers()) > 0:
+		return p.addNamedWorkers(p.query.GetWorkers())
 	case kind == api.QueryKind_QUERY_KIND_WORKERS:
 		p.addWorkers(selected)
 	case kind == api.QueryKind_QUERY_KIND_TASKS && selected != nil:
@@ -269,6 +271,27 @@ func (p *pageBuilder) addWorkerTasks(w *worker) {
 		}
 		addItem(p, &p.result.Tasks, p.describeTask(t))
 	}
+}
+
+// addNamedWorkers lists those of names that exist, in name order.
+func (p *pageBuilder) addNamedWorkers(names []string) error {
+	if len(names) > MaxWorkers {
+		return reject(api.ResultCode_RESULT_CODE_INVALID, "the query names %d workers, limit %d", len(names), MaxWorkers)
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		index, found := p.workersByName.Get(name)
+		if !found || name < p.start.name {
+			continue
+		}
+		if !p.reserve(pagePosition{name: name}) {
+			break
+		}
+		w := p.workers.Get(index)
+		info := p.describeWorker(w, p.servicePrefix)
+		info.StoppingTaskCount = new(uint32(len(w.tasks)) - w.assignedCount)
+		addItem(p, &p.result.Workers, info)
+	}
+	return nil
 }
 
 // addWorkers lists the selected worker, or all workers in name order if it is nil.
