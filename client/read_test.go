@@ -248,3 +248,24 @@ func TestForgedResultOfTheOnlyCurrentManagerIsRefused(t *testing.T) {
 		expectServices(t, f.dial(), "a", "b")
 	})
 }
+
+func TestEventFilterThatLevel1IgnoresIsAnError(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.setFilter(filterReads(func(request *api.ClientRequest, response *api.ClientResponse) {
+			setResult(request, response, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED, Events: []*api.Event{{Number: 1, Signer: "bob"}}})
+		}), 0, 1, 2, 3)
+		c := f.dial()
+		for query, expected := range map[*api.Query]api.ResultCode{
+			{Signer: "alice"}: api.ResultCode_RESULT_CODE_INVALID,
+			{Service: "web"}:  api.ResultCode_RESULT_CODE_UNSPECIFIED,
+		} {
+			var codes []api.ResultCode
+			for _, err := range c.ListEvents(t.Context(), query) {
+				codes = append(codes, GetResultCode(err))
+			}
+			if len(codes) != 1 || codes[0] != expected {
+				t.Errorf("%v gives the codes %v, expected %v", query, codes, expected)
+			}
+		}
+	})
+}

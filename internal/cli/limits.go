@@ -26,7 +26,7 @@ const (
 	drainStallDelay = time.Second
 	// eventRetryDelay is the pause of `events --follow` after a refused read.
 	eventRetryDelay = 250 * time.Millisecond
-	// exportInterval is the pause between two rounds of `events export --follow`. Each adds a checkpoint of about 3 KiB.
+	// exportInterval is the pause between two rounds of `events export --follow`. Each adds a checkpoint of about 2 KiB.
 	exportInterval = 10 * time.Second
 	// maxPolledGoals is the most services or workers whose progress is read at once.
 	maxPolledGoals = 128
