@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,13 +45,17 @@ type history struct {
 	// recent is in rising order of height.
 	recent []retainedState
 	pinned map[uint64]retainedState
+	// pinnedHistories holds the results of state.ReduceToHistory.
+	pinnedHistories map[uint64]retainedState
 	// uncommitted holds every executed state above the height of latest, and so each that an undecided vote names.
 	uncommitted []retainedState
 	// changed is closed when latest changes. It is nil while nobody waits.
 	changed chan struct{}
 }
 
-func newHistory() *history { return &history{pinned: map[uint64]retainedState{}} }
+func newHistory() *history {
+	return &history{pinned: map[uint64]retainedState{}, pinnedHistories: map[uint64]retainedState{}}
+}
 
 // getLatest returns nil until the replica has installed a state.
 func (h *history) getLatest() *committedState { return h.latest.Load() }
@@ -111,11 +116,9 @@ func (h *history) prune(now time.Time) {
 	for len(h.recent) > 1 && now.After(h.recent[1].expiresAt) {
 		h.dropOldest()
 	}
-	for height, retained := range h.pinned {
-		if now.After(retained.expiresAt) {
-			delete(h.pinned, height)
-		}
-	}
+	isExpired := func(_ uint64, retained retainedState) bool { return now.After(retained.expiresAt) }
+	maps.DeleteFunc(h.pinned, isExpired)
+	maps.DeleteFunc(h.pinnedHistories, isExpired)
 }
 
 // waitUntil returns the latest state once isSatisfied accepts it.
@@ -165,4 +168,28 @@ func (h *history) pin(height uint64, pinned *state.State) {
 	if _, found := h.pinned[height]; found || len(h.pinned) < maxPinnedStates {
 		h.pinned[height] = retainedState{height, pinned, time.Now().Add(pinDuration)}
 	}
+}
+
+// pinForQuery is pin for no more of the state than the later pages of query need.
+func (h *history) pinForQuery(query *api.Query, height uint64, pinned *state.State) {
+	if !state.ReadsArchive(query) {
+		h.pin(height, pinned)
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if _, found := h.pinnedHistories[height]; found || len(h.pinnedHistories) < maxPinnedHistories {
+		h.pinnedHistories[height] = retainedState{height, pinned.ReduceToHistory(), time.Now().Add(pinDuration)}
+	}
+}
+
+// waitForQuerySource is waitForHeight for a state that need only serve query.
+func (h *history) waitForQuerySource(ctx context.Context, query *api.Query, height uint64) (*state.State, error) {
+	h.mutex.Lock()
+	retained, found := h.pinnedHistories[height]
+	h.mutex.Unlock()
+	if found && state.ReadsArchive(query) {
+		return retained.state, nil
+	}
+	return h.waitForHeight(ctx, height)
 }

@@ -33,6 +33,8 @@ const (
 	pinDuration = 10 * time.Second
 	// maxPinnedStates bounds the states that are held beyond historyDuration.
 	maxPinnedStates = 64
+	// maxPinnedHistories is the same bound for the much smaller states that serve only events.
+	maxPinnedHistories = 1024
 	// requestTimeout bounds the wait for a read barrier, a height or a relayed answer.
 	requestTimeout = 10 * time.Second
 

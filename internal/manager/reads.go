@@ -24,7 +24,7 @@ func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, req
 	reply, height := &api.ReadReply{}, request.PinnedHeight
 	if height == 0 {
 		committed, err = m.waitForRead(ctx)
-	} else if source, err = m.history.waitForHeight(ctx, height); err == nil && request.WaitForChange {
+	} else if source, err = m.history.waitForQuerySource(ctx, query, height); err == nil && request.WaitForChange {
 		if committed = m.waitForChange(ctx, key, query, source, height); committed == nil {
 			return reply, nil
 		}
@@ -40,7 +40,7 @@ func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, req
 		return nil, err
 	}
 	if len(result.NextPageToken) > 0 {
-		m.history.pin(height, source)
+		m.history.pinForQuery(query, height, source)
 	}
 	digest := sha256.Sum256(encoded)
 	reply.Digest = digest[:]

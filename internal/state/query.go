@@ -26,6 +26,9 @@ func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicK
 	if s.IsLevel1() {
 		query = restrictToLevel1(query, level1Query)
 	}
+	if ReadsArchive(query) {
+		s = s.ReduceToHistory()
+	}
 	result, err := s.answerQuery(archive, reader, query)
 	switch {
 	case errors.Is(err, history.ErrUnavailable):
@@ -41,6 +44,14 @@ func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicK
 // ReadsArchive reports whether query may read sealed segments, and so take much longer than others.
 func ReadsArchive(query *api.Query) bool {
 	return query.GetKind() == api.QueryKind_QUERY_KIND_EVENTS || query.GetKind() == api.QueryKind_QUERY_KIND_TASK_HISTORY
+}
+
+// ReduceToHistory returns a State that serves only the queries for which ReadsArchive is true. It retains none of the
+// rows that every block replaces, so holding it for the later pages of a read costs almost no memory.
+func (s *State) ReduceToHistory() *State {
+	reduced := *s
+	reduced.fleet, reduced.sessions, reduced.witnesses = nil, sessionStore{}, witnessStore{}
+	return &reduced
 }
 
 func newQueryRejection(err error) *api.QueryResult {
