@@ -3,7 +3,6 @@ package transport
 import (
 	"container/list"
 	"context"
-	"net"
 	"sync"
 	"time"
 
@@ -25,17 +24,35 @@ type admission struct {
 }
 
 type pendingConnection struct {
-	connection net.Conn
+	admission  *admission
+	socket     *socket
 	admittedAt time.Time
+	element    *list.Element
+	// timer closes socket after handshakeTimeout.
+	timer *time.Timer
+}
+
+// leaveSlot frees the slot, and keeps the timeout. It may be called repeatedly.
+func (p *pendingConnection) leaveSlot() {
+	p.admission.mutex.Lock()
+	defer p.admission.mutex.Unlock()
+	p.admission.pending.Remove(p.element)
+	p.admission.released.Notify()
+}
+
+// release frees the slot, and cancels the timeout. It may be called repeatedly.
+func (p *pendingConnection) release() {
+	p.timer.Stop()
+	p.leaveSlot()
 }
 
 func newAdmission(limits *limits) *admission {
 	return &admission{limits: limits, released: wait.NewSignal()}
 }
 
-// admitConnection waits for a slot, and closes connection unless release is called within handshakeTimeout.
-// One goroutine calls it. release may be called repeatedly.
-func (a *admission) admitConnection(ctx context.Context, connection net.Conn) (release func()) {
+// admitConnection waits for a slot, and closes connection unless the result is released within handshakeTimeout.
+// One goroutine calls it.
+func (a *admission) admitConnection(ctx context.Context, connection *socket) *pendingConnection {
 	for delay := a.freeSlot(); delay > 0 && ctx.Err() == nil; delay = a.freeSlot() {
 		select {
 		case <-a.released:
@@ -45,15 +62,10 @@ func (a *admission) admitConnection(ctx context.Context, connection net.Conn) (r
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	element := a.pending.PushBack(&pendingConnection{connection, time.Now()})
-	timer := time.AfterFunc(a.limits.handshakeTimeout, func() { _ = connection.Close() })
-	return func() {
-		timer.Stop()
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.pending.Remove(element)
-		a.released.Notify()
-	}
+	pending := &pendingConnection{admission: a, socket: connection, admittedAt: time.Now()}
+	pending.element = a.pending.PushBack(pending)
+	pending.timer = time.AfterFunc(a.limits.handshakeTimeout, func() { _ = connection.Close() })
+	return pending
 }
 
 // freeSlot returns 0 if a slot is free, and otherwise the time until the oldest connection can be evicted.
@@ -68,6 +80,6 @@ func (a *admission) freeSlot() time.Duration {
 		return delay
 	}
 	a.pending.Remove(a.pending.Front())
-	_ = oldest.connection.Close()
+	_ = oldest.socket.Close()
 	return 0
 }

@@ -13,6 +13,10 @@ const (
 	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
 	maxPendingConnections = 1024
+	// After a start, workers wait for their handshakes without a slot while fewer than maxStartupConnections are open,
+	// and reservedFileCount more files can be opened.
+	maxStartupConnections = 1 << 16
+	reservedFileCount     = 256
 	// acceptRetryDelay follows a temporary failure of Accept, such as too many open files.
 	acceptRetryDelay = 50 * time.Millisecond
 
@@ -80,7 +84,12 @@ type limits struct {
 	evictionAge time.Duration
 	// closeTimeout bounds the delivery of queued messages after Close.
 	closeTimeout time.Duration
+	// startupDuration is the time from the start of Serve in which workers wait for their handshakes without a slot.
+	startupDuration time.Duration
+	// handshakeQueueTimeout bounds the wait of a worker's handshake for its turn. A worker gives up after 5 s.
+	handshakeQueueTimeout time.Duration
 
+	workerHandshakeCount  int
 	maxPendingConnections int
 	maxQueuedBytes        int
 	maxKeyBytes           int64
@@ -93,6 +102,9 @@ var defaultLimits = limits{
 	handshakeTimeout:      10 * time.Second,
 	evictionAge:           time.Second,
 	closeTimeout:          time.Second,
+	startupDuration:       10 * time.Second,
+	handshakeQueueTimeout: 4 * time.Second,
+	workerHandshakeCount:  countWorkerHandshakeTurns(),
 	maxPendingConnections: maxPendingConnections,
 	maxQueuedBytes:        maxQueuedBytes,
 	maxKeyBytes:           maxKeyBytes,

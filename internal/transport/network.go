@@ -100,10 +100,11 @@ func runHandshake(ctx context.Context, connection *tls.Conn) (certificate.Public
 
 // server holds what the connections of one call of Serve share.
 type server struct {
-	limits  *limits
-	config  *tls.Config
-	handler Handler
-	budgets budgetTable
+	limits   *limits
+	config   *tls.Config
+	handler  Handler
+	throttle *handshakeThrottle
+	budgets  budgetTable
 	// laneReaders maps a laneKey to its *laneReader.
 	laneReaders sync.Map
 }
@@ -111,8 +112,10 @@ type server struct {
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
 	server := &server{
 		limits: &n.limits, config: newServerTLSConfig(n.listALPNs(append(allChannels, channelLane)...), getKey), handler: handler,
-		budgets: budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
+		budgets:  budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
+		throttle: newHandshakeThrottle(&n.limits, n.listALPNs(ChannelWorker)),
 	}
+	server.config.GetConfigForClient = server.throttle.waitForTurn
 	admission := newAdmission(&n.limits)
 
 	n.enableReadinessAnnouncement(ctx, server.config)
@@ -128,9 +131,8 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
-			socket := newSocket(raw, n.limits.idleTimeout)
-			release := admission.admitConnection(ctx, socket)
-			group.Go(func() { server.serveConnection(ctx, socket, release) })
+			pending := admission.admitConnection(ctx, newSocket(raw, n.limits.idleTimeout))
+			group.Go(func() { server.serveConnection(ctx, pending) })
 		case ctx.Err() != nil:
 			return nil
 		case isTemporary(err):
@@ -146,7 +148,10 @@ func isTemporary(err error) bool {
 	return errors.As(err, &temporary) && temporary.Temporary()
 }
 
-func (s *server) serveConnection(ctx context.Context, raw *socket, releaseSlot func()) {
+func (s *server) serveConnection(ctx context.Context, pending *pendingConnection) {
+	s.throttle.openCount.Add(1)
+	defer s.throttle.openCount.Add(-1)
+	raw, releaseSlot := pending.socket, pending.release
 	defer releaseSlot()
 	defer raw.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -157,7 +162,7 @@ func (s *server) serveConnection(ctx context.Context, raw *socket, releaseSlot f
 	var peerKey certificate.PublicKey
 	var err error
 	var handshake sync.WaitGroup
-	handshake.Go(func() { peerKey, err = runHandshake(context.Background(), connection) })
+	handshake.Go(func() { peerKey, err = s.throttle.runHandshake(connection, pending) })
 	handshake.Wait()
 	if err != nil {
 		return

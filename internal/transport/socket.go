@@ -25,6 +25,8 @@ type socket struct {
 	// prefetched is input that a pooledReader has read ahead. Read returns nothing else while isNonBlocking is set.
 	prefetched    []byte
 	isNonBlocking bool
+	// readHook, if set, runs once before the next read.
+	readHook func()
 }
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
@@ -40,7 +42,15 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
+func (s *socket) runReadHook() {
+	if hook := s.readHook; hook != nil {
+		s.readHook = nil
+		hook()
+	}
+}
+
 func (s *socket) Read(buffer []byte) (int, error) {
+	s.runReadHook()
 	if len(s.prefetched) > 0 {
 		count := copy(buffer, s.prefetched)
 		s.prefetched = s.prefetched[count:]
