@@ -65,6 +65,8 @@ const (
 	workerMessagesPerSecond = 500
 	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
 	freeBytesPerOrderGoroutine = 256 << 10
+	// An order of up to typicalWorkerTasks lists its specs on the stack.
+	typicalWorkerTasks = 32
 	// The scans for unresponsive workers are at least scanPausePerWorker apart for each worker, up to maxScanPause.
 	scanPausePerWorker = 40 * time.Microsecond
 	maxScanPause       = 700 * time.Millisecond

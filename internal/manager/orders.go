@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"runtime"
@@ -193,15 +194,18 @@ func (w *workerStream) isMemberOf(cluster *state.State) bool {
 
 // buildOrder returns the worker's order in committed. The caller holds orderMutex until it has sent the order.
 func (w *workerStream) buildOrder(committed *committedState) *api.Order {
-	assignment, encoded, path := committed.state.Fleet().GetAssignment(w.index)
-	order := &api.Order{Assignment: encoded, Path: path, Certificate: committed.certificate}
-	specs := make([]certificate.Hash, 0, len(assignment.Tasks))
-	for _, task := range assignment.Tasks {
-		if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
-			specs = append(specs, hash)
+	order, specs := &api.Order{Certificate: committed.certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
+	order.Assignment, order.Path = committed.state.Fleet().EncodeAssignment(w.index, func(assignment *api.Assignment) {
+		for _, task := range assignment.Tasks {
+			if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
+				specs = append(specs, hash)
+			}
+			w.lastTaskID = max(w.lastTaskID, task.Id)
 		}
-		w.lastTaskID = max(w.lastTaskID, task.Id)
-	}
+		if assignment.ChangeCounter != w.sentChangeCounter {
+			w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, assignment.ChangeCounter
+		}
+	})
 	slices.SortFunc(specs, compareHashes)
 	specs = slices.Compact(specs)
 	for index, hash := range specs {
@@ -209,10 +213,10 @@ func (w *workerStream) buildOrder(committed *committedState) *api.Order {
 			order.Specs = append(order.Specs, committed.state.Fleet().GetTaskSpec(specs[index][:]))
 		}
 	}
-	if assignment.ChangeCounter != w.sentChangeCounter {
-		w.previousChangeCounter = w.sentChangeCounter
+	if w.sentSpecs == nil {
+		w.sentSpecs = []certificate.Hash{}
 	}
-	w.sentSpecs, w.sentChangeCounter = specs, assignment.ChangeCounter
+	w.sentSpecs = append(w.sentSpecs[:0], specs...)
 	return order
 }
 
@@ -221,4 +225,4 @@ func (w *workerStream) hasSentSpec(hash certificate.Hash) bool {
 	return found
 }
 
-func compareHashes(left, right certificate.Hash) int { return slices.Compare(left[:], right[:]) }
+func compareHashes(left, right certificate.Hash) int { return bytes.Compare(left[:], right[:]) }

@@ -127,19 +127,28 @@ func (n *merkleNode) proveLeaf(height int, index uint32) *api.MerkleProof {
 	return path
 }
 
-// GetAssignment returns a worker's assignment, which must not be modified, with its encoding and its path to
-// AssignmentsRoot. All are nil if no worker has index.
+// GetAssignment returns a worker's assignment with its encoding and its path to AssignmentsRoot. All are nil if no
+// worker has index.
 func (f *Fleet) GetAssignment(index uint32) (assignment *api.Assignment, encoded []byte, path *api.MerkleProof) {
+	encoded, path = f.EncodeAssignment(index, func(borrowed *api.Assignment) { assignment = borrowed.CloneVT() })
+	return assignment, encoded, path
+}
+
+// EncodeAssignment is GetAssignment, but passes the assignment to inspect, which must neither modify nor retain it.
+func (f *Fleet) EncodeAssignment(index uint32, inspect func(*api.Assignment)) (encoded []byte, path *api.MerkleProof) {
 	w := f.workers.Get(index)
 	if w == nil {
-		return nil, nil, nil
+		return nil, nil
 	}
 	path = f.assignments.proveLeaf(workerIndexBits, index)
 	if side := f.getSideHash(); !side.IsZero() {
 		extendPath(path, 0, side)
 	}
-	encoder := new(assignmentEncoder)
-	return &encoder.assignment, encoder.encode(w), path
+	encoder := encoderPool.Get().(*assignmentEncoder)
+	defer encoderPool.Put(encoder)
+	encoded = slices.Clone(encoder.encode(w))
+	inspect(&encoder.assignment)
+	return encoded, path
 }
 
 // CountAssignedTasks returns the size of a worker's assignment, or 0 if no worker has index.

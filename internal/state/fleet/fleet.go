@@ -197,6 +197,7 @@ func (f *Fleet) endBlock(hasher io.Writer, available *budget) Effects {
 	f.sealBlock(hasher)
 
 	effects := f.block.effects
+	effects.TaskChanges = slices.Clone(effects.TaskChanges)
 	f.closeBlock()
 	return effects
 }

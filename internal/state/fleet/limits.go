@@ -83,6 +83,10 @@ const (
 	// busyRoundCount is the most turns that a service gets from the backlog of such a block. A slow block collects more
 	// commands and so more budget, which one large service must not turn into a still slower block.
 	busyRoundCount = 3
+	// Outside that period, the backlog gets its budget once for each workersPerBacklogFactor workers, up to
+	// maxBacklogFactor times. A report holds the facts of no larger block.
+	workersPerBacklogFactor = 5000
+	maxBacklogFactor        = 3
 )
 
 // budget is the work that a block may do, in cost units.

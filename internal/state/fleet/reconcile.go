@@ -56,11 +56,19 @@ func (f *Fleet) reconcileServices() {
 	allowance := fullShares*available.perCommand + (f.block.commandCount-fullShares)*available.perFurtherCommand
 	f.reconcileForeground(available.foreground + allowance)
 
-	limit, roundCount := available.idleBacklog, math.MaxInt
+	limit, roundCount := available.idleBacklog*f.getBacklogFactor(), math.MaxInt
 	if f.updateBusyPeriod() {
-		limit, roundCount = min(limit, available.busyBacklog+allowance), busyRoundCount
+		limit, roundCount = min(available.idleBacklog, available.busyBacklog+allowance), busyRoundCount
 	}
 	f.reconcileBacklog(max(limit, f.block.spent+available.busyBacklog), roundCount)
+}
+
+// getBacklogFactor lets the blocks of a large fleet without commands grow, so that each order carries more changes.
+func (f *Fleet) getBacklogFactor() int {
+	if f.isLevel1() {
+		return 1
+	}
+	return min(max(f.workers.Len()/workersPerBacklogFactor, 1), maxBacklogFactor)
 }
 
 // updateBusyPeriod reports whether this block or a recent one had a command.

@@ -26,7 +26,7 @@ const snapshotVersion = 1
 // templateKey identifies a template in a snapshot.
 type templateKey struct {
 	serviceID uint64
-	hash      string
+	hash      certificate.Hash
 }
 
 // WriteSnapshot writes everything that is not derived. Equal fleets give equal bytes.
@@ -46,11 +46,7 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 		}
 	}
 
-	type writtenKey struct {
-		serviceID uint64
-		hash      certificate.Hash
-	}
-	written := make(map[writtenKey]bool, f.services.Len())
+	written := make(map[templateKey]bool, f.services.Len())
 	var templateRecord api.TemplateRecord
 	writer.WriteUint(uint64(f.workers.Len()))
 	for _, w := range f.workers.Ascend(0) {
@@ -58,7 +54,7 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 		writer.WriteUint(uint64(len(w.tasks)))
 		for _, t := range w.tasks {
 			fillTaskRecord(&records.task, t)
-			if key := (writtenKey{t.template.serviceID, t.template.hash}); !written[key] {
+			if key := (templateKey{t.template.serviceID, t.template.hash}); !written[key] {
 				written[key] = true
 				templateRecord = api.TemplateRecord{ServiceName: t.template.serviceName, Global: t.template.global, Spec: t.template.encoded}
 				records.task.Template = &templateRecord
@@ -72,15 +68,16 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 // snapshotLoader rebuilds a fleet, and shares equal templates and causes between its tasks.
 type snapshotLoader struct {
 	*Fleet
-	reader    *table.Reader
-	templates map[templateKey]*template
-	causes    map[string]*api.Cause
+	reader       *table.Reader
+	templates    map[templateKey]*template
+	causes       map[string]*api.Cause
+	encodedCause []byte
 }
 
 // ReadSnapshot reads what WriteSnapshot wrote, checks the references between its records, and rebuilds the indexes.
 func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
 	loader := snapshotLoader{Fleet: New(featureLevel), reader: reader, templates: map[templateKey]*template{}, causes: map[string]*api.Cause{}}
-	loader.getScratch().discardWrites = true
+	loader.getScratch().isLoading = true
 	if version := reader.ReadUint(); version != snapshotVersion {
 		reader.Fail(fmt.Errorf("fleet format version is %d, expected %d", version, snapshotVersion))
 	}
@@ -127,7 +124,7 @@ func (l *snapshotLoader) readService() error {
 	l.setConfig(s, parseConfig(s.id, &history))
 	l.loadServiceRecord(s, &record)
 	for r := range s.config.listSlotRevisions() {
-		l.templates[templateKey{s.id, string(r.template.hash[:])}] = r.template
+		l.templates[templateKey{s.id, r.template.hash}] = r.template
 	}
 
 	var slotRecord api.SlotRecord
@@ -172,7 +169,8 @@ func (l *snapshotLoader) readWorker() error {
 }
 
 func (l *snapshotLoader) loadTask(w *worker, record *api.TaskRecord) error {
-	t, key := parseTaskRecord(record), templateKey{record.GetServiceId(), string(record.GetSpecHash())}
+	t, key := parseTaskRecord(record), templateKey{serviceID: record.GetServiceId()}
+	copy(key.hash[:], record.GetSpecHash())
 	if stored := record.GetTemplate(); stored != nil && l.templates[key] == nil {
 		taskSpec := new(api.TaskSpec)
 		if err := taskSpec.UnmarshalVT(stored.GetSpec()); err != nil {
@@ -195,9 +193,12 @@ func (l *snapshotLoader) loadTask(w *worker, record *api.TaskRecord) error {
 		return errors.New("it is assigned, but no slot holds it")
 	}
 	if t.cause != nil {
-		encoded := string(api.Encode(t.cause))
-		t.cause = cmp.Or(l.causes[encoded], t.cause)
-		l.causes[encoded] = t.cause
+		l.encodedCause = api.AppendEncoded(l.encodedCause[:0], t.cause)
+		if shared := l.causes[string(l.encodedCause)]; shared != nil {
+			t.cause = shared
+		} else {
+			l.causes[string(l.encodedCause)] = t.cause
+		}
 	}
 	l.writeTask(nil, t)
 	return nil

@@ -105,7 +105,7 @@ func (f *Fleet) writeTask(previous, next *task) {
 	// A host port stays reserved until the exit is confirmed.
 	if previous == nil || next == nil {
 		for _, port := range subject.template.ports {
-			indexMember(&f.workersByTerm, port, w.index, next != nil || w.usesPort(port, nil))
+			indexMember(f, &f.workersByTerm, port, w.index, next != nil || w.usesPort(port, nil))
 		}
 	}
 	if next == nil || after.assigned < before.assigned {

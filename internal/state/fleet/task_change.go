@@ -85,6 +85,9 @@ func (f *Fleet) locateNewestTask(sl *slot) taskLocation {
 func (f *Fleet) recordChange(t *task, cause *api.Cause) *TaskChange {
 	f.block.spent += taskChangeCost - slotWriteCost
 	changes := &f.block.effects.TaskChanges
+	if *changes == nil {
+		*changes = f.getScratch().taskChanges[:0]
+	}
 	*changes = append(*changes, TaskChange{
 		TaskID: t.id, Service: t.template.serviceName, Worker: f.getWorkerOf(t.id).spec.GetName(), Cause: cause, origin: cause, task: t,
 	})

@@ -129,9 +129,9 @@ func (f *Fleet) setWorkerStatus(w *worker, next workerStatus) {
 	if w.workerStatus = next; w.awaitsEviction() {
 		f.evictionQueue.Set(w.getEvictionKey(), w.index)
 	}
-	f.allWorkers = f.allWorkers.With(w.index, next.spec != nil)
-	f.schedulable = f.schedulable.With(w.index, next.isSchedulable())
-	f.unreviewed = f.unreviewed.With(w.index, next.reviewCause != nil)
+	f.allWorkers = f.updateSet(f.allWorkers, w.index, next.spec != nil)
+	f.schedulable = f.updateSet(f.schedulable, w.index, next.isSchedulable())
+	f.unreviewed = f.updateSet(f.unreviewed, w.index, next.reviewCause != nil)
 	if next.spec == nil {
 		f.workers.Set(w.index, nil)
 	}
@@ -151,18 +151,26 @@ func (f *Fleet) indexWorkerSpec(w *worker, present bool) {
 		f.workersByKey.Delete(key)
 	}
 	for _, term := range w.terms {
-		indexMember(&f.workersByTerm, term, w.index, present)
+		indexMember(f, &f.workersByTerm, term, w.index, present)
 	}
 	sign := int64(2*countIf(present) - 1)
 	f.totalCPUMillis += sign * int64(w.spec.GetCpuMillis())
 	f.totalMemoryMiB += sign * int64(w.spec.GetMemoryMib())
-	indexMember(&f.workersByCapacity, uint64(w.spec.GetCpuMillis())<<32|uint64(w.spec.GetMemoryMib()), w.index, present)
+	indexMember(f, &f.workersByCapacity, uint64(w.spec.GetCpuMillis())<<32|uint64(w.spec.GetMemoryMib()), w.index, present)
+}
+
+// updateSet is bitmap.Set.With, without a copy while a snapshot is read: no other version shares the set then.
+func (f *Fleet) updateSet(set bitmap.Set, index uint32, present bool) bitmap.Set {
+	if present && f.getScratch().isLoading {
+		return set.AddInPlace(index)
+	}
+	return set.With(index, present)
 }
 
 // indexMember adds a worker to the set under key, or deletes it. Empty sets are not stored.
-func indexMember[K table.Key](sets *table.Map[K, bitmap.Set], key K, index uint32, present bool) {
+func indexMember[K table.Key](f *Fleet, sets *table.Map[K, bitmap.Set], key K, index uint32, present bool) {
 	members, _ := sets.Get(key)
-	if members = members.With(index, present); len(members) == 0 {
+	if members = f.updateSet(members, index, present); len(members) == 0 {
 		sets.Delete(key)
 	} else {
 		sets.Set(key, members)

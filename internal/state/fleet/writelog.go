@@ -26,13 +26,14 @@ const (
 type scratch struct {
 	// blockSerial identifies the block within this process.
 	blockSerial uint64
-	// discardWrites is set while a snapshot is read.
-	discardWrites bool
-	writes        []byte
-	task          api.TaskRecord
-	slot          api.SlotRecord
-	service       serviceRecords
-	selector      selector
+	// isLoading is set while a snapshot is read.
+	isLoading   bool
+	writes      []byte
+	taskChanges []TaskChange
+	task        api.TaskRecord
+	slot        api.SlotRecord
+	service     serviceRecords
+	selector    selector
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
@@ -40,7 +41,7 @@ var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 func (f *Fleet) getScratch() *scratch {
 	if f.block.scratch == nil {
 		memory := scratchPool.Get().(*scratch)
-		memory.blockSerial, memory.discardWrites = table.NewOwner(), false
+		memory.blockSerial, memory.isLoading = table.NewOwner(), false
 		f.block.scratch, f.block.writes = memory, memory.writes[:0]
 	}
 	return f.block.scratch
@@ -50,13 +51,17 @@ func (f *Fleet) getScratch() *scratch {
 func (f *Fleet) closeBlock() {
 	memory := f.getScratch()
 	memory.writes, memory.selector.fleet, memory.selector.service = f.block.writes, nil, nil
+	if changes := f.block.effects.TaskChanges; changes != nil {
+		clear(changes)
+		memory.taskChanges = changes
+	}
 	f.block = block{}
 	scratchPool.Put(memory)
 }
 
 // logRecord appends a write to the input of the state hash. Execution is deterministic, so the order of writes is too.
 func (f *Fleet) logRecord(kind recordKind, record api.Message) {
-	if f.getScratch().discardWrites {
+	if f.getScratch().isLoading {
 		return
 	}
 	start := len(f.block.writes) + 1

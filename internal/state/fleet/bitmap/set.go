@@ -20,7 +20,7 @@ type Word struct {
 // First returns the lowest member of a word that is not empty.
 func (w Word) First() uint32 { return w.Index*WordSize + uint32(bits.TrailingZeros64(w.Bits)) }
 
-// Set is a list of non-empty words, sorted by index. No method modifies its receiver.
+// Set is a list of non-empty words, sorted by index. No method but AddInPlace modifies its receiver.
 type Set []Word
 
 // skipTo returns the words whose index is at least index.
@@ -63,6 +63,16 @@ func (s Set) With(member uint32, present bool) Set {
 	}
 	s = slices.Clone(s)
 	s[position].Bits ^= bit
+	return s
+}
+
+// AddInPlace is With for a new member of a set that nothing else refers to. It may modify s.
+func (s Set) AddInPlace(member uint32) Set {
+	position := len(s) - len(s.skipTo(member/WordSize))
+	if position == len(s) || s[position].Index != member/WordSize {
+		s = slices.Insert(s, position, Word{Index: member / WordSize})
+	}
+	s[position].Bits |= 1 << (member % WordSize)
 	return s
 }
 
