@@ -13,6 +13,14 @@ const (
 	smallReportDelay   = time.Second
 	// oversizedReportWorkDuration is how long an omitted report counts as pending work.
 	oversizedReportWorkDuration = 2 * smallReportDelay
+	// Facts wait while the uncommitted blocks with commands took more than maxUncommittedExecution to execute: for at most
+	// maxFactDeferral at once, and half of the time. For factRecoveryDuration afterwards, a report holds maxRecoveryFacts.
+	maxUncommittedExecution = 70 * time.Millisecond
+	maxFactDeferral         = time.Second
+	factRecoveryDuration    = 500 * time.Millisecond
+	maxRecoveryFacts        = 1024
+	// maxDeferralBlocks is the number of newest blocks that count towards maxUncommittedExecution.
+	maxDeferralBlocks = 128
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
 	// holds one needs no second verification.
 	recentReportCount = 8
@@ -76,8 +84,6 @@ const (
 	// The stream of a removed worker lasts removedWorkerStreamDuration, and is read at this rate.
 	removedWorkerStreamDuration    = 30 * time.Second
 	removedWorkerMessagesPerSecond = 20
-	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker gives up after 5 s.
-	maxGreetingDelay = 4 * time.Second
 	// firstWorkerRequestTimeout bounds the wait for the request that identifies a stream's agent.
 	firstWorkerRequestTimeout = 30 * time.Second
 	// maxPushedShareBytes bounds the secrets that travel with one order. The worker requests the others.

@@ -67,11 +67,12 @@ type Manager struct {
 	replica   *replica.Replica
 	metrics   *metrics
 
-	pool       *pool.Pool
-	witness    *witness.Witness
-	reports    *reportInbox
-	verifiers  verifierCache
-	peerLimits [certificate.ManagerCount]gossipLimits
+	pool         *pool.Pool
+	witness      *witness.Witness
+	reports      *reportInbox
+	verifiers    verifierCache
+	factDeferral factDeferral
+	peerLimits   [certificate.ManagerCount]gossipLimits
 	// freshAt is when the read wait that finished last had begun.
 	freshAt atomic.Pointer[time.Time]
 	// statusChanged wakes the requests that wait for readiness.
@@ -179,7 +180,8 @@ func (m *Manager) Run(ctx context.Context) error {
 	group.Go(func() error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		isReady := func() bool { return m.CheckReady() == nil }
-		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), m.config.Listener, getKey, m.serveStream)
+		listener := transport.StartingListener{Listener: m.config.Listener, Started: m.replica.Opened()}
+		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), listener, getKey, m.serveStream)
 	})
 	group.Go(func() error { return m.archive.RunWriter(ctx) })
 	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {

@@ -41,6 +41,9 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	a.metrics.validationSeconds.Observe(validated.Sub(start).Seconds())
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
 	a.history.recordExecution(height, after)
+	if len(block.Commands) > 0 {
+		a.factDeferral.recordExecution(height, time.Since(start))
+	}
 
 	isFull := isBlockFull(block.Commands) || len(payload) > api.MaxPayloadBytes-api.MaxCommandBytes
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
@@ -118,6 +121,10 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 	saturatedSigners, err := checkCommandOrder(parent, block.Commands)
 	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
 		return state.Block{}, nil, err
+	}
+	if m.replica.IsReplaying() {
+		// An honest manager has verified these signatures before it signed the block's certificate.
+		return block, saturatedSigners, nil
 	}
 	return block, saturatedSigners, m.verifyCommands(unverified)
 }

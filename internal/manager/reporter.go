@@ -45,7 +45,8 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		sequence = max(sequence+1, committedSequence+1, uint64(max(0, m.config.Now().UnixMicro())))
 		facts := m.witness.CollectFacts(witness.Draft{
 			Committed: committed.state, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
-			IsSmall: time.Since(waitingSince) >= smallReportDelay,
+			IsSmall:      time.Since(waitingSince) >= smallReportDelay,
+			ReducedFacts: witness.MaxReportFacts - m.factDeferral.updateLimit(committed.checkpoint.Height, time.Now()),
 		})
 		if len(facts) > 0 {
 			lastFactSequence = sequence

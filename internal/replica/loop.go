@@ -82,6 +82,9 @@ type eventLoop struct {
 }
 
 func (l *eventLoop) openNode(isReplacingState bool) (err error) {
+	defer l.replica.markOpened()
+	l.replica.isReplaying.Store(true)
+	defer l.replica.isReplaying.Store(false)
 	config := &l.replica.config
 	l.node, err = node.Open(node.Config{
 		FS: config.FS, DataDirectory: config.DataDirectory, Keys: keyDirectory{config.Keys}, Application: config.Application,

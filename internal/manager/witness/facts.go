@@ -33,6 +33,8 @@ type Draft struct {
 	ProposedSequence uint64
 	// IsSmall keeps the report within GetSmallReportBytes.
 	IsSmall bool
+	// ReducedFacts is subtracted from MaxReportFacts.
+	ReducedFacts int
 }
 
 // GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
@@ -142,7 +144,7 @@ func (c *factCollector) examineFact(o *observation, taskID uint64) (isDequeued b
 	}
 	if c.Committed.NeedsFact(c.Signer, o.index, pending.fact) {
 		c.remainingBytes -= pending.fact.SizeVT() + factFramingBytes
-		if c.isFull = c.remainingBytes < 0 || len(c.facts) == MaxReportFacts; c.isFull {
+		if c.isFull = c.remainingBytes < 0 || len(c.facts) == MaxReportFacts-c.ReducedFacts; c.isFull {
 			return false
 		}
 		if c.facts = append(c.facts, pending.fact); pending.isRepeated {
