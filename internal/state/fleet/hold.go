@@ -78,10 +78,10 @@ func (w *worker) getSharedDemand(t *task) resources {
 
 // copyWithoutTask returns a worker for checks of its capacity.
 func (w *worker) copyWithoutTask(id uint64) *worker {
-	position, _ := w.findTaskPosition(id)
 	remaining := *w
-	remaining.tasks = slices.Delete(slices.Clone(w.tasks), position, position+1)
-	remaining.reserveResources(w.tasks[position].template.demand, -1)
+	remaining.tasks = slices.Clone(w.tasks)
+	remaining.deleteTask(id)
+	remaining.reserveResources(w.tasks[w.findTaskPosition(id)].template.demand, -1)
 	return &remaining
 }
 

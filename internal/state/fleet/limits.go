@@ -53,8 +53,8 @@ const (
 // no result.
 const minParallelWorkers = 64
 
-// maxLinearSearchTasks is the number of tasks of a worker above which a binary search is faster than a scan.
-const maxLinearSearchTasks = 32
+// maxFingerprintedTasks is the number of tasks of a worker above which a lookup is a binary search.
+const maxFingerprintedTasks = 32
 
 // Bit widths of the fields that are packed into IDs and index keys.
 const (

@@ -261,7 +261,7 @@ func (p *pageBuilder) addEndpoints(s *service, start pagePosition) bool {
 
 // addWorkerTasks lists the assigned and stopping tasks of one worker, in ID order.
 func (p *pageBuilder) addWorkerTasks(w *worker) {
-	first, _ := w.findTaskPosition(p.start.key)
+	first, _ := w.seekTask(p.start.key)
 	for _, t := range w.tasks[first:] {
 		if !p.selects(p.findService(t.template.serviceID)) {
 			continue

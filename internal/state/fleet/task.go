@@ -52,7 +52,7 @@ func (t *task) getPublicSlot() uint32 {
 // findTask returns the task with id, or nil.
 func (f *Fleet) findTask(id uint64) *task {
 	if w := f.workers.Get(getWorkerIndex(id)); w != nil {
-		if position, found := w.findTaskPosition(id); found {
+		if position := w.findTaskPosition(id); position >= 0 {
 			return w.tasks[position]
 		}
 	}
@@ -77,13 +77,11 @@ func (f *Fleet) writeTask(previous, next *task) {
 	unreadyKey, sharedDemand := f.getUnreadyKey(subject.slot, holder), w.getSharedDemand(subject)
 	switch {
 	case previous == nil:
-		w.tasks = append(w.tasks, next)
+		w.appendTask(next)
 	case next == nil:
-		position, _ := w.findTaskPosition(subject.id)
-		w.tasks = slices.Delete(w.tasks, position, position+1)
+		w.deleteTask(subject.id)
 	default:
-		position, _ := w.findTaskPosition(subject.id)
-		w.tasks[position] = next
+		w.tasks[w.findTaskPosition(subject.id)] = next
 	}
 
 	s.replaceUnreadyKey(unreadyKey, f.getUnreadyKey(subject.slot, holder))

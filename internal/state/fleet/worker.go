@@ -1,10 +1,8 @@
 package fleet
 
 import (
-	"cmp"
 	"iter"
 	"math/bits"
-	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -22,6 +20,8 @@ type worker struct {
 	changeCounter uint64
 	// tasks is sorted by ID, and includes stopping tasks.
 	tasks []*task
+	// fingerprints is derived from tasks.
+	fingerprints taskFingerprints
 	// addressCursor is covered by the state hash through the address of the task that advanced it.
 	addressCursor uint32
 
@@ -203,18 +203,6 @@ func (f *Fleet) markAssignmentChanged(w *worker) {
 		f.block.effects.ChangedWorkers = append(f.block.effects.ChangedWorkers, w.index)
 		f.block.searchCost += len(w.tasks) / 2
 	}
-}
-
-// findTaskPosition returns the index of a task in w.tasks.
-func (w *worker) findTaskPosition(id uint64) (position int, found bool) {
-	if len(w.tasks) > maxLinearSearchTasks {
-		return slices.BinarySearchFunc(w.tasks, id, func(t *task, id uint64) int { return cmp.Compare(t.id, id) })
-	}
-	// Each task is a cache miss. Those of a scan overlap, and those of a binary search do not.
-	for position = len(w.tasks); position > 0 && w.tasks[position-1].id >= id; {
-		position--
-	}
-	return position, position < len(w.tasks) && w.tasks[position].id == id
 }
 
 func (f *Fleet) findWorkerByName(name string) (*worker, error) {
