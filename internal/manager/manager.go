@@ -180,8 +180,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	group.Go(func() error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		isReady := func() bool { return m.CheckReady() == nil }
-		listener := transport.StartingListener{Listener: m.config.Listener, Started: m.replica.Opened()}
-		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), listener, getKey, m.serveStream)
+		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), m.config.Listener, getKey, m.serveStream)
 	})
 	group.Go(func() error { return m.archive.RunWriter(ctx) })
 	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {

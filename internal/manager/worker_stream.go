@@ -127,6 +127,15 @@ func (m *Manager) authorizeWorker(worker *workerStream) (isRemoved bool, err err
 	return false, nil
 }
 
+// waitForSnapshot delays a greeting until the manager has a state. A refusal would cost both ends another handshake.
+func (m *Manager) waitForSnapshot(ctx context.Context) {
+	if m.history.getLatest() == nil {
+		ctx, cancel := context.WithTimeout(ctx, maxGreetingDelay)
+		defer cancel()
+		_, _ = m.history.waitUntil(ctx, func(*committedState) bool { return true })
+	}
+}
+
 // admitAgent returns the first request of the stream, unless another agent uses the worker's key.
 func (m *Manager) admitAgent(worker *workerStream) (*api.WorkerRequest, error) {
 	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
@@ -147,6 +156,7 @@ func (m *Manager) serveWorker(ctx context.Context, stream *link.ServerStream) er
 	worker := &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
 	var isRemoved bool
 	if err := stream.Accept(status.Trust, status.Keys.Signing, func() (err error) {
+		m.waitForSnapshot(ctx)
 		isRemoved, err = m.authorizeWorker(worker)
 		return err
 	}); err != nil {

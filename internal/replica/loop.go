@@ -82,7 +82,6 @@ type eventLoop struct {
 }
 
 func (l *eventLoop) openNode(isReplacingState bool) (err error) {
-	defer l.replica.markOpened()
 	l.replica.isReplaying.Store(true)
 	defer l.replica.isReplaying.Store(false)
 	config := &l.replica.config

@@ -88,9 +88,7 @@ type Replica struct {
 	description atomic.Pointer[description]
 	// wake has room for one signal that the event loop has something to do.
 	wake wait.Signal
-	// opened is closed by markOpened.
-	opened      chan struct{}
-	markOpened  func()
+	// isReplaying is set while a node opens.
 	isReplaying atomic.Bool
 
 	mutex      sync.Mutex
@@ -115,8 +113,7 @@ func New(config Config) (*Replica, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Tuning = cmp.Or(config.Tuning, node.DefaultTuning)
-	replica := &Replica{config: config, wake: wait.NewSignal(), opened: make(chan struct{})}
-	replica.markOpened = sync.OnceFunc(func() { close(replica.opened) })
+	replica := &Replica{config: config, wake: wait.NewSignal()}
 	replica.metrics = newMetrics(replica.description.Load)
 	replica.signatures = newSignatureCache(replica.metrics)
 	index, _ := keyDirectory{config.Keys}.FindSigningKey(trust.Current().Set())
@@ -124,9 +121,6 @@ func New(config Config) (*Replica, error) {
 	replica.description.Store(&description{status: &api.ManagerStatus{}})
 	return replica, replica.metrics.register(config.Metrics)
 }
-
-// Opened returns a channel that is closed once Run has loaded its snapshot and replayed its log, or has failed to.
-func (r *Replica) Opened() <-chan struct{} { return r.opened }
 
 // IsReplaying reports, within Application.Execute, whether the block is a committed one from this manager's log.
 func (r *Replica) IsReplaying() bool { return r.isReplaying.Load() }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -12,12 +11,6 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 )
-
-// StartingListener makes Serve postpone the handshakes of workers until Started is closed.
-type StartingListener struct {
-	net.Listener
-	Started <-chan struct{}
-}
 
 // handshakeThrottle keeps the handshakes of a reconnecting fleet from delaying peers, clients and the rest of the process.
 //
@@ -28,11 +21,8 @@ type handshakeThrottle struct {
 	limits      *limits
 	workerALPNs []string
 	// turns is a semaphore. A turn lasts from the ClientHello until the next read, so it never waits for the peer.
-	turns chan struct{}
-	// started is nil unless the listener is a StartingListener.
-	started <-chan struct{}
-	// startedAt is nil until a worker has found the server started.
-	startedAt atomic.Pointer[time.Time]
+	turns         chan struct{}
+	startupEndsAt time.Time
 	// maxOpenCount is the number of connections from which waiting ones keep their slots, and openCount the current one.
 	maxOpenCount int64
 	openCount    atomic.Int64
@@ -40,12 +30,11 @@ type handshakeThrottle struct {
 
 var errHandshakeQueueTimeout = errors.New("the handshake has waited too long for its turn")
 
-func newHandshakeThrottle(limits *limits, workerALPNs []string, listener net.Listener) *handshakeThrottle {
-	starting, _ := listener.(StartingListener)
+func newHandshakeThrottle(limits *limits, workerALPNs []string) *handshakeThrottle {
 	return &handshakeThrottle{
 		limits: limits, workerALPNs: workerALPNs, turns: make(chan struct{}, limits.workerHandshakeCount),
-		started:      starting.Started,
-		maxOpenCount: min(getOpenFileLimit()-reservedFileCount, maxStartupConnections),
+		startupEndsAt: time.Now().Add(limits.startupDuration),
+		maxOpenCount:  min(getOpenFileLimit()-reservedFileCount, maxStartupConnections),
 	}
 }
 
@@ -61,39 +50,24 @@ func (t *handshakeThrottle) runHandshake(connection *tls.Conn, pending *pendingC
 	return runHandshake(context.WithValue(context.Background(), pendingKey{}, pending), connection)
 }
 
-func (t *handshakeThrottle) getTimeSinceStart() time.Duration {
-	if startedAt := t.startedAt.Load(); startedAt != nil {
-		return time.Since(*startedAt)
-	}
-	return 0
-}
-
 // waitForTurn is a tls.Config.GetConfigForClient.
 func (t *handshakeThrottle) waitForTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if !slices.ContainsFunc(hello.SupportedProtos, func(protocol string) bool { return slices.Contains(t.workerALPNs, protocol) }) {
 		return nil, nil
 	}
 	pending := hello.Context().Value(pendingKey{}).(*pendingConnection)
-	if t.getTimeSinceStart() < t.limits.startupDuration && t.openCount.Load() < t.maxOpenCount {
+	if time.Now().Before(t.startupEndsAt) && t.openCount.Load() < t.maxOpenCount {
 		pending.leaveSlot()
 	}
 	timeout := time.NewTimer(t.limits.handshakeQueueTimeout)
 	defer timeout.Stop()
-	for started, turns := t.started, chan struct{}(nil); ; {
-		if started == nil {
-			t.startedAt.CompareAndSwap(nil, new(time.Now()))
-			turns = t.turns
-		}
-		select {
-		case <-started:
-			started = nil
-		case turns <- struct{}{}:
-			pending.socket.readHook = func() { <-t.turns }
-			return nil, nil
-		case <-timeout.C:
-			return nil, errHandshakeQueueTimeout
-		case <-pending.socket.closed:
-			return nil, ErrClosed
-		}
+	select {
+	case t.turns <- struct{}{}:
+		pending.socket.readHook = func() { <-t.turns }
+		return nil, nil
+	case <-timeout.C:
+		return nil, errHandshakeQueueTimeout
+	case <-pending.socket.closed:
+		return nil, ErrClosed
 	}
 }

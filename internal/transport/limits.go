@@ -84,7 +84,7 @@ type limits struct {
 	evictionAge time.Duration
 	// closeTimeout bounds the delivery of queued messages after Close.
 	closeTimeout time.Duration
-	// startupDuration is the time from the first handshake of a worker in which workers wait for their handshakes without a slot.
+	// startupDuration is the time from the start of Serve in which workers wait for their handshakes without a slot.
 	startupDuration time.Duration
 	// handshakeQueueTimeout bounds the wait of a worker's handshake for its turn. A worker gives up after 5 s.
 	handshakeQueueTimeout time.Duration

@@ -113,7 +113,7 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 	server := &server{
 		limits: &n.limits, config: newServerTLSConfig(n.listALPNs(append(allChannels, channelLane)...), getKey), handler: handler,
 		budgets:  budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
-		throttle: newHandshakeThrottle(&n.limits, n.listALPNs(ChannelWorker), listener),
+		throttle: newHandshakeThrottle(&n.limits, n.listALPNs(ChannelWorker)),
 	}
 	server.config.GetConfigForClient = server.throttle.waitForTurn
 	admission := newAdmission(&n.limits)
