@@ -66,7 +66,7 @@ func (a application) Commit(blocks []replica.Committed) {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.
 		if executed, _ := block.Execution.Effects.(*blockEffects); executed != nil {
 			a.commits.push(queuedCommit{getState(block.Execution.State), executed, block})
-			a.changedWorkers.add(executed.effects.ChangedWorkers...)
+			a.queueChangedWorkers(executed.effects.ChangedWorkers, getState(block.Execution.State).Fleet().CountWorkers())
 		}
 	}
 	a.orderSignal.Notify()

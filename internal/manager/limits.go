@@ -73,6 +73,12 @@ const (
 	workerMessagesPerSecond = 500
 	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
 	freeBytesPerOrderGoroutine = 256 << 10
+	// A block that changes minBulkBlockWorkers of at least minBulkFleetWorkers is part of a bulk change. For those, a
+	// manager sends one order for each worker in bulkOrderPeriod, in batches that are bulkOrderInterval apart.
+	minBulkBlockWorkers = 1500
+	minBulkFleetWorkers = 5000
+	bulkOrderPeriod     = 5 * time.Second
+	bulkOrderInterval   = 10 * time.Millisecond
 	// An order of up to typicalWorkerTasks lists its specs on the stack.
 	typicalWorkerTasks = 32
 	// The scans for unresponsive workers are at least scanPausePerWorker apart for each worker, up to maxScanPause.

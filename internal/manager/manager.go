@@ -98,13 +98,14 @@ type Manager struct {
 
 	commits        commitQueue
 	changedWorkers workerSet
+	bulkWorkers    workerSet
 	pacer          *pacer.Pacer
 	// largeSecretSlot admits one large secret at a time to the queue of pacer.
 	largeSecretSlot chan struct{}
 	// directoryLimiter counts the bytes of directory updates.
 	directoryLimiter *rate.Limiter
 	// Each signal wakes one of the loops that Run starts.
-	receiptSignal, orderSignal, reportSignal, statusSignal wait.Signal
+	receiptSignal, orderSignal, bulkSignal, reportSignal, statusSignal wait.Signal
 }
 
 // New opens the manager's directories. Only one manager can have a key directory open.
@@ -145,6 +146,7 @@ func New(config Config) (*Manager, error) {
 		workers:         newWorkerRegistry(),
 		receiptSignal:   wait.NewSignal(),
 		orderSignal:     wait.NewSignal(),
+		bulkSignal:      wait.NewSignal(),
 		reportSignal:    wait.NewSignal(),
 		statusSignal:    wait.NewSignal(),
 	}
@@ -183,7 +185,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), m.config.Listener, getKey, m.serveStream)
 	})
 	group.Go(func() error { return m.archive.RunWriter(ctx) })
-	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
+	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runBulkOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

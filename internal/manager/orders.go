@@ -79,26 +79,27 @@ func (m *Manager) pushWithinWindow(indexes []uint32) []uint32 {
 
 // pushOrder sends the latest assignment, unless the stream has already carried it or the worker already runs it.
 // At most two pushed orders are unacknowledged, so that changes coalesce for a worker that is slow or has no lease.
-func (m *Manager) pushOrder(worker *workerStream) {
+func (m *Manager) pushOrder(worker *workerStream) (isSent bool) {
 	worker.orderMutex.Lock()
 	defer worker.orderMutex.Unlock()
 	committed := m.history.getLatest()
 	if !worker.canReceiveOrder(committed) {
-		return
+		return false
 	}
 	changeCounter := committed.state.Fleet().GetChangeCounter(worker.index)
 	if worker.sentSpecs != nil && changeCounter == worker.sentChangeCounter {
-		return
+		return false
 	}
 	if worker.startedChangeCounter != 0 && changeCounter <= worker.startedChangeCounter {
 		m.metrics.skippedOrders.Inc()
-		return
+		return false
 	}
 	if worker.isOrderHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isOrderHeld {
-		return
+		return false
 	}
 	m.sendOrder(worker, committed, &api.WorkerResponse{})
 	m.metrics.orders.Inc()
+	return true
 }
 
 // answerAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker
