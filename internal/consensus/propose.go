@@ -62,13 +62,14 @@ func (c *Core) getBlockInterval(parent *block) time.Duration {
 // cost them less for each command.
 func (c *Core) computeCongestionPause(cost time.Duration) time.Duration {
 	current := c.findRound(c.view)
-	if current == nil || c.root.View != c.view || current.own.lastProposal.Height <= c.root.Height {
+	if current == nil || current.own.lastProposal.Height <= c.root.Height {
 		return 0
 	}
 	if last := c.blocks[current.own.lastProposal.hash]; last.isValid() && last.execution.IsSaturated {
 		return 0
 	}
-	excess := c.now.Sub(c.timers.proposedAt[(c.root.Height+1)%WindowBlocks]) - c.policy.GetCommitDelay() - cost
+	oldestHeight := max(c.root.Height+1, current.own.firstProposal.Height)
+	excess := c.now.Sub(c.timers.proposedAt[oldestHeight%WindowBlocks]) - c.policy.GetCommitDelay() - cost
 	return min(max(excess, 0)/congestionPauseDivisor, 2*cost, maxCongestionPause)
 }
 
