@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/transport"
@@ -153,5 +155,28 @@ func TestHeldOrderIsPushedToAWorkerThatRequestsIt(t *testing.T) {
 	}
 	if len(stream.assignment.Tasks) != 3 {
 		t.Errorf("the order has %d tasks, expected 3", len(stream.assignment.Tasks))
+	}
+}
+
+func TestOrderOfABulkChangeIsPushed(t *testing.T) {
+	t.Parallel()
+	const workerCount = 5000
+	cluster := startProbedCluster(t)
+	var operations []*api.Operation
+	for index := range workerCount {
+		key := certificate.GenerateKey().Public()
+		spec := &api.WorkerSpec{Name: fmt.Sprint("absent-", index), Key: key[:], CpuMillis: 1000, MemoryMib: 1000}
+		operations = append(operations, &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: spec}}})
+	}
+	cluster.waitForAnswers(assignmentReadProbe)
+	stream := cluster.openOrderStream(0)
+	stream.readOrder(t, nil)
+	for batch := range slices.Chunk(operations, 2500) {
+		cluster.Apply(batch...)
+	}
+	// The block of this command starts the first 1,536 tasks or more, and one of them on the worker with index 0.
+	cluster.Apply(newDeployOperation(workerCount))
+	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 1 {
+		t.Errorf("the pushed assignment has %d tasks, expected 1", len(stream.assignment.Tasks))
 	}
 }

@@ -194,3 +194,20 @@ func TestExitOfAStoppedTaskIsReportedWithoutItsOutcome(t *testing.T) {
 	r.commitReport(report)
 	r.expectSettled()
 }
+
+func TestReducedReportsLoseNoFact(t *testing.T) {
+	r := newReporter(t, 5)
+	for _, taskID := range r.taskIDs {
+		r.sendFact(&api.TaskFact{TaskId: taskID, Started: true})
+	}
+	for _, limit := range []int{0, 2} {
+		r.sequence++
+		facts := r.witness.CollectFacts(Draft{Committed: r.chain.State, Sequence: r.sequence, ReducedFacts: MaxReportFacts - limit})
+		if len(facts) != limit {
+			t.Fatalf("the report has %d facts, expected %d", len(facts), limit)
+		}
+		r.commitReport(&api.Report{Sequence: r.sequence, Facts: facts})
+	}
+	r.commitReport(r.expectReport(3, "after the reduced reports"))
+	r.expectSettled()
+}

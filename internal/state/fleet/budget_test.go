@@ -160,3 +160,19 @@ func TestRestoreKeepsAssignmentsAndSkipsTaskIDs(t *testing.T) {
 	s.require(bytes.Equal(before, after), "the restore changed an assignment")
 	s.require(s.scaleService("web", 5).TaskChanges[0].TaskID > newestID+restoreSequenceStep<<workerIndexBits, "a task ID of the old cluster may be reused")
 }
+
+func TestIdleBlocksGrowWithTheFleet(t *testing.T) {
+	countIdleChanges := func(workerCount int) int {
+		s := newSimulation(t)
+		s.checked = false
+		s.addWorkers(0, workerCount, func(int, *api.WorkerSpec) {})
+		s.runUntilSettled()
+		s.deployService(makeServiceSpec("large", "v1", 20_000))
+		s.timeMs += 2 * busyPeriodMs
+		return len(s.runBlock(func(*Fleet) {}).TaskChanges)
+	}
+	small, large := countIdleChanges(workersPerBacklogFactor), countIdleChanges(2*workersPerBacklogFactor)
+	if small < 700 || small > 1200 || large < 1400 || large > 2400 {
+		t.Errorf("an idle block made %d changes, and %d in twice the fleet, expected about 1,024 and 2,048", small, large)
+	}
+}

@@ -87,3 +87,14 @@ func TestSelectExtreme(t *testing.T) {
 		t.Errorf("the highest is %d at %b", value, mask)
 	}
 }
+
+func TestAddInPlaceAgreesWithAMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var set Set
+	members := map[uint32]bool{}
+	for range 200 {
+		member := random.Uint32N(memberLimit)
+		set, members[member] = set.AddInPlace(member), true
+		requireMembers(t, set, func(member uint32) bool { return members[member] })
+	}
+}
