@@ -165,7 +165,7 @@ func TestOrderOfABulkChangeIsPushed(t *testing.T) {
 	var operations []*api.Operation
 	for index := range workerCount {
 		key := certificate.GenerateKey().Public()
-		spec := &api.WorkerSpec{Name: fmt.Sprint("absent-", index), Key: key[:], CpuMillis: 1000, MemoryMib: 1000}
+		spec := &api.WorkerSpec{Name: fmt.Sprint("absent-", index), Key: key[:], Region: "region1", CpuMillis: 1000, MemoryMib: 1000}
 		operations = append(operations, &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: spec}}})
 	}
 	cluster.waitForAnswers(assignmentReadProbe)

@@ -122,7 +122,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
 		return state.Block{}, nil, err
 	}
-	if len(unverified) > 0 && m.replica.IsReplaying() {
+	if m.replica != nil && m.replica.IsReplaying() {
 		// An honest manager has verified these signatures before it signed the block's certificate.
 		return block, saturatedSigners, nil
 	}
