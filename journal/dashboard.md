@@ -57,10 +57,24 @@ cluster.
 | --- | --- |
 | The browser reads whole lists through the gateway's routes, and sorts them (the first version) | Each tab costs the managers its own reads. It had to cap a service at 5,000 tasks, and the listing puts exits last, so a cap drops exactly the failures. |
 | The managers sort and page | Not built. An order becomes part of the certified query, which all four must keep equal across releases, and each keystroke becomes a read. |
-| The dashboard's process sorts and pages | Chosen. Tabs share the reads, and a search needs none. The overview has about 560 elements instead of 7,100. |
+| The dashboard's process sorts and pages | Chosen. Tabs share the reads, and a search needs none. The overview has about 600 elements instead of 7,100. |
 
 I had rejected the third option at first as a second schema. That cost is real, `schema.js` and the row types, but the rules
 for what counts as a problem are now Go with table tests.
+
+### Time to a full page
+
+Each figure is a first visit to a new dashboard process, so nothing is cached; the first version's benchmark timed a reload. These are
+three means of ten, on 32 cores that other jobs shared, so they are indications.
+
+| View | Load average | Means | Slowest visit |
+| --- | --- | --- | --- |
+| Overview, at peak load with a slow manager | 120 to 177 | 481, 451, 508 ms | 686 ms |
+| Workers, the same | 120 to 177 | 397, 335, 308 ms | 533 ms |
+| The largest service, the same | 120 to 177 | 319, 318, 412 ms | 582 ms |
+| One service with 30,000 tasks, on loopback and without commands | 80 to 92 | 174, 183, 181 ms | 223 ms |
+
+An attempt at a load average of 387 failed: its 90 visits outlasted a trace of 100 s, and I did not keep its times.
 
 ### Watch or poll
 
@@ -87,8 +101,8 @@ against those binaries showed it. Each iteration now lasts at least the pause.
 
 ### What counts as a problem
 
-`FleetSummary.degraded_services` counts each service with a replica that is still starting. At peak load about 65 replicas are
-missing at any time, so a warning on that count would never end. A missing replica therefore counts only with a known fault, or
+`FleetSummary.degraded_services` counts each service with a replica that is still starting. At peak load 65 and 106 replicas were
+missing in two samples, so a warning on that count would never end. A missing replica therefore counts only with a known fault, or
 10 s after the service's last change. With that rule the header was green in the screenshot at 400 commands/s.
 
 The last failure is shown only beside a problem. A failed task stays first among the current tasks only while it is the newest of
