@@ -200,3 +200,19 @@ Rejected after the calculation, and not built:
 
 Honest leaders are still deposed by rare, long stalls, most easily when the faulty manager seconds every complaint. That costs a view
 change and a minute's exclusion, and accuses nobody.
+
+### A second look at the bound
+
+Every variant that I tried on paper failed on one symmetry. A faulty east that claims 60, 30 and 60 ms cannot be told from an honest east that
+is really there, and the north and the west look just as distant, because each shares an inflated link with it.
+
+| idea | why it fails |
+| --- | --- |
+| Compare two candidates without their mutual link. | The east may then inflate each link up to 60 ms or more, as before. |
+| Compare a candidate with rivals that are measured without it. | The rivals' own scores still hold the inflated links, so the east still ranks second. |
+| Cap the deadline at what the best of the other three would need. | One inflated link disqualifies the best honest leader, and then no manager qualifies. |
+| Choose the successor by observed results, or avoid both ends of a complaint. | It acts after the first bad term, which is 15% of a minute. |
+| Remember the lowest round trips for hours. | It loses to a manager that is faulty from the start, and deposes honest ones after a route change. |
+
+At ten times the fleet, honest leaders were deposed during their own garbage collection. The timeouts now add three times the mean execution
+time, and the overdue limit sixteen times. At peak load that is about 2 and 10 ms. The gain was not measured by itself.

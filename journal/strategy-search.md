@@ -64,3 +64,21 @@ deposed. Nobody is accused. The search found no such case on the other networks.
 The colluding client sends at most 1 MiB a second, and keeps at most 6 MiB without a receipt. Without the second bound, a faulty leader
 saved up about 40 MB and proposed it at once. That is an operator's flood, which no leader policy prevents, and it was not measured on real
 processes. Large commands travel whole in virtual time, at 1 ns and 8 ns of processing for each byte. Those costs are estimates.
+
+## A second round of searches
+
+The byte budget made the first bound above unnecessary, so the colluding client now sends at any rate. Strategies can also pad reports.
+With the west at 200 ms, the search found 1,491 ms and ten depositions in a minute. There were four causes, and a fifth on the reference network.
+
+| finding | fix |
+| --- | --- |
+| At the start, the west had heard two peers and not yet the third, and complained about that peer's view. The faulty manager added the second complaint 14 s later. | A peer that has never been heard counts as unavailable only 1 s after the first ping. A peer is too distant only once the limit's round trips are known. |
+| With two managers excluded and the west too distant, the last one succeeded itself, and the west complained alone about that. | The west predicts that it is skipped, and counts as one of the two excluded. |
+| The successor of a deposed leader had to fetch its base from the west, and missed its first timeout. | That timeout covers the fetch. Added to a doubled timeout, it broke `TestHonestManagersThatExcludeEachOtherKeepCommitting`, so the longer of the two applies. |
+| The light application kept a command's forwarding time from an earlier view. | An error of the model: the real pool does not. |
+| After a fork, the successor dropped the relayed rival of its own block. That became the base, and the relay refused a second copy for 200 ms: a commit gap of 378 to 415 ms on ten seeds. | A block from a follower is kept even if its slot is taken: 57 to 95 ms. |
+
+**Tried and dropped** (`a3453e7`): not excluding a leader whose first complaint preceded its view. The faulty manager complains about every view in
+advance, so the honest ones then disagreed about whom to exclude, and each lone opinion cost another view change.
+
+After the fixes, a search with the west at 200 ms deposed no honest leader. Its worst p99 was 790 ms, where withholding votes alone gives 318.

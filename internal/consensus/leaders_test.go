@@ -235,19 +235,3 @@ func TestSlowLeaderLeadsLittleAmongLeadersThatStall(t *testing.T) {
 		})
 	}
 }
-
-// A manager that briefly misses a peer complains about that peer's next view, and the complaint stays.
-func TestComplaintThatPrecedesAViewExcludesNobody(t *testing.T) {
-	const leader, complainer = faulty + 1, 3
-	c := newCluster(t)
-	c.sendMessage(complainer, &api.PeerMessage{Complaints: []*api.Vote{c.members[complainer].signer.SignComplaint(leader)}}, 0, 0, leader)
-	for c.members[0].GetCommitted().View < leader {
-		c.runLoad(100 * tick)
-	}
-	c.runLoad(time.Second)
-	c.sendMessage(faulty, &api.PeerMessage{Complaints: []*api.Vote{c.members[faulty].signer.SignComplaint(leader)}}, 0, 0, leader)
-	c.runLoad(100 * tick)
-	if view, isExcluded := c.members[0].View(), c.members[0].policy.IsExcluded(c.now, leader); view == leader || isExcluded {
-		t.Errorf("the view is %d and the exclusion of its leader is %t, expected a later view than %d and no exclusion", view, isExcluded, leader)
-	}
-}

@@ -228,7 +228,7 @@ func (c *Core) receiveSkipCertificate(from int, skip *api.SkipCertificate, view 
 type demand uint8
 
 const (
-	// demandNone keeps only the first block seen for a slot.
+	// demandNone keeps only the first block seen for a slot, and those that followers relay for it.
 	demandNone demand = iota
 	// demandJustified keeps a block that a lock or a votable block extends.
 	demandJustified
@@ -275,17 +275,18 @@ func (c *Core) receiveBlock(from int, message *api.Block, need demand) error {
 			return err
 		}
 	}
-	isFirstInSlot := false
+	hasSlot := false
 	if need != demandFinal && c.isRelevant(from, header.View) {
 		c.raisePeerView(from, header.View)
 		occupied := c.recordHeader(from, c.addRound(header.View), verified)
-		isFirstInSlot = occupied != nil && occupied.hash == verified.hash
+		// A follower relays at most one block for each slot. If that is the rival of a fork, it may become the base.
+		hasSlot = occupied != nil && (occupied.hash == verified.hash || from != certificate.GetLeader(header.View))
 	}
 	isJustified := need == demandFinal || !header.IsFirst() || added.parentLock != nil || from == FromLog
 	isAnnouncement := len(message.Payload) == 0 && header.PayloadSize != 0
 	// A faulty leader can name a block of any view as a parent, and only a commit past that view would discard it.
 	isTooFarAhead := need == demandJustified && from != FromLog && header.View > c.horizon+maxViewsAhead
-	if !isJustified || isAnnouncement || isTooFarAhead || need == demandNone && !isFirstInSlot {
+	if !isJustified || isAnnouncement || isTooFarAhead || need == demandNone && !hasSlot {
 		return nil
 	}
 	if uint64(len(message.Payload)) != header.PayloadSize || from != FromLog && certificate.HashPayload(message.Payload) != header.PayloadHash {

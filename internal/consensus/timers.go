@@ -30,9 +30,7 @@ type viewTimers struct {
 	polledHash           certificate.Hash
 	hasWork              bool
 	// hasOmittedWork means that forwarded work has timed out while other blocks kept arriving.
-	hasOmittedWork bool
-	// hadEarlyComplaint means that a complaint about the view arrived before the view began.
-	hadEarlyComplaint  bool
+	hasOmittedWork     bool
 	blockRequestCounts [FromLog + 1]int
 }
 
@@ -127,13 +125,14 @@ func (c *Core) GetTimeout() time.Duration {
 	return c.policy.GetProposalTimeout(c.now, c.getLeader(), c.countFailedViews())
 }
 
-// getBaseFetchTime returns how much longer the first block after a view change may take: the deposed leader may have
-// given the base only to the most distant manager.
-func (c *Core) getBaseFetchTime() time.Duration {
+// getOwedTimeout returns the timeout of the next block. The first one after a view change gets the time to fetch its base,
+// which the deposed leader may have given only to the most distant manager.
+func (c *Core) getOwedTimeout() time.Duration {
 	if c.entry == nil || c.entry.proof.GetClosingVotes() == nil || !c.timers.firstVotedAt.IsZero() {
-		return 0
+		return c.GetTimeout()
 	}
-	return c.policy.GetLongestResponseTime(certificate.GetLeader(c.base.View))
+	fetchTime := c.policy.GetLongestResponseTime(certificate.GetLeader(c.base.View))
+	return max(c.GetTimeout(), c.policy.GetProposalTimeout(c.now, c.getLeader(), 0)+fetchTime)
 }
 
 // runTimers complains if the current view has failed, and reports whether it did.
@@ -148,7 +147,7 @@ func (c *Core) runTimers() bool {
 		return false
 	}
 	switch {
-	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.GetTimeout()+c.getBaseFetchTime())):
+	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.getOwedTimeout())):
 		c.timers.hasOmittedWork = c.now.Sub(c.timers.votedAt) < c.GetTimeout()/4
 	case c.hasUncommittedVote(current) && c.isDue(getLatest(c.timers.uncommittedSince, c.timers.enteredAt, c.resumedAt).Add(c.getCommitTimeout())):
 	case c.hasOverstayed():

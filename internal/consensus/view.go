@@ -44,23 +44,14 @@ func (c *Core) leaveViewsBefore(view uint64) {
 			c.statistics.SkippedViews++
 		}
 		wasServed := left.view == c.view && !left.isSkippedEarly && !c.timers.enteredAt.IsZero() && c.now.Sub(c.timers.enteredAt) >= minServedDuration
-		if c.isVoting && wasServed && left.hasEnoughComplaints() && c.blamesLeader(left) {
+		if c.isVoting && wasServed && left.hasEnoughComplaints() {
 			if reason := c.policy.RecordDeposition(c.now, c.getLeader(), c.timers.hasOmittedWork); reason != "" {
 				c.accusePeer(c.getLeader(), reason)
 			}
 		}
 	}
 	c.view, c.horizon, c.mustAnnounce, c.timers = view, max(c.horizon, view), true, viewTimers{previousView: c.view}
-	if entered := c.findRound(view); entered != nil {
-		c.timers.hadEarlyComplaint = len(entered.listComplaints()) > 0
-	}
 	c.statistics.Views++
-}
-
-// blamesLeader reports whether the complaints about the current view count against its leader. One that precedes the view
-// says nothing about it, and the faulty manager can add a second at any time.
-func (c *Core) blamesLeader(current *round) bool {
-	return !c.timers.hadEarlyComplaint || current.complaints[c.self] != nil
 }
 
 // findNextView returns the first view after view that has no skip certificate.

@@ -89,7 +89,7 @@ func (p *Policy) RecordResponse(now time.Time, leader int, sentAt, respondedAt t
 	if added <= 0 {
 		return false
 	}
-	limit := (overdueLimit + record.credit) << record.excludedOthersCount
+	limit := (overdueLimit + overdueCostFactor*p.meanLocalCost + record.credit) << record.excludedOthersCount
 	record.overdueTime, record.overdueUntil = min(record.overdueTime+added, limit), respondedAt
 	p.creditOthers(leader, 2*added)
 	return record.overdueTime == limit

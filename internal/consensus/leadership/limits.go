@@ -59,6 +59,9 @@ const (
 	// Delays that the leader has no part in raise overdueLimit by up to maxCredit, which decays with creditHalfLife.
 	maxCredit      = 400 * time.Millisecond
 	creditHalfLife = 10 * time.Second
+	// While a leader collects garbage, it executes up to three times as slowly for half a second. These factors of the
+	// mean execution time allow for that in the timeouts and in overdueLimit.
+	timeoutCostFactor, overdueCostFactor = 3, 16
 	// Pings miss most stalls, so a late one counts pingCreditFactor times.
 	pingCreditFactor = 4
 	// A deposed leader is excluded for minExclusion, and exclusionBackoff times as long after each further deposition.

@@ -118,7 +118,7 @@ func (p *Policy) GetCommitDelay() time.Duration { return p.GetBlockInterval() * 
 
 func (p *Policy) getTimeoutMargin(leader int) time.Duration {
 	record := &p.peers[leader]
-	return timeoutMargin + 2*(p.getLocalCost()+record.jitterOfOthers) + record.credit/16<<(2*record.excludedOthersCount)
+	return timeoutMargin + timeoutCostFactor*p.meanLocalCost + 2*(p.getLocalCost()+record.jitterOfOthers) + record.credit/16<<(2*record.excludedOthersCount)
 }
 
 // GetProposalTimeout returns how long after it was sent work leader may take to deliver a block.

@@ -24,9 +24,8 @@ type application struct {
 	consensus.Application
 	*cluster
 	index int
-	// received counts the commands that have arrived without a gap, and forwarded those sent to the leader of forwardedView.
-	received, forwarded, committed commandCounts
-	forwardedView                  uint64
+	// received counts the commands that have arrived without a gap.
+	received, committed commandCounts
 	// pendingSessions has a bit for each session with received commands that are not committed.
 	pendingSessions uint64
 	// executionTime is the cost of the executions that the manager has not yet waited for.
@@ -111,17 +110,18 @@ func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _
 
 // ForwardWork forwards one command of each session, and no large one, as the real pool does.
 func (a *application) ForwardWork(parent consensus.State, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
-	if view != a.forwardedView {
-		a.forwarded, a.forwardedView = commandCounts{}, view
-	}
 	for operator := range a.iteratePendingSessions {
-		session, next := a.sessions[operator], parent.(*commandCounts)[operator]
-		if unsent := max(next, a.forwarded[operator]); unsent < a.received[operator] && session[unsent].size < pool.MinLargeCommandBytes {
-			session[unsent].forwardedAt[a.index], a.forwarded[operator] = a.now, unsent+1
-			gossip = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent))
+		session, next := a.sessions[operator][:a.received[operator]], parent.(*commandCounts)[operator]
+		unsent := next
+		for int(unsent) < len(session) && session[unsent].leaderCopies[a.index].view == view {
+			unsent++
 		}
-		if next < a.forwarded[operator] {
-			if sentAt := startTime.Add(session[next].forwardedAt[a.index]); !found || sentAt.Before(oldest) {
+		if int(unsent) < len(session) && session[unsent].size < pool.MinLargeCommandBytes {
+			session[unsent].leaderCopies[a.index] = leaderCopy{view, a.now}
+			gossip, unsent = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent)), unsent+1
+		}
+		if next < unsent {
+			if sentAt := startTime.Add(session[next].leaderCopies[a.index].sentAt); !found || sentAt.Before(oldest) {
 				oldest, found = sentAt, true
 			}
 		}

@@ -43,10 +43,15 @@ type command struct {
 	// destinations holds the regions of the client and of the affected workers.
 	destinations consensus.PeerSet
 	// deliveredAt is when a certificate first reaches each region, or 0.
-	deliveredAt [certificate.ManagerCount]time.Duration
-	holders     consensus.PeerSet
-	// forwardedAt is when each manager sent the command to the leader of its current view.
-	forwardedAt [certificate.ManagerCount]time.Duration
+	deliveredAt  [certificate.ManagerCount]time.Duration
+	holders      consensus.PeerSet
+	leaderCopies [certificate.ManagerCount]leaderCopy
+}
+
+// leaderCopy says when one manager sent a command to the leader of a view.
+type leaderCopy struct {
+	view   uint64
+	sentAt time.Duration
 }
 
 type cluster struct {

@@ -136,6 +136,19 @@ func TestSuccessorHasTimeToFetchItsBaseFromADistantManager(t *testing.T) {
 	requireDepositions(t, result, consensus.AllManagers, 1)
 }
 
+// The successor holds one branch of a fork, and gets the other from a relay, before it knows that this is its base.
+func TestSuccessorKeepsTheRelayedBranchOfAFork(t *testing.T) {
+	t.Parallel()
+	strategy := newComplainingStrategy()
+	strategy.HonestFor, strategy.Follower.SendsNonces = 19_000, true
+	strategy.Leader = adversary.Leader{SuccessorOffset: 2, Failure: adversary.Fork, FailureAfter: 8800}
+	strategy.Peers[1].RoundTripError, strategy.Peers[2].RoundTripError, strategy.Peers[3].RoundTripError = 28.5, 8, -12
+	strategy.Peers[1].ReportErrors[2], strategy.Peers[2].Delays.Block, strategy.Peers[3].Delays.Block = -197.25, adversary.Never, 4.5
+	result := runScenario(t, func(s *Scenario) { s.Strategy, s.Seed, s.Rate = strategy, 5, 50 })
+	requireDepositions(t, result, consensus.SelectPeer(0), 1)
+	requireRange(t, "the commit gap", result.LongestCommitGap, 30, 150)
+}
+
 func TestFaultyLeaderIsDeposedOnce(t *testing.T) {
 	t.Parallel()
 	const faulty = 1
