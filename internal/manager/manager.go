@@ -184,7 +184,10 @@ func (m *Manager) Run(ctx context.Context) error {
 		isReady := func() bool { return m.CheckReady() == nil }
 		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), m.config.Listener, getKey, m.serveStream)
 	})
-	group.Go(func() error { return m.archive.RunWriter(ctx) })
+	group.Go(func() error {
+		m.archive.RunWriter(ctx, func(err error) { m.config.Logger.Error("writing the event archive failed; retrying", "error", err) })
+		return nil
+	})
 	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runBulkOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
 		group.Go(func() error {
 			loop(ctx)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
@@ -28,6 +29,8 @@ const DirectoryName = "events"
 
 // fileNameFormat takes the stream and the number of the segment's last event.
 const fileNameFormat = "%d-%020d.segment"
+
+const writeRetryDelay = time.Second
 
 // Archive implements history.Archive. It is safe for concurrent use.
 type Archive struct {
@@ -78,14 +81,16 @@ func (a *Archive) isPending(record *api.SegmentRecord) bool {
 	return slices.ContainsFunc(a.listPending(), func(segment *history.Segment) bool { return segment.Record.EqualVT(record) })
 }
 
-// RunWriter writes the added segments until ctx ends or a write fails.
-func (a *Archive) RunWriter(ctx context.Context) error {
+// RunWriter writes the added segments until ctx ends. It passes each failure to onError, and retries after
+// writeRetryDelay. Meanwhile the segments stay readable, and no snapshot replaces the blocks that hold their events.
+func (a *Archive) RunWriter(ctx context.Context, onError func(error)) {
 	for a.added.Wait(ctx) {
-		if err := a.Flush(); err != nil {
-			return err
+		for err := a.Flush(); err != nil; err = a.Flush() {
+			if onError(err); wait.Sleep(ctx, writeRetryDelay) != nil {
+				return
+			}
 		}
 	}
-	return nil
 }
 
 // Flush makes all added segments durable.

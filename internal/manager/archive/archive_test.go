@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -102,4 +105,20 @@ func TestOnlyExpiredSegmentsAndTemporaryFilesAreRemoved(t *testing.T) {
 	if names, err := archive.listFiles(); err != nil || !slices.Equal(names, []string{getFileName(records[0])}) {
 		t.Errorf("the files are %v with error %v, expected only the newest segment", names, err)
 	}
+}
+
+func TestWriterRetriesAfterAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		archive, _, records := buildArchive(t)
+		require.NoError(t, os.WriteFile(archive.directory, nil, 0o600))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		failures := make(chan error, 1)
+		go archive.RunWriter(ctx, func(err error) { failures <- err })
+		<-failures
+		require.NoError(t, os.Remove(archive.directory))
+		time.Sleep(2 * writeRetryDelay)
+		synctest.Wait()
+		expectMissing(t, New(archive.directory), records)
+	})
 }
