@@ -5,8 +5,12 @@ import "time"
 const (
 	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
 	clockReportInterval = 250 * time.Millisecond
-	// factReportInterval is the shortest time between two reports.
-	factReportInterval = 15 * time.Millisecond
+	// factReportInterval is the shortest time between two reports. It keeps a manager within peerReportsPerSecond.
+	factReportInterval = 10 * time.Millisecond
+	// Up to maxUnproposedReports reports with facts may be on their way to a block, while the newest has at most
+	// maxRepeatedFacts.
+	maxUnproposedReports = 3
+	maxRepeatedFacts     = 256
 	// A leader omits a peer's report that exceeds a small one by more than maxReportSizeRatio times the largest of the
 	// other managers. A manager whose facts no block has held for smallReportDelay signs small reports.
 	maxReportSizeRatio = 2
@@ -23,7 +27,7 @@ const (
 	maxDeferralBlocks = 128
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
 	// holds one needs no second verification.
-	recentReportCount = 8
+	recentReportCount = 16
 	// Gossip beyond these rates, for each peer, is dropped before any signature is verified.
 	peerReportsPerSecond  = 100
 	peerCommandsPerSecond = 4096

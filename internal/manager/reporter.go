@@ -12,12 +12,13 @@ import (
 )
 
 // runReportLoop signs a report every clockReportInterval. It signs one sooner, but at most every factReportInterval,
-// when facts are waiting and a block has held the last report with facts, which the new one need not repeat.
+// when facts are waiting and the reportWindow has space.
 func (m *Manager) runReportLoop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var sequence, lastFactSequence uint64
-	// waitingSince is when the first report with facts after the last proposed one was signed.
+	var sequence uint64
+	var window reportWindow
+	// waitingSince is when the window last had space.
 	var waitingSince time.Time
 	for {
 		isDue := false
@@ -35,7 +36,7 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		}
 		committedSequence := committed.state.GetReportSequence(status.Index)
 		proposedSequence := max(committedSequence, m.reports.getProposedSequence())
-		if proposedSequence >= lastFactSequence {
+		if window.recordProposal(proposedSequence); window.hasSpace() {
 			waitingSince = time.Now()
 		} else if !isDue {
 			// The validation of that block signals this loop.
@@ -48,10 +49,7 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 			IsSmall:      time.Since(waitingSince) >= smallReportDelay,
 			ReducedFacts: witness.MaxReportFacts - m.factDeferral.updateLimit(committed.checkpoint.Height, time.Now()),
 		})
-		if len(facts) > 0 {
-			lastFactSequence = sequence
-		}
-		if isDue || len(facts) > 0 {
+		if window.recordReport(sequence, len(facts)); isDue || len(facts) > 0 {
 			m.publishReport(status, &api.Report{Sequence: sequence, Facts: facts, Height: committed.checkpoint.Height})
 			timer.Reset(clockReportInterval)
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-// A fact normally travels in one report. A block holds only a manager's newest report, so the next report repeats
-// the fact unless a block has proposed the first. If that block does not commit, every report repeats the fact until
+// A block holds only a manager's newest report, so the next report repeats a fact
+// unless a block has proposed the first. If that block does not commit, every report repeats the fact until
 // the committed state has it. A lying leader can therefore delay a fact only once.
 
 // sentReport lists the facts of a report that has not committed.
