@@ -35,6 +35,75 @@ that changed needed a second round after the third manager's read wait.
 
 These changes were measured together. Only the round trips above separate their gains.
 
+## The remaining round trips
+
+After those changes, a quiet machine at peak load had 253 ms for `service scale --detach`, 338 for `service scale` and 237 for `service ls`.
+A rolling update of 100 replicas took 7.8 s (741d9ee: 11.5), and a drain of 200 workers 1.06 s (1.3). From the west, the managers are 0, 35,
+50 and 60 ms away. With the leader in the east, the round trips explain this much:
+
+| part | ms | why |
+| --- | --- | --- |
+| start-up | 28 | measured |
+| three ready managers | 150 | TCP, TLS and the greeting, to the east |
+| command to receipt | 58 | 25 to the leader, 15 to the south, and its vote 17.5 to the west |
+| execution, syncs, signatures and the exit | 17 | the rest of 253 |
+| `service scale` adds | 85 | a status, a report and a block, and 17.5 from the second manager |
+| one step of a rollout | 45 to 58 | the same without the client, by the worker's region; measured 75 |
+
+The figures below are from a machine with a load average of 100 to 300, so each pair is only an indication. CLI figures are medians.
+
+### Readiness in the handshake
+
+The greeting already leaves with the client's last TLS flight. Go's server cannot send data before it has that flight, and TCP Fast Open
+needs a sysctl on the managers. But the server chooses the application protocol, and its handshake signature covers that choice and the
+client's random value. A client therefore also offers `quorate/2/Client+ready`, which a manager selects only while it is ready.
+
+This differs from the reverted shortcut, which assumed that the third manager would be ready. Now it has said so, with its key of the
+client's epoch. The other two must agree on the credits, and on the clock within 250 ms, and otherwise the client waits for the third greeting.
+`GetTime` and `WaitUntilReady` always wait for it. The two forward the command to the managers that the client has not reached.
+What is weaker: the third has not yet seen the client's key, so only two managers, one of them honest, have accepted it. And anyone who can
+connect learns whether a manager is ready.
+
+The floor falls from 150 to 105 ms, which is the second manager's greeting. At 1,000 workers `--detach` went from 317 to 255 ms and `service scale`
+from 426 to 368, in consecutive runs whose start-up was 65 and 59 ms. Reads do not gain, because they need the third manager's height.
+
+### A window of reports
+
+A manager signed its next report only after a block had held the last one, which takes a round trip to the leader: 20 to 50 ms. With
+steady load, the second witness of a task's start waited half of that. A report may instead supersede unproposed ones, and repeat their facts.
+These are the steps of the rollout at peak load, from the managers' commit times, with one column for each run:
+
+| unproposed reports; interval | step p25 / p50, ms | a manager sends, MB/s |
+| --- | --- | --- |
+| 1; 15 ms (before) | 74 / 88, 72 / 80 | 2.50, 2.46 |
+| 1; 10 ms | 71 / 80 | 2.54 |
+| 2; 10 ms | 64 / 75, 75 / 85 | 2.64, 2.57 |
+| 4; 10 ms | 60 / 71, 67 / 78 | 2.95, 3.06 |
+
+The interval alone gains little. We chose 3, which covers the round trips of the leader's two nearest peers, and only while a report has at
+most 256 facts (512 in these runs), so that a large fleet or a burst does not pay for repetitions. The bound also keeps the oldest unproposed
+report in the inbox, by whose age a manager notices a leader that omits it. Peers of 741d9ee drop more than 100 reports a second, which sets the interval.
+
+Not built: several reports of one manager in a block. It would need no repetition, but changes the validity of blocks.
+
+### One watch for a drain
+
+The CLI had one watch for each worker, 128 at a time. A manager pauses each watch for 0.5 ms times their number, so 64 ms. Every change cost
+a second round trip for the result, and every worker that had not advanced cost further reads. The other 72 started afterwards.
+Now one query names all workers, and the cause of a delay is read only after a second without progress. At 1,000 workers the drain went
+from 2,153 to 1,492 ms in consecutive runs, and took 1,013 to 1,547 ms in two later ones. Feature level 1 keeps the old way.
+
+We suspected the work limits of a block. They are not the bottleneck: 2,558 of about 3,000 replacements started within 40 ms of the command.
+The rest wait for their services' disruption budgets, a step each. The floor is about 200 ms for the command, 60 to 70 for each of four or five
+steps and for the last exits, and 35 for the watch: 550 to 650 ms.
+
+### Start-up, not changed
+
+The JSON Schema library's initializer is about 14 of 30 ms under load, and the initializers allocate enough for two garbage collections.
+With `GOGC=off` the fastest of 40 starts took 20 ms instead of 26. A package that suspends the collector from its own initializer would gain
+that, but would also affect the processes that the binary starts for each task. A second binary for stack files would gain more, and cost
+the single executable.
+
 ## Keeping connections across a handover
 
 Survivors get fresh keys, and a lease needs streams that are bound to the keys of the epoch. So 2,000 workers made 8,000 TLS
