@@ -147,7 +147,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	}
 
 	scrape := httptest.NewRecorder()
-	c.handler.ServeHTTP(scrape, httptest.NewRequest("GET", "/v1/prometheus/metrics", nil))
+	c.handler.ServeHTTP(scrape, httptest.NewRequest(http.MethodGet, "/v1/prometheus/metrics", nil))
 	for name, value := range map[string]int{"desired": 3, "ready": 3, "completed": 0} {
 		if sample := fmt.Sprintf("\nquorate_service_%s_replicas{service=\"web\",stack=\"\"} %d\n", name, value); !strings.Contains(scrape.Body.String(), sample) {
 			t.Errorf("the metrics lack %q:\n%s", sample, scrape.Body)

@@ -22,8 +22,8 @@ func (c *cluster) listPastTasks(keyName string, query *api.Query) (tasks []*api.
 	}
 }
 
-func (c *cluster) listAssignedTasks(service string) []*api.TaskInfo {
-	tasks := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: service}).Tasks
+func (c *cluster) listAssignedWebTasks() []*api.TaskInfo {
+	tasks := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: "web"}).Tasks
 	return slices.DeleteFunc(tasks, func(task *api.TaskInfo) bool { return !task.Assigned })
 }
 
@@ -39,17 +39,17 @@ func TestTaskHistoryExplainsAMoveAfterManyLaterEnds(t *testing.T) {
 	c.applyOperations(buildAddWorker("a"), buildAddWorker("b"), buildDeploy("web", 1), buildDeploy("churn", 0),
 		buildAddOperator("alice", api.Role_ROLE_ADMIN, ""), buildAddOperator("tenant", api.Role_ROLE_VIEWER, "churn"))
 	c.settleTasks()
-	drained := c.listAssignedTasks("web")[0]
+	drained := c.listAssignedWebTasks()[0]
 	drain := c.expectResult("alice", codeApplied, "", &api.Operation{Kind: &api.Operation_UpdateWorker{
 		UpdateWorker: &api.UpdateWorker{Name: drained.Worker, Availability: api.Availability_AVAILABILITY_DRAIN.Enum()},
 	}})
 	c.settleTasks()
-	crashed := c.listAssignedTasks("web")[0]
+	crashed := c.listAssignedWebTasks()[0]
 	c.advanceTime(500)
 	crashedAtMs := c.state.TimeMs()
 	c.executeReports(&api.Report{Facts: []*api.TaskFact{{TaskId: crashed.Id, Exited: true, ExitCode: 137, Message: "out of memory"}}}, 0, 1, 2, 3)
 	c.settleTasks()
-	running := c.listAssignedTasks("web")[0]
+	running := c.listAssignedWebTasks()[0]
 
 	const roundCount, replicas = 30, 1000
 	for range roundCount {
@@ -108,7 +108,7 @@ func TestReplacementsSurvivePageBoundaries(t *testing.T) {
 	c.applyOperations(buildAddWorker("new"))
 	c.settleTasks()
 
-	past, current := c.listPastTasks("root", &api.Query{Worker: "old", Limit: 2 * replicas}), c.listAssignedTasks("web")
+	past, current := c.listPastTasks("root", &api.Query{Worker: "old", Limit: 2 * replicas}), c.listAssignedWebTasks()
 	expectEqual(t, "count", len(past), replicas)
 	for _, task := range past {
 		if task.End.Reason != api.EndReason_END_REASON_WORKER_REMOVED || task.End.ReplacementId != current[task.Slot-1].Id || task.End.ReplacementWorker != "new" {
