@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/quorate/quorate/api"
 )
@@ -49,6 +50,14 @@ type search struct {
 	records [][]byte
 }
 
+// searchMemory is what searches reuse. A fragmented heap has no room for buffers of this size, and grows for each.
+type searchMemory struct {
+	segment []byte
+	records [][]byte
+}
+
+var searchMemoryPool = sync.Pool{New: func() any { return &searchMemory{} }}
+
 // Select visits the segments of all selected streams in the order of their event numbers.
 func (h *History) Select(archive Archive, selection Selection) (Page, error) {
 	s := &search{Selection: selection}
@@ -59,6 +68,13 @@ func (h *History) Select(archive Archive, selection Selection) (Page, error) {
 			cursors = append(cursors, s.openCursor(candidate))
 		}
 	}
+	memory := searchMemoryPool.Get().(*searchMemory)
+	s.records = memory.records
+	defer func() {
+		memory.records = s.records[:0]
+		clear(memory.records[:cap(memory.records)])
+		searchMemoryPool.Put(memory)
+	}()
 	var buffer []byte
 	for decodedCount := 0; ; {
 		source, record := s.takeNextSegment(cursors)
@@ -73,7 +89,11 @@ func (h *History) Select(archive Archive, selection Selection) (Page, error) {
 		}
 		isCandidate, err := mayContainKeys(archive, record, s.Keys)
 		if isCandidate {
-			buffer, err = archive.ReadSegment(record, buffer)
+			if size := GetEncodedSize(record); cap(memory.segment) < size {
+				// Segments differ in size by one event.
+				memory.segment = make([]byte, size+size/16)
+			}
+			buffer, err = archive.ReadSegment(record, memory.segment)
 		}
 		if err != nil {
 			return Page{}, err
