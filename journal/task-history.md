@@ -61,3 +61,4 @@ The lab sent 1,440,000 commands in 20 minutes, with a manager that serves stale 
 At peak load the honest managers stayed at 366 to 373 MiB, and 30 `ps` commands raised their peaks to 461 to 475 MiB. I suspected the states
 that paged reads pin, but these reads had one page, and with `--history 0` nothing rose. Each search allocated a buffer of 1 MiB, and again for each
 larger segment. With pooled buffers the peaks were 398 to 419 MiB. A `sync.Pool` keeps a buffer for each processor, and these managers had 32.
+With `GOMAXPROCS=4`, which a manager has on its four cores, one run peaked at 346 to 352 MiB before the queries and at 359 to 367 MiB after them.
