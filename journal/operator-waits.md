@@ -80,11 +80,24 @@ These are the steps of the rollout at peak load, from the managers' commit times
 | 2; 10 ms | 64 / 75, 75 / 85 | 2.64, 2.57 |
 | 4; 10 ms | 60 / 71, 67 / 78 | 2.95, 3.06 |
 
-The interval alone gains little. We chose 3, which covers the round trips of the leader's two nearest peers, and only while a report has at
-most 256 facts (512 in these runs), so that a large fleet or a burst does not pay for repetitions. The bound also keeps the oldest unproposed
+The interval alone gains little. A report is superseded only while it has at most 256 facts (512 in those runs), so that a large fleet or
+a burst does not pay for repetitions. We first chose 3 reports, which cover the round trips of the leader's two nearest peers. Four
+consecutive runs at a load average of 46 to 106 showed no clear gain over 2, which sends less, so it is 2:
+
+| unproposed reports | mean step, ms | rollout, s | drain, ms | a manager sends, MB/s |
+| --- | --- | --- | --- | --- |
+| 1; 15 ms | 73 | 7.78 | 932 | 2.68 |
+| 2 | 67, 72 | 7.16, 7.64 | 770, 935 | 2.98, 2.79 |
+| 3 | 68 | 7.31 | 884 | 3.04 |
+
+The target of 6.8 s needs steps of 65 ms, so these runs miss it. The floor is about 5.3 s, and the rest is the wait for a report
+and for a block, execution and syncs.
+
+The bound also keeps the oldest unproposed
 report in the inbox, by whose age a manager notices a leader that omits it. Peers of 741d9ee drop more than 100 reports a second, which sets the interval.
 
-Not built: several reports of one manager in a block. It would need no repetition, but changes the validity of blocks.
+Not built: several reports of one manager in a block. It would need no repetition, but changes the validity of blocks. Nor does the witness
+remember the first report of a fact, so a fact that is superseded each time is repeated until it commits, not only until it is proposed.
 
 ### One watch for a drain
 
@@ -95,7 +108,8 @@ from 2,153 to 1,492 ms in consecutive runs, and took 1,013 to 1,547 ms in two la
 
 We suspected the work limits of a block. They are not the bottleneck: 2,558 of about 3,000 replacements started within 40 ms of the command.
 The rest wait for their services' disruption budgets, a step each. The floor is about 200 ms for the command, 60 to 70 for each of four or five
-steps and for the last exits, and 35 for the watch: 550 to 650 ms.
+steps and for the last exits, and 35 for the watch: 550 to 650 ms. In the runs of the last table, the last task was told to stop about 500 ms after
+the command's block. The first step takes 120 to 240 ms instead of 65, probably because 2,600 tasks start at once.
 
 ### Start-up, not changed
 

@@ -9,7 +9,7 @@ const (
 	factReportInterval = 10 * time.Millisecond
 	// Up to maxUnproposedReports reports with facts may be on their way to a block, while the newest has at most
 	// maxRepeatedFacts.
-	maxUnproposedReports = 3
+	maxUnproposedReports = 2
 	maxRepeatedFacts     = 256
 	// A leader omits a peer's report that exceeds a small one by more than maxReportSizeRatio times the largest of the
 	// other managers. A manager whose facts no block has held for smallReportDelay signs small reports.
