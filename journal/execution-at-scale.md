@@ -134,9 +134,11 @@ Peak load at `388a035`, in single runs of 6 s on the shared machine:
 | `short-jobs` (`8812015`) | 60 / 78 | 0.95 | 348 |
 | `large-services` (`8812015`, under heavy load from other programs) | 232 / 576 | 1.98 | 596 |
 
-`large-services` is open. Each of its 100 reads a second lists thousands of tasks, and a manager sent 85 MB/s. I did not profile it.
+[fleet-at-ten-times.md](fleet-at-ten-times.md#other-mixes) has the profiles of `large-services` and of the two large memory figures.
 
 ### What remains
 
 Execution is flat: facts 36%, reconciliation 34%, commands 14% and sealing 12%. Each fact arrives in four reports, of which two decide. Delaying two of them under load would save an estimated tenth of the
 execution. Reaching 160 ms on such machines needs services to execute in parallel. A larger reconciliation budget would not shorten the setup there, because both execution and the network are near their limits.
+
+[fleet-at-ten-times.md](fleet-at-ten-times.md) continues from here, and corrects the last sentence: the setup was limited by packet loss, not by execution.
