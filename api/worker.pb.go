@@ -254,7 +254,7 @@ func (x *Order) GetSpecs() [][]byte {
 	return nil
 }
 
-// OrderDelta is an Order, expressed against the previous order on the stream. Package orderdelta defines the patches.
+// OrderDelta is an Order, expressed against the previous order on the stream. Package delta defines the patches.
 // The worker rebuilds the Order and then verifies it like any other.
 type OrderDelta struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`

@@ -12,8 +12,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link/linktest"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 func TestOfflineClientCatchesUpAndSavesHandovers(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // Client is a connection to the managers of one cluster. It is safe for concurrent use.

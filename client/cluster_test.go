@@ -15,9 +15,9 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func checkError(t testing.TB, err error) {

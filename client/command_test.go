@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/wire/link"
 )
 
 func waitFor(t *testing.T, pending *Pending, timeout time.Duration) Outcome {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/wire/link"
 )
 
 var (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/fuzzing"
-	"github.com/quorate/quorate/internal/link/linktest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/fuzzing"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 func FuzzDecodeOperatorFiles(f *testing.F) {

@@ -18,9 +18,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/tasklog"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/tasklog"
 )
 
 // LogOptions selects the output that ReadLogs returns.

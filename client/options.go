@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // Option changes a default of Dial.

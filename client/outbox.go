@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 var errSessionUnfinished = errors.New("earlier commands of this client still have no result, and their session is too old for more")

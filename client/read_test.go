@@ -11,8 +11,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func expectServices(t *testing.T, c *Client, expected ...string) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link/linktest"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 // BenchmarkReceiptBatch measures decoding and handling one block's receipts, for the first copy and for a later one.

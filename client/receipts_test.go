@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link/linktest"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 // holdCommand returns a command that is in flight, and its ID.

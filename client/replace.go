@@ -11,10 +11,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // ReplaceOptions describes the replacement of one manager.

@@ -10,7 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func TestSalvageRecoversTheStateAfterTwoManagersAreLost(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
 )
 
 // Update is one verified result of a watch.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func TestWatchFollowsAServiceFromCreationToRemoval(t *testing.T) {

@@ -24,8 +24,8 @@ voting and one rejoining. Restarting all four changed nothing. The tied view nee
 manager needed a commit. A replacement and a backup need commits too, so only the restore of an older backup was left. The
 simulator checks only safety when a manager loses data beside a liar, so it could not see this.
 
-`go run ./audit --seed N --filter '^wipe\+equivocate$' --duration 8s --max-round-trip 0`, for seeds 1 to 16, stalled in 12 runs
-before commit 9e639fd and in none after it. The short run of `go test ./audit` includes that step.
+`go run ./internal/verify/audit --seed N --filter '^wipe\+equivocate$' --duration 8s --max-round-trip 0`, for seeds 1 to 16, stalled in 12 runs
+before commit 9e639fd and in none after it. The short run of `go test ./internal/verify/audit` includes that step.
 
 **Two rejoins at once also stop it for good**, as the documents say. `wipe-then-kill+frame-peers` killed the liar while an honest
 manager was rejoining. The liar had signed outside its log, so it rejoined too. The step asked for more than is promised, and now
@@ -36,7 +36,7 @@ No run showed a wrong answer, a lost or repeated command, or an unexplained proc
 
 ## The lab's latencies
 
-`go run ./audit --latency`, seeds 1 to 3, on a 32-core virtual machine with a load average of 45 to 90. Medians in ms:
+`go run ./internal/verify/audit --latency`, seeds 1 to 3, on a 32-core virtual machine with a load average of 45 to 90. Medians in ms:
 
 | | lab | audit |
 | --- | --- | --- |

@@ -11,8 +11,8 @@ worker pages with the `limits.go` files. It read the code that those searches po
 
 | finding | change |
 | --- | --- |
-| Nothing enforced the direction of imports. The package table lacked 14 directories, and had `keystore` after `storage`, which it imports. | `internal/architecture` checks imports against that table, and eight rules on transitive imports. An import of `consensus` planted in `secret` fails both tests. The code broke no rule. |
-| A cancellable sleep existed as three functions and six `select` statements, a poll twice, and a coalescing signal six times. | `internal/wait`. |
+| Nothing enforced the direction of imports. The package table lacked 14 directories, and had `keystore` after `storage`, which it imports. | `internal/e2e/architecture` checks imports against that table, and eight rules on transitive imports. An import of `consensus` planted in `secret` fails both tests. The code broke no rule. |
+| A cancellable sleep existed as three functions and six `select` statements, a poll twice, and a coalescing signal six times. | `internal/async/wait`. |
 | Ten packages defined "fail on an error" under two names, and three "panic on an error". | `internal/require`. |
 | Two in-memory streams, and two networks that edit responses to clients. | `linktest.NewPipe` and `testcluster.EditClientResponses`. |
 | The syntax of names was a loop in `spec` and a regular expression in `bootstrap`. | `bootstrap` calls `spec`. |

@@ -22,7 +22,7 @@ ones, so that the library's merge gives Docker's result. `include` is ours, beca
 The test generates one to three files and two environment files, and runs `docker stack config` (28.2.2). The output has nothing left
 to interpret, so it must load to the same spec as its sources. The first 100 stacks found one fault that reading both loaders had
 missed: `90-92:70` was expanded after the merge, so an override did not replace port 91. After that fix 1,000 of 1,000 agree
-(`go test ./internal/compose -docker-cases 1000`). The test does not cover the conversion to a spec, which both sides share; table tests do.
+(`go test ./internal/frontend/compose -docker-cases 1000`). The test does not cover the conversion to a spec, which both sides share; table tests do.
 
 ## Stand-ins and feature level 1
 

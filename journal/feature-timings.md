@@ -1,6 +1,6 @@
 # Timing the other features
 
-All figures are from `internal/timings` on a shared 32-core machine.
+All figures are from `internal/e2e/timings` on a shared 32-core machine.
 
 ## Measuring 20,000 workers in one process
 

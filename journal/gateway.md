@@ -19,7 +19,7 @@ gateway's client goes on to get the receipt, its next command acknowledges it, a
 gateway finds nothing, while the first returns the receipt.
 
 **JSON form.** `protojson` writes 64-bit integers as strings and omits zero values by default, so a service without running tasks would have no
-`running_tasks`. The gateway shares the command line's form (`internal/apijson`). Decoding is strict, query parameters included: a misspelled
+`running_tasks`. The gateway shares the command line's form (`internal/frontend/apijson`). Decoding is strict, query parameters included: a misspelled
 `expected_version` would otherwise drop a precondition, and `{}` would scale to zero.
 
 **The OpenAPI description is generated** from the route table and the protobuf descriptors. A file beside the code would repeat about twenty schemas, and

@@ -11,7 +11,7 @@ unprivileged processes, with an error that is small beside a 15 ms target.
 | option | result |
 | --- | --- |
 | Go timers | In an idle process, `time.Sleep` was late by 630 us (p50) and 1,137 us (p99): the runtime sleeps in `epoll_wait`, whose timeout counts milliseconds. |
-| A timerfd in Go's poller | Late by 92 us and 342 us (`go test -bench Lateness ./internal/lab/clock`). Chosen, also for the open-loop schedule, where lateness counts as latency. |
+| A timerfd in Go's poller | Late by 92 us and 342 us (`go test -bench Lateness ./internal/verify/lab/clock`). Chosen, also for the open-loop schedule, where lateness counts as latency. |
 | Sleeping inside `Read` | Not built. Data that arrives during the sleep would be stamped at the next `Read`, up to one whole delay late. Each connection has a goroutine that stamps arrivals instead, and borrows a buffer only for the system call. |
 | A proxy process | Not built: it doubles the sockets and system calls. |
 

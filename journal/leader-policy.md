@@ -49,7 +49,7 @@ Both schedules give a silent liar one timeout and two probations in its first mi
 
 The lab's `slow` liar met the 170 ms target (159.5 ms over 60 s), but it is caught at once. To find the worst lie I swept the
 delay from 0 to 120 ms in each position, with and without round trips inflated from the start, on four real cores in virtual time
-(`go test ./internal/simulation -run ProtocolLatency -latency-seed 11 -v`). Real runs are about 12 to 20 ms above these figures.
+(`go test ./internal/verify/simulation -run ProtocolLatency -latency-seed 11 -v`). Real runs are about 12 to 20 ms above these figures.
 
 | rule | worst effect p99, ms | worst case |
 | --- | ---: | --- |

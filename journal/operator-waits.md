@@ -150,7 +150,7 @@ after the request.
 One thing is weaker. The TLS traffic keys outlive the epoch, so someone who once read a survivor's memory, and is on the path, could
 go on speaking for it. Dialers therefore renew a kept connection after 1 to 2 minutes.
 
-`internal/link/rebind_test.go` tests the wrong bindings, the separation of the streams, the timeout and the renewal.
+`internal/wire/link/rebind_test.go` tests the wrong bindings, the separation of the streams, the timeout and the renewal.
 
 ### What else was in the way
 

@@ -6,7 +6,7 @@ The property tests of the state machine cannot see what a process does: whether 
 
 ## Design
 
-`internal/invariants` uses the managers of a development cluster, and starts the agents itself so that it can signal them. The in-process test cluster was
+`internal/e2e/invariants` uses the managers of a development cluster, and starts the agents itself so that it can signal them. The in-process test cluster was
 the alternative, but its agents cannot be paused or killed, and it skips the enrolment of `quorate worker`. Each task appends its own stages to one file, whose order is
 the history. Sampling `/proc` instead would miss a short overlap.
 

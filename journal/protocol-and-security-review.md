@@ -241,5 +241,5 @@ The golden history has at most three commands in a block and six workers, so it 
 | `TestRestoreStartsANewClusterWithTheSameWorkload` | It lost the refusal of another recovery key, which is now a feature. The CLI still refuses a wrong key. |
 | `TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved` | As strict: without the change, the check of 27 would hide a missing read. |
 | `TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed` | It failed 10 times of 10 with the omission disabled. |
-| `mutations/bugs.go` | The moved entries plant the same bugs. "no lease" now also disables the expiry of reads and of currency, since the check of 27 masks the old one. The 11 entries on leases, shares and assignments were caught. |
+| `internal/verify/mutations/bugs.go` | The moved entries plant the same bugs. "no lease" now also disables the expiry of reads and of currency, since the check of 27 masks the old one. The 11 entries on leases, shares and assignments were caught. |
 | The planted bug "no grace period after a manager's outage" | Same bug, and the witness's unit test catches it. No cluster test does any more, because the overload rule also covers that outage. |

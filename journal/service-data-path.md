@@ -12,7 +12,7 @@ by name, with the kernel carrying the packets, and without an agent or a quorum.
 - **Host ports.** The client's worker translates a service's address to a port of the server's machine, and the engine translates that to the container.
 - **Overlay.** Each worker has a subnet, and VXLAN connects them. The client's worker translates a service's address to a task's.
 
-Commit 1906ab5 has both in `BenchmarkDataPath` (`internal/dockertest/endtoend`). For host ports it has only the data path, with fixed ports and
+Commit 1906ab5 has both in `BenchmarkDataPath` (`internal/e2e/containers`). For host ports it has only the data path, with fixed ports and
 without allocation or isolation. Two containers ran on two engines in network namespaces, joined by veth pairs.
 
 | | machine to machine | host ports | overlay |

@@ -14,4 +14,4 @@ start-first releases and ten drains of two replicas, a client that refreshes eac
 | A timer in the agent, from the assignment that omits the task | Chosen. The state already counts the task until its exit is confirmed. |
 
 With the default of 2 s, the same run had no failure in 2,033 requests, and took 46 s instead of 7 s. A task without a port, or one that was never healthy, is
-stopped at once, so the lab's effect latency is unchanged. Both runs are in `internal/invariants`.
+stopped at once, so the lab's effect latency is unchanged. Both runs are in `internal/e2e/invariants`.

@@ -29,7 +29,7 @@ worker in a random region. The lab waits for all of a command's workers, so it r
 proposals and plain rotation have the same test. Tables give the range over seeds 11 to 13.
 
 ```sh
-go test ./internal/simulation -run ProtocolLatency -latency-seed 11 -v
+go test ./internal/verify/simulation -run ProtocolLatency -latency-seed 11 -v
 ```
 
 Each simulated liar withholds its votes in honest views. `slow` holds its proposals until just under the timeout. `unsuspected` uses

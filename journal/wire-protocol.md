@@ -14,7 +14,7 @@ passes encoded bytes through.
 
 Both ends run in one process on loopback, so all costs are **sums of both ends**. AMD EPYC virtual machine, `-cpu 4`, three
 alternating runs, shown as ranges. Other jobs shared the machine (load average about 9 on 32 cores), so prefer CPU time to
-latency. Command: `go test ./internal/transport -run '^$' -bench . -cpu 4`.
+latency. Command: `go test ./internal/wire/transport -run '^$' -bench . -cpu 4`.
 
 | measure | gRPC | frames |
 | --- | --- | --- |

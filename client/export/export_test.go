@@ -17,7 +17,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/client/export"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 const commands = api.EventStream_EVENT_STREAM_COMMANDS

@@ -15,7 +15,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/name"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 
-	"github.com/quorate/quorate/internal/registry"
+	"github.com/quorate/quorate/internal/spec/registry"
 )
 
 // ResolveDigest returns image followed by the digest that its tag names now. For an image with several platforms, that

@@ -11,8 +11,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/dockertest"
 )
 
 // startRegistry also hides the user's own credentials.

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/quorate/quorate/internal/lab/command"
+	"github.com/quorate/quorate/internal/verify/lab/command"
 )
 
 func main() { os.Exit(command.Main()) }

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/quorate/quorate/internal/cli"
+	"github.com/quorate/quorate/internal/frontend/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -9,7 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 
 // A path names a block of view 1: "ab" is child b of the first block a. A final period makes it the last of the view.

@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
-	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 
 // largePayloadBytes is above the size at which a response to a block request ends.

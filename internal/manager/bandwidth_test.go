@@ -12,11 +12,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/lab/netem"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/testcluster"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/verify/lab/netem"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // leaseLossCounter is a log handler that counts the workers' warnings of a lost lease.

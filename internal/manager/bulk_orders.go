@@ -3,7 +3,7 @@ package manager
 import (
 	"context"
 
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
 )
 
 // queueChangedWorkers queues the orders of a block that changed the workers with indexes, in a fleet of workerCount.

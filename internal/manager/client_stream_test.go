@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // keyedStream is a stream that only has a peer key.

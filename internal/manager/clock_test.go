@@ -9,7 +9,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager"
-	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func TestManagersWithSkewedClocksExecuteAndReplayTheSameHashes(t *testing.T) {

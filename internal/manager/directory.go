@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // newByteLimiter returns a limiter that starts with one second of bytesPerSecond.

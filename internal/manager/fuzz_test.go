@@ -5,9 +5,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/fuzzing"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/verify/fuzzing"
 )
 
 // FuzzValidatePayload mutates a payload, and the report in it before a manager signs that.

@@ -6,8 +6,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 
-	"github.com/quorate/quorate/internal/coroutine"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/coroutine"
+	"github.com/quorate/quorate/internal/async/wait"
 )
 
 // TuneGarbageCollector shortens collections, and makes those of a small heap rarer, until ctx ends. It affects the whole

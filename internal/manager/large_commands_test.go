@@ -8,10 +8,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/lab/netem"
 	"github.com/quorate/quorate/internal/manager"
-	"github.com/quorate/quorate/internal/testcluster"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/verify/lab/netem"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // Sent in blocks, the secrets would occupy the leader's link for 15 s.

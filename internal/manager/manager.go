@@ -20,16 +20,16 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/keystore"
-	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/pacer"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // Config configures a Manager.

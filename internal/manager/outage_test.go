@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/testcluster"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 const (

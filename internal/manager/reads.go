@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wait"
 )
 
 func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, request *api.ReadRequest) (*api.ReadReply, error) {

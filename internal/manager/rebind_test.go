@@ -9,10 +9,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/testcluster"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // serveRemovedWorker answers each heartbeat of a removed worker with its final assignment, which it verifies like any

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/quorate/quorate/internal/testcluster"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 // The workers are stopped, so that the blocks hold almost no bytes.

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/link"
-	"github.com/quorate/quorate/internal/testcluster"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func TestWaitingRequestsAreBoundedInBytes(t *testing.T) {

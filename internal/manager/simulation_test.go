@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quorate/quorate/internal/simulation"
+	"github.com/quorate/quorate/internal/verify/simulation"
 )
 
 var (

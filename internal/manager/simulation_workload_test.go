@@ -10,8 +10,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/simulation"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/verify/simulation"
 )
 
 const (

@@ -1,6 +1,6 @@
 package manager
 
-import "github.com/quorate/quorate/internal/transport"
+import "github.com/quorate/quorate/internal/wire/transport"
 
 // serveSuccession sends the succession in the key directory, if there is one. It is public, and certifies itself.
 func (m *Manager) serveSuccession(stream transport.Stream) error {

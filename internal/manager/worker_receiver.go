@@ -2,8 +2,8 @@ package manager
 
 import (
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/coroutine"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/async/coroutine"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // workerReceiver decodes the requests of one stream as coroutine jobs, so that the stream's goroutine allocates nothing.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/coroutine"
-	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/async/coroutine"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/witness"
-	"github.com/quorate/quorate/internal/orderdelta"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/wire/delta"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // workerStream is the stream of one worker, in one epoch.
@@ -42,7 +42,7 @@ type workerStream struct {
 	earlyRead, queuedRead atomic.Pointer[api.Heartbeat]
 
 	orderMutex sync.Mutex
-	deltaBase  orderdelta.Base
+	deltaBase  delta.Base
 	// sentSpecs holds the sorted hashes of the last order's specs that the stream has carried. It is nil before the first.
 	sentSpecs []certificate.Hash
 	// sentChangeCounter is that of the last order, previousChangeCounter that of the assignment sent before it, and

@@ -18,11 +18,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/simulation/ledger"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -12,9 +12,9 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // inbox is the queue and the rate limits of one route. They outlive its streams, so reconnecting gains nothing.

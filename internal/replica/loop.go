@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/wait"
 )
 
 // Run runs the replica until ctx ends. It fails only if the data directory cannot be opened at first. After a later

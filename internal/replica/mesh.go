@@ -10,10 +10,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // mesh holds the streams to the manager set of one epoch. Every manager dials every other, which is how it learns of

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func TestRouteSendsOnItsDialedStreamUnlessThePeerSeemsToHaveRestarted(t *testing.T) {

@@ -17,11 +17,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/keystore"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // The types that an Application exchanges with the replica.

@@ -17,7 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 
 func TestFourReplicasCommitGossipAndCount(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/internal/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 
 // BenchmarkCommit orders unsigned 200-byte commands on four replicas in one process, with TLS, signatures and fsync.

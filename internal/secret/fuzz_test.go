@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/fuzzing"
-	"github.com/quorate/quorate/internal/link/linktest"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/verify/fuzzing"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 // FuzzCombineShares gives a worker one genuine share, and a payload and a share that a faulty manager has altered.

@@ -17,8 +17,8 @@ import (
 	"unicode"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/release"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/release"
 )
 
 const replayPackage = "./testdata/replay"

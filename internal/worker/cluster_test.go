@@ -16,11 +16,11 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/bootstrap"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/tasklog"
-	"github.com/quorate/quorate/internal/testcluster"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/tasklog"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // The tests of this file run real managers, workers and processes.

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/orderdelta"
+	"github.com/quorate/quorate/internal/wire/delta"
 )
 
 // sendDeltas makes manager index compress its orders, and passes each delta through edit.
 func (c *fakeCluster) sendDeltas(index int, edit func(*api.OrderDelta)) {
-	var base orderdelta.Base
+	var base delta.Base
 	c.managers[index].tamper = func(response *api.WorkerResponse) bool {
 		if response.Order != nil {
 			if base.Compress(response); response.OrderDelta != nil {

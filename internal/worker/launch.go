@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/taskspec"
+	"github.com/quorate/quorate/internal/spec/taskspec"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/tasklog"
+	"github.com/quorate/quorate/internal/wire/tasklog"
 )
 
 // receiveLogRequest answers an operator's request that the manager of s has relayed. It runs on that stream's

@@ -9,7 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/tasklog"
+	"github.com/quorate/quorate/internal/wire/tasklog"
 )
 
 func (a authority) createLogGrant(expiresAt time.Time) *api.Receipt {

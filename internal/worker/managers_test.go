@@ -11,11 +11,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/memory"
+	"github.com/quorate/quorate/internal/worker/driver/memory"
 )
 
 // fakeCluster is four scripted managers and one real agent, inside a synctest bubble.

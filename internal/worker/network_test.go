@@ -6,8 +6,8 @@ import (
 	"net"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link/linktest"
-	"github.com/quorate/quorate/internal/transport"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // Dial implements transport.Network.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/link"
 )
 
 // secretKey identifies a secret value. All of it comes from a certified spec.

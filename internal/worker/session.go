@@ -10,10 +10,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
-	"github.com/quorate/quorate/internal/orderdelta"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/delta"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // session is one stream to one manager. Nothing in it is trusted. Agent.mutex guards its mutable fields.
@@ -40,7 +40,7 @@ type session struct {
 	clockReceivedAt time.Time
 
 	// deltaBase belongs to the stream's goroutine.
-	deltaBase orderdelta.Base
+	deltaBase delta.Base
 	// hasWarned limits the log to one line about invalid orders per stream.
 	hasWarned atomic.Bool
 	// awaitsDirectory is set from a directory request until its response.

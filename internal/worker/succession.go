@@ -9,9 +9,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/link"
-	"github.com/quorate/quorate/internal/transport"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // Service runs an Agent, and replaces it with one for the restored cluster after a succession. Tasks keep running.

@@ -19,9 +19,9 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/storage"
-	"github.com/quorate/quorate/internal/wait"
 )
 
 // DirectoryName is the name of the archive in a manager's data directory.

@@ -12,8 +12,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/simulation/ledger"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 
 const keyDirectoryPath, dataDirectoryPath = "/keys", "/data"

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // The addresses of a subnet that tasks get: all but the subnet's own, the gateway's and the broadcast address.

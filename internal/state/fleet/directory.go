@@ -5,8 +5,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/directory"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // The directory of service networks is derived from the services, tasks and workers. It is empty at feature level 1,

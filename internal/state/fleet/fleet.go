@@ -14,11 +14,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/directory"
 	"github.com/quorate/quorate/internal/state/fleet/bitmap"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // Fleet is one version of the services, tasks and workers.

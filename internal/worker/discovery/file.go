@@ -8,7 +8,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 const fileVersion = 1

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.

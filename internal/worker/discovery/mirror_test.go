@@ -8,9 +8,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/directory"
-	"github.com/quorate/quorate/internal/link/linktest"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 var selections = []directory.Selection{{Scope: "backend"}}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/worker/logstore"
+	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
 func runOnDriver(t *testing.T, name string, newDriverFixture func(*testing.T) *fixture, test func(*testing.T, *fixture)) {

@@ -21,10 +21,10 @@ import (
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/dockertest"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/tasklog"
-	"github.com/quorate/quorate/internal/worker/docker"
+	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/wire/tasklog"
+	"github.com/quorate/quorate/internal/worker/driver/docker"
 )
 
 // The tests of this file cover what only the docker driver does.

@@ -15,14 +15,14 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/dockertest"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/require"
-	"github.com/quorate/quorate/internal/tasklog"
-	"github.com/quorate/quorate/internal/wait"
-	"github.com/quorate/quorate/internal/worker/docker"
+	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/memory"
-	"github.com/quorate/quorate/internal/worker/process"
+	"github.com/quorate/quorate/internal/worker/driver/docker"
+	"github.com/quorate/quorate/internal/worker/driver/memory"
+	"github.com/quorate/quorate/internal/worker/driver/process"
 )
 
 // shared is the engine and the registry of all tests. A test that restarts the engine does not run in parallel.

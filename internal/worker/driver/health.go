@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
 )
 
 // ErrProbeUnavailable is the result of a probe that could not run through no fault of the task. It is not a failure.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/directory"
 	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/discovery"
 )
 

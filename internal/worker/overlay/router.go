@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/directory"
-	"github.com/quorate/quorate/internal/wait"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/overlay/resolver"
 )

@@ -17,7 +17,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 const (

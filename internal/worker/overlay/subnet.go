@@ -6,7 +6,7 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // ConvertAddress returns the IPv4 address of a fixed32 field.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/spec/taskspec"
 	"github.com/quorate/quorate/internal/state/stable"
-	"github.com/quorate/quorate/internal/taskspec"
 )
 
 // NormalizeService validates service and returns a deep copy with sorted labels.

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorate/quorate/internal/directory"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // tableVersion must not change without a way to replace running resolvers, which an agent of a later release adopts.

@@ -1,0 +1,133 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorate/quorate/internal/worker/discovery"
+	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/driver/docker"
+	"github.com/quorate/quorate/internal/worker/driver/memory"
+	"github.com/quorate/quorate/internal/worker/driver/process"
+)
+
+// The names of the drivers.
+const (
+	DockerDriver  = "docker"
+	ProcessDriver = "process"
+	MemoryDriver  = "memory"
+)
+
+// DriverOptions selects and configures a worker's driver.
+type DriverOptions struct {
+	// Name may be empty; see SelectDriver.
+	Name string
+	// AllowCommands concerns only the process driver.
+	AllowCommands    bool
+	SecretsDirectory string
+	// StopsTasksOnClose makes closeDriver stop every task, and remove the containers.
+	StopsTasksOnClose bool
+	Logger            *slog.Logger
+}
+
+func getContainerDirectory(workerDirectory string) string {
+	return filepath.Join(workerDirectory, "containers")
+}
+
+// SelectDriver returns name or, if it is empty, the default: the process driver, unless the worker runs containers
+// already. A forgotten flag thus abandons none.
+func SelectDriver(workerDirectory, name string) string {
+	switch {
+	case name != "":
+		return name
+	case docker.HasBeenOpened(getContainerDirectory(workerDirectory)):
+		return DockerDriver
+	}
+	return ProcessDriver
+}
+
+// OpenDriver opens the driver of the worker in workerDirectory. It refuses a change between containers and stand-ins
+// while tasks of the earlier driver run, because no agent would ever stop them.
+func OpenDriver(ctx context.Context, workerDirectory string, options DriverOptions) (_ driver.Driver, closeDriver func(context.Context) error, err error) {
+	options.Name = SelectDriver(workerDirectory, options.Name)
+	earlier := options
+	earlier.Name, earlier.StopsTasksOnClose = SelectDriver(workerDirectory, ""), false
+	if (earlier.Name == DockerDriver) != (options.Name == DockerDriver) {
+		if err := retireDriver(ctx, workerDirectory, earlier); err != nil {
+			return nil, nil, fmt.Errorf("change from the %s driver to the %s driver: %w", earlier.Name, options.Name, err)
+		}
+	}
+	opened, err := openNamedDriver(ctx, workerDirectory, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	return opened.Driver, func(ctx context.Context) (err error) {
+		if options.StopsTasksOnClose {
+			err = opened.stopTasks(ctx)
+		}
+		return errors.Join(err, opened.close())
+	}, nil
+}
+
+// GetEndpointConsumer returns the value of worker.Config.Endpoints for a driver. It is nil for stand-ins.
+func GetEndpointConsumer(tasks driver.Driver) discovery.Consumer {
+	if containers, isDocker := tasks.(*docker.Driver); isDocker {
+		return containers.GetEndpointConsumer()
+	}
+	return nil
+}
+
+// RemoveNetworks ends the routing of a worker that has left its cluster, and whose endpoints would never change again.
+func RemoveNetworks(ctx context.Context, tasks driver.Driver) error {
+	if containers, isDocker := tasks.(*docker.Driver); isDocker {
+		return containers.RemoveAll(ctx)
+	}
+	return nil
+}
+
+// openedDriver is a driver with the operations that its owner has, and its agent lacks.
+type openedDriver struct {
+	driver.Driver
+	stopTasks func(context.Context) error
+	close     func() error
+}
+
+func openNamedDriver(ctx context.Context, workerDirectory string, options DriverOptions) (openedDriver, error) {
+	switch options.Name {
+	case DockerDriver:
+		containers, err := docker.Open(ctx, docker.Config{
+			Directory: getContainerDirectory(workerDirectory), SecretsDirectory: options.SecretsDirectory, Logger: options.Logger,
+		})
+		return openedDriver{containers, containers.RemoveAll, containers.Close}, err
+	case ProcessDriver:
+		processes, err := process.Open(process.Config{
+			Directory: GetTaskDirectory(workerDirectory), AllowCommands: options.AllowCommands,
+			SecretsDirectory: options.SecretsDirectory, Logger: options.Logger,
+		})
+		return openedDriver{processes, processes.StopAll, processes.Close}, err
+	case MemoryDriver:
+		return openedDriver{memory.New(), func(context.Context) error { return nil }, func() error { return nil }}, nil
+	}
+	return openedDriver{}, fmt.Errorf("driver %q is unknown", options.Name)
+}
+
+func retireDriver(ctx context.Context, workerDirectory string, options DriverOptions) (err error) {
+	opened, err := openNamedDriver(ctx, workerDirectory, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.close()) }()
+	records, err := opened.Attach(nil)
+	if slices.ContainsFunc(records, func(record driver.Record) bool { return !record.Status.Exited }) {
+		return fmt.Errorf("its tasks still run; start the worker with --driver %s and drain it first", options.Name)
+	}
+	if err = errors.Join(err, opened.stopTasks(ctx)); err == nil && options.Name == DockerDriver {
+		err = os.RemoveAll(getContainerDirectory(workerDirectory))
+	}
+	return err
+}

@@ -1,0 +1,192 @@
+package bootstrap
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/worker"
+)
+
+// joiningFile marks a worker directory whose key is saved but not known to be enrolled.
+const joiningFile = "joining"
+
+// GetTaskDirectory returns the process driver's directory within a worker's data directory.
+func GetTaskDirectory(workerDirectory string) string { return filepath.Join(workerDirectory, "tasks") }
+
+// LoadWorker returns the identity of the enrolled worker in directory. If there is none, the error wraps
+// fs.ErrNotExist.
+func LoadWorker(directory string) (worker.Identity, error) {
+	if _, err := os.Stat(filepath.Join(directory, joiningFile)); err == nil {
+		return worker.Identity{}, fmt.Errorf("the join in %s did not complete: %w", directory, fs.ErrNotExist)
+	}
+	return worker.LoadIdentity(directory)
+}
+
+// JoinWorker enrols a worker with spec, unless the managers already accept the key in directory. A new key is saved
+// before the command is sent, so a join whose outcome was unknown can be repeated. An existing key is kept, and with
+// it the worker's tasks. A removed worker joins again only with a token that it has not used before, and with a new key.
+func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSpec, enrolment worker.Enrolment, options ...client.Option) error {
+	joiner, err := client.ParseJoinToken(token)
+	if err != nil {
+		return err
+	}
+	tokenKey, marker := joiner.Key.Public(), filepath.Join(directory, joiningFile)
+	identity, status, err := checkEnrolment(ctx, directory, joiner)
+	if err != nil {
+		return err
+	}
+	if status == statusNeedsKey {
+		identity = worker.Identity{Name: spec.Name, Key: certificate.GenerateKey(), Trust: identity.Trust}
+		if err := storage.CreateDirectory(vfs.Default, directory); err != nil {
+			return err
+		}
+		if err := storage.WriteFile(vfs.Default, marker, nil); err != nil {
+			return err
+		}
+		if err := worker.SaveIdentity(directory, identity); err != nil {
+			return err
+		}
+	}
+	if status == statusNeedsKey || status == statusUnknownKey || status == statusNoResponse {
+		publicKey := identity.Key.Public()
+		spec = spec.CloneVT()
+		spec.Key, identity.Name, identity.Enrolment = publicKey[:], spec.Name, enrolment
+		if _, outcome := client.JoinWorker(ctx, token, spec, options...); outcome.Err != nil {
+			return outcome.Err
+		}
+	}
+	identity.JoinTokenKey = tokenKey[:]
+	if err := worker.SaveIdentity(directory, identity); err != nil {
+		return err
+	}
+	return os.RemoveAll(marker)
+}
+
+// enrolmentStatus is the membership status of a worker's key.
+type enrolmentStatus int
+
+const (
+	statusNoResponse enrolmentStatus = iota
+	statusEnrolled
+	statusRemoved
+	statusUnknownKey
+	// statusNeedsKey is that of a directory without a key, or with one that may be replaced.
+	statusNeedsKey
+)
+
+// checkEnrolment returns the identity in directory, with the trust chain to use, and its status in the cluster of joiner.
+func checkEnrolment(ctx context.Context, directory string, joiner client.Config) (worker.Identity, enrolmentStatus, error) {
+	identity, err := worker.LoadIdentity(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return worker.Identity{Trust: joiner.Trust}, statusNeedsKey, nil
+	} else if err != nil {
+		return identity, 0, err
+	}
+	_, loadError := LoadWorker(directory)
+	hasJoined := loadError == nil && identity.Trust.ClusterID() == joiner.Trust.ClusterID()
+	if identity.Trust, err = selectTrust(identity.Trust, joiner.Trust); err != nil {
+		return identity, 0, err
+	}
+	if tokenKey := joiner.Key.Public(); hasJoined && bytes.Equal(identity.JoinTokenKey, tokenKey[:]) {
+		// If the worker has been removed since, its agent learns so.
+		return identity, statusEnrolled, nil
+	}
+	instanceID, err := worker.GetInstanceID(directory)
+	if err != nil {
+		return identity, 0, err
+	}
+	switch status := probeEnrolment(ctx, identity, instanceID); {
+	case !hasJoined || status == statusEnrolled:
+		return identity, status, nil
+	case status == statusNoResponse:
+		return identity, 0, errors.New("fewer than two managers say whether this worker is still enrolled")
+	case identity.JoinTokenKey == nil:
+		return identity, 0, fmt.Errorf("this worker has been removed; to enrol the machine again, delete identity.json in %s", directory)
+	}
+	return identity, statusNeedsKey, nil
+}
+
+// probeEnrolment returns the status on which two managers, and so an honest one, agree. A key is unknown only if three
+// say so, because an honest manager may lag.
+func probeEnrolment(ctx context.Context, identity worker.Identity, instanceID uint64) (agreed enrolmentStatus) {
+	ctx, cancel := context.WithTimeout(ctx, enrolmentProbeTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	managerMasks := map[enrolmentStatus]uint{}
+	recordStatus := func(index int, status enrolmentStatus, requiredCount int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if managerMasks[status] |= 1 << index; bits.OnesCount(managerMasks[status]) == requiredCount {
+			agreed = status
+			cancel()
+		}
+	}
+	link.Maintain(ctx, link.Config{
+		Network: transport.NewNetwork(nil),
+		Channel: transport.ChannelWorker,
+		GetKey:  func() *certificate.PrivateKey { return identity.Key },
+		Trust:   identity.Trust,
+		Serve: func(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
+			stream.Send(&api.WorkerRequest{
+				Agent:     &api.AgentDescription{InstanceId: instanceID},
+				Heartbeat: &api.Heartbeat{Number: 1, UnresponsiveManagers: 1<<certificate.ManagerCount - 1},
+			})
+			// A manager that is not current drops the heartbeat, so the next stream repeats it.
+			defer time.AfterFunc(time.Second, stream.Close).Stop()
+			response, status := &api.WorkerResponse{}, statusEnrolled
+			if _, err := link.ReceiveBounded(stream, response); err != nil {
+				return
+			}
+			if response.Heartbeat.GetChangeCounter() == math.MaxUint64 {
+				status = statusRemoved
+			}
+			recordStatus(index, status, certificate.Witnesses)
+			<-ctx.Done()
+		},
+		OnError: func(index int, err error) {
+			if refusal, isRefusal := errors.AsType[*link.RefusalError](err); isRefusal && strings.HasSuffix(refusal.Reason, link.UnknownWorkerReason) {
+				recordStatus(index, statusUnknownKey, certificate.Quorum)
+			}
+		},
+	})
+	return agreed
+}
+
+// PinWorkerTrust points the stopped worker in directory at trust: a restored cluster, or a newer manager set of its
+// own cluster. It never returns to an older manager set, so the same file may be given at every start.
+func PinWorkerTrust(directory string, trust *certificate.Trust) error {
+	identity, err := worker.LoadIdentity(directory)
+	if err != nil {
+		return err
+	}
+	if trust, err = selectTrust(identity.Trust, trust); err != nil {
+		return err
+	}
+	return worker.SaveTrust(directory, trust)
+}
+
+// selectTrust returns given if it is of another cluster, and otherwise the longer chain.
+func selectTrust(pinned, given *certificate.Trust) (*certificate.Trust, error) {
+	if given.ClusterID() != pinned.ClusterID() {
+		return given, nil
+	}
+	return pinned.Extend(given.ListHandoversSince(1)...)
+}

@@ -1,0 +1,90 @@
+package endtoend
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/worker/overlay"
+)
+
+func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
+	f := newFixture(t, 2)
+	f.pushImage("web:1", "1")
+	create := func(name, worker, flags string) containerNetwork {
+		f.expectSuccess(fmt.Sprintf("service create --name %s --constraint node.hostname==%s %s REGISTRY/web:1", name, worker, flags), "")
+		return listContainerNetworks(engine, name)[0]
+	}
+	server, peer := create("server", "worker1", "--network a --publish 8181:80"), create("peer", "worker2", "--network a")
+	for _, client := range []containerNetwork{server, peer} {
+		f.waitUntil("a connection by name", func() bool {
+			addresses := client.resolveName("server")
+			return len(addresses) == 1 && canConnect(client.namespace, addresses[0]+":80")
+		})
+	}
+	f.waitUntil("the ingress port on loopback", func() bool { return canConnect("/proc/1/ns/net", "127.0.0.1:8181") })
+	for _, other := range []containerNetwork{create("local", "worker1", "--network b"), create("remote", "worker2", "--network b"), create("plain", "worker1", "")} {
+		if canConnect(other.namespace, server.address+":80") || canConnect(server.namespace, other.address+":80") || other.resolveName("server") != nil {
+			t.Errorf("%s and %s share no network, and one reaches the other", other.address, server.address)
+		}
+	}
+
+	require.NoError(t, f.Stop())
+	name := overlay.GetSubnet(netip.MustParseAddr(server.address)).GetName()
+	if state := string(require.Value(exec.Command("sh", "-c", "nft list tables && iptables-save && ip link").Output())); strings.Contains(state, name) {
+		t.Errorf("%s remains in:\n%s", name, state)
+	}
+}
+
+func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "1")
+	client, buffer := require.Value(net.ListenPacket("udp4", "127.0.0.1:0")), make([]byte, 1)
+	defer client.Close()
+	for _, command := range []string{"service create --name udp --publish 8182:53/udp REGISTRY/web:1", "service update --update-monitor 1s --force udp"} {
+		f.expectSuccess(command, "")
+		var server net.PacketConn
+		require.NoError(t, dockertest.RunInNetworkNamespace(listContainerNetworks(engine, "udp")[0].namespace, func() (err error) {
+			server, err = net.ListenPacket("udp4", ":53")
+			return err
+		}))
+		f.waitUntil("a datagram after "+command, func() bool {
+			require.Value(client.WriteTo(buffer, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:8182"))))
+			require.NoError(t, server.SetDeadline(time.Now().Add(100*time.Millisecond)))
+			_, _, err := server.ReadFrom(buffer)
+			return err == nil
+		})
+		require.NoError(t, server.Close())
+	}
+}
+
+func TestNetworkThatBecomesLargeKeepsAddressesAndResolvesNewNames(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "reached")
+	stack := "services:\n  target: {image: REGISTRY/web:1, healthcheck: {test: [CMD, /program, 'get=http://127.0.0.1']}}\n"
+	stack += "  known: {image: REGISTRY/web:1}\n"
+	f.writeFile("stack.yml", stack)
+	f.expectSuccess("stack deploy -c stack.yml large", "")
+	client := listContainerNetworks(engine, "large_target")[0]
+	cachedAddress := client.resolveName("known")[0] + ":80"
+	f.waitUntil("the first connection", func() bool { return canConnect(client.namespace, cachedAddress) })
+	for number := range directory.MaxSelectedNames / 2 {
+		stack += fmt.Sprintf("  idle%d: {image: REGISTRY/web:1, deploy: {replicas: 0}}\n", number)
+	}
+	f.writeFile("stack.yml", stack)
+	f.expectSuccess("stack deploy -c stack.yml large", "")
+	f.waitUntil("a new name", func() bool {
+		connection, err := dialInNamespace(client.namespace, cachedAddress, 10*time.Second)
+		require.NoError(t, err)
+		return connection.Close() == nil && client.resolveName("idle0") != nil
+	})
+	f.expectSuccess("service create --detach --name once --restart-condition none --network large_default REGISTRY/web:1 get=http://target", "")
+	f.waitForOutput("service logs --raw once", `^reached \d+`)
+}

@@ -1,0 +1,217 @@
+package install
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/worker"
+	"github.com/quorate/quorate/internal/worker/driver/process"
+)
+
+var fixtureVersion = flag.String("generate-fixture", "", "release for which to write a fixture to testdata")
+
+const (
+	secretValue  = "value of the fixture's secret"
+	expectedFile = "expected.json"
+	backupFile   = "cluster.backup"
+)
+
+// readDesiredState returns what only commands change.
+func readDesiredState(t *testing.T, reader *client.Client) *api.QueryResult {
+	t.Helper()
+	read := func(kind api.QueryKind) *api.QueryResult {
+		result, _, err := reader.Read(t.Context(), &api.Query{Kind: kind})
+		require.NoError(t, err)
+		return result
+	}
+	state := &api.QueryResult{Operators: read(api.QueryKind_QUERY_KIND_OPERATORS).Operators}
+	for _, service := range read(api.QueryKind_QUERY_KIND_SERVICES).Services {
+		state.Services = append(state.Services, &api.ServiceInfo{Spec: service.Spec, Version: service.Version, Revision: service.Revision})
+	}
+	for _, member := range read(api.QueryKind_QUERY_KIND_WORKERS).Workers {
+		state.Workers = append(state.Workers, &api.WorkerInfo{Spec: member.Spec, Availability: member.Availability})
+	}
+	for _, secret := range read(api.QueryKind_QUERY_KIND_SECRETS).Secrets {
+		state.Secrets = append(state.Secrets, &api.SecretInfo{Name: secret.Name, UpdatedAtMs: secret.UpdatedAtMs})
+	}
+	return state
+}
+
+// TestGenerateFixture archives a cluster that has replaced a manager, and has snapshots, a log after them, a secret,
+// a task, a backup and a receipt. scripts/generate-fixture runs it.
+func TestGenerateFixture(t *testing.T) {
+	if *fixtureVersion == "" {
+		t.Skip("needs -generate-fixture")
+	}
+	cluster := testcluster.Start(t, testcluster.Options{Workers: 1, ProcessDriver: true, AllowCommands: true})
+	directory := filepath.Dir(cluster.AdminConfigPath)
+	require.NoError(t, cluster.Client.PutSecret(t.Context(), "password", []byte(secretValue), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
+	require.NoError(t, err)
+	replaced := cluster.Managers[3]
+	require.NoError(t, cluster.Client.ReplaceManager(t.Context(), client.ReplaceOptions{
+		OldName: replaced.Identity.Name, Newcomer: cluster.AddNewcomer().Identity, RecoveryKey: recoveryKey,
+	}))
+	replaced.Stop()
+	require.NoError(t, os.RemoveAll(filepath.Dir(replaced.KeyDirectory)))
+
+	// Over 1 MiB of blocks causes a snapshot. The padding compresses well.
+	for revision := range 12 {
+		cluster.Apply(newPaddedDeployOperation(revision))
+	}
+	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "reader", Task: &api.TaskSpec{
+		Image: "shell", Secrets: []*api.SecretReference{{Name: "password"}},
+		Command: []string{"sh", "-c", `cat "$QUORATE_SECRETS_DIR/password"; echo; exec sleep 600`},
+	}}))
+	cluster.WaitForService("reader", 1)
+	runQuorate(t, "--config", cluster.AdminConfigPath, "--receipt-dir", directory, "service", "scale", "padded=0")
+	runQuorate(t, "--config", cluster.AdminConfigPath, "backup", "create", filepath.Join(directory, backupFile))
+	expected, err := protojson.Marshal(readDesiredState(t, cluster.Client))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, expectedFile), expected, 0o600))
+
+	cluster.Workers[0].Stop()
+	for _, member := range cluster.Managers {
+		member.Stop()
+	}
+	shell{t: t}.runProgram("tar", "--create", "--gzip", "--sort=name", "--owner=0", "--group=0", "--exclude=cluster.log",
+		"--file", filepath.Join("testdata", *fixtureVersion+".tar.gz"), "--directory", directory, ".")
+}
+
+func newPaddedDeployOperation(revision int) *api.Operation {
+	return newDeployOperation(&api.ServiceSpec{Name: "padded", Replicas: new(uint32(0)), Task: &api.TaskSpec{
+		Image: fmt.Sprint("padded:", revision), Env: []string{"PADDING=" + strings.Repeat("x", 100_000)},
+	}})
+}
+
+func findPaths(t *testing.T, elements ...string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(elements...))
+	if len(paths) == 0 {
+		t.Fatalf("no file matches %s: %v", filepath.Join(elements...), err)
+	}
+	return paths
+}
+
+func TestFilesOfEveryReleaseOpen(t *testing.T) {
+	t.Parallel()
+	for _, archivePath := range findPaths(t, "testdata", "*.tar.gz") {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			directory := t.TempDir()
+			shell{t: t}.runProgram("tar", "--extract", "--no-same-owner", "--file", archivePath, "--directory", directory)
+			checkFixture(t, directory)
+		})
+	}
+}
+
+func checkFixture(t *testing.T, directory string) {
+	configPath := filepath.Join(directory, bootstrap.AdminConfigFile)
+	runQuorate(t, "--config", configPath, "backup", "verify", filepath.Join(directory, backupFile))
+	runQuorate(t, "--config", configPath, "receipt", "verify", findPaths(t, directory, "*.receipt")[0])
+	config, err := client.LoadConfig(configPath)
+	require.NoError(t, err)
+	_, err = bootstrap.LoadRecoveryKey(filepath.Join(directory, bootstrap.RecoveryKeyFile), config.Trust)
+	require.NoError(t, err)
+
+	log := createLog(t)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(log.readText())
+		}
+	})
+	logger := slog.New(slog.NewTextHandler(log, nil))
+	managers, dial := startRecordedManagers(t, directory, config, logger)
+	admin, err := client.Dial(t.Context(), config, client.WithDialer(dial), client.WithReadyTimeout(testcluster.Timeout))
+	require.NoError(t, err)
+	defer admin.Close()
+	for _, instance := range managers {
+		waitUntil(t, instance.CheckReady)
+	}
+	content, err := os.ReadFile(filepath.Join(directory, expectedFile))
+	require.NoError(t, err)
+	expected := &api.QueryResult{}
+	require.NoError(t, protojson.Unmarshal(content, expected))
+	if actual := readDesiredState(t, admin); !actual.EqualVT(expected) {
+		t.Fatalf("the state is %.2000s, expected %.2000s", actual, expected)
+	}
+
+	// The recorded task has died. Its replacement needs the ledger, a commit, and the managers' shares of the secret.
+	recordedTasks, err := admin.ListTasks(t.Context(), "reader")
+	require.NoError(t, err)
+	startRecordedWorker(t, findPaths(t, directory, "workers", "*")[0], dial, logger)
+	waitUntil(t, func() error {
+		err := errors.New("no new task has printed the secret")
+		readErr := admin.ReadLogs(t.Context(), "reader", client.LogOptions{}, func(line client.LogLine) error {
+			if line.TaskID != recordedTasks[0].Id && line.Text == secretValue {
+				err = nil
+			}
+			return nil
+		})
+		return errors.Join(err, readErr)
+	})
+}
+
+// startRecordedManagers starts the managers on new ports, and returns a dialer that maps the recorded addresses to them.
+func startRecordedManagers(t *testing.T, directory string, config client.Config, logger *slog.Logger) ([]*manager.Manager, transport.DialFunc) {
+	members := config.Trust.Current().Set().Managers
+	listeners := map[string]net.Listener{}
+	for _, member := range members {
+		listener, err := bootstrap.ListenOnLoopback()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		listeners[member.Address] = listener
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		if listeners[address] == nil {
+			return nil, fmt.Errorf("no current manager has the address %s", address)
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", listeners[address].Addr().String())
+	}
+	var managers []*manager.Manager
+	for _, member := range members {
+		instance, err := manager.New(manager.Config{
+			KeyDirectory: filepath.Join(directory, member.Name, "keys"), DataDirectory: filepath.Join(directory, member.Name, "data"),
+			Listener: listeners[member.Address], Network: transport.NewNetwork(dial), Logger: logger.With("manager", member.Name),
+		})
+		require.NoError(t, err)
+		runInBackground(t, instance.Run)
+		managers = append(managers, instance)
+	}
+	return managers, dial
+}
+
+func startRecordedWorker(t *testing.T, directory string, dial transport.DialFunc, logger *slog.Logger) {
+	secretsDirectory, err := os.MkdirTemp("/dev/shm", "quorate-test-")
+	require.NoError(t, err)
+	tasks, err := process.Open(process.Config{
+		Directory: bootstrap.GetTaskDirectory(directory), AllowCommands: true, SecretsDirectory: secretsDirectory, Logger: logger,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, errors.Join(tasks.StopAll(context.Background()), tasks.Close(), os.RemoveAll(secretsDirectory)))
+	})
+	identity, err := bootstrap.LoadWorker(directory)
+	require.NoError(t, err)
+	agent, err := worker.New(worker.Config{
+		Key: identity.Key, Trust: identity.Trust, DataDirectory: directory, Driver: tasks, Network: transport.NewNetwork(dial), Logger: logger,
+	})
+	require.NoError(t, err)
+	runInBackground(t, agent.Run)
+}

@@ -1,0 +1,242 @@
+package install
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/release"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+)
+
+// processCluster runs managers and workers as processes, each of which can be of either release.
+type processCluster struct {
+	shell
+	oldBinary, newBinary string
+	processes            map[string]*exec.Cmd
+	// admin is a client of this release.
+	admin *client.Client
+	// taskCount is the number of tasks that deployProbe has started.
+	taskCount int
+}
+
+var managerNames, workerNames = []string{"m0", "m1", "m2", "m3"}, []string{"w0", "w1"}
+
+func listDirectoryFlags(managerName string) []string {
+	return []string{"--key-dir", managerName + "/keys", "--data-dir", managerName + "/data"}
+}
+
+// startPreviousRelease creates and starts a cluster with nothing but the previous release's binary.
+func startPreviousRelease(t *testing.T) *processCluster {
+	directory := t.TempDir()
+	configPath := filepath.Join(directory, bootstrap.AdminConfigFile)
+	c := &processCluster{
+		shell:     shell{t: t, directory: directory, environment: []string{"QUORATE_CONFIG=" + configPath}},
+		oldBinary: release.BuildProgram(t, release.ExtractSource(t), "./cmd/quorate"),
+		newBinary: release.BuildProgram(t, repositoryRoot, "./cmd/quorate"),
+		processes: map[string]*exec.Cmd{},
+	}
+	secretsDirectory := require.Value(os.MkdirTemp("/dev/shm", "quorate-test-"))
+	t.Cleanup(func() {
+		c.stopAll()
+		require.NoError(t, os.RemoveAll(secretsDirectory))
+	})
+	c.runProgram(c.oldBinary, "init", "--manager", c.generateIdentities(c.oldBinary, managerNames))
+	for _, name := range managerNames {
+		c.runProgram(c.oldBinary, append([]string{"manager", "init", bootstrap.TrustFile}, listDirectoryFlags(name)...)...)
+		c.startProcess(name, c.oldBinary, append([]string{"manager"}, listDirectoryFlags(name)...)...)
+	}
+	c.admin = c.dialCluster(configPath)
+	c.waitUntilAllVote()
+	c.writeFile("token", c.readOutput(c.oldBinary, "join-token", "create", "--uses", "10"))
+	c.writeFile("password", []byte(secretValue))
+	c.runProgram(c.oldBinary, "secret", "create", "password", "password", "--receipt-dir", "receipts")
+	for _, name := range workerNames {
+		c.startProcess(name, c.oldBinary, "worker", "--name", name, "--data-dir", name, "--join-file", "token", "--address", "127.0.0.1",
+			"--driver", "process", "--allow-commands", "--secrets-dir", secretsDirectory)
+	}
+	waitUntil(t, func() error {
+		if count := len(readDesiredState(t, c.admin).Workers); count != len(workerNames) {
+			return fmt.Errorf("%d workers have joined", count)
+		}
+		return nil
+	})
+	c.deployProbe(c.oldBinary)
+	return c
+}
+
+func (c *processCluster) dialCluster(configPath string) *client.Client {
+	connected := require.Value(client.Dial(c.t.Context(), require.Value(client.LoadConfig(configPath)), client.WithReadyTimeout(testcluster.Timeout)))
+	c.t.Cleanup(func() { _ = connected.Close() })
+	return connected
+}
+
+// generateIdentities returns the value of --manager for new managers on loopback.
+func (c *processCluster) generateIdentities(binary string, names []string) string {
+	for _, name := range names {
+		listener := require.Value(bootstrap.ListenOnLoopback())
+		require.NoError(c.t, listener.Close())
+		c.writeFile(name+".identity", c.readOutput(binary, "manager", "keygen", "--name", name, "--address", listener.Addr().String(), "--key-dir", name+"/keys"))
+	}
+	return strings.Join(names, ".identity,") + ".identity"
+}
+
+func (c *processCluster) readOutput(binary string, arguments ...string) []byte {
+	output, err := c.newCommand(binary, arguments...).Output()
+	require.NoError(c.t, err)
+	return output
+}
+
+func (c *processCluster) writeFile(name string, content []byte) {
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, name), content, 0o600))
+}
+
+func (c *processCluster) startProcess(name, binary string, arguments ...string) {
+	log := require.Value(os.OpenFile(filepath.Join(c.directory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	defer log.Close()
+	command := c.newCommand(binary, arguments...)
+	command.Stdout, command.Stderr = log, log
+	require.NoError(c.t, command.Start())
+	c.processes[name] = command
+}
+
+func (c *processCluster) stopProcess(name string, signal syscall.Signal) {
+	// The process may have ended already, and SIGKILL gives no success status.
+	_ = c.processes[name].Process.Signal(signal)
+	_ = c.processes[name].Wait()
+}
+
+// upgradeProcess restarts a process with this release and the same arguments.
+func (c *processCluster) upgradeProcess(name string, signal syscall.Signal) {
+	c.t.Log("upgrading", name)
+	c.stopProcess(name, signal)
+	c.startProcess(name, c.newBinary, c.processes[name].Args[1:]...)
+}
+
+func (c *processCluster) stopAll() {
+	for name := range c.processes {
+		c.stopProcess(name, syscall.SIGKILL)
+		if log, _ := os.ReadFile(filepath.Join(c.directory, name+".log")); c.t.Failed() {
+			c.t.Logf("the log of %s ends with:\n%s", name, log[max(0, len(log)-3000):])
+		}
+	}
+}
+
+func (c *processCluster) waitUntilAllVote() {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		if output, err := c.newCommand(c.oldBinary, "status").CombinedOutput(); err != nil || bytes.Count(output, []byte("voting")) != len(managerNames) {
+			return fmt.Errorf("not all managers vote:\n%s", output)
+		}
+		return nil
+	})
+}
+
+// deployProbe starts a task on each worker, which records its PID if it can read the secret. It exits when the test
+// removes its directory.
+func (c *processCluster) deployProbe(binary string) {
+	c.t.Helper()
+	const script = `test -s "$QUORATE_SECRETS_DIR/password" && echo $$ >>"$0" && while test -e "$0"; do sleep 1; done`
+	c.runProgram(binary, "service", "create", "--detach", "--name", fmt.Sprint("probe", c.taskCount), "--mode", "global", "--secret", "password",
+		"shell", "sh", "-c", script, filepath.Join(c.directory, "task-pids"))
+	c.taskCount += len(workerNames)
+	waitUntil(c.t, c.checkTasks)
+}
+
+// checkTasks fails unless each task of deployProbe has started once, still runs, and is known to run.
+func (c *processCluster) checkTasks() error {
+	content, _ := os.ReadFile(filepath.Join(c.directory, "task-pids")) // The first task creates it.
+	pids := strings.Fields(string(content))
+	for _, pid := range pids {
+		if commandLine, _ := os.ReadFile(filepath.Join("/proc", pid, "cmdline")); len(commandLine) == 0 {
+			return fmt.Errorf("the task with PID %s has exited", pid)
+		}
+	}
+	cluster, err := c.admin.GetCluster(c.t.Context())
+	if running := int(cluster.GetFleet().GetRunningTasks()); err == nil && (len(pids) != c.taskCount || running != c.taskCount) {
+		return fmt.Errorf("%d tasks have started and %d are reported as running, expected %d", len(pids), running, c.taskCount)
+	}
+	return err
+}
+
+// mixedLoad creates services without tasks, through the previous release's CLI and this release's client.
+type mixedLoad struct {
+	cluster *processCluster
+	stop    func()
+	mutex   sync.Mutex
+	// acknowledged holds the names of the created services, for each of the two clients.
+	acknowledged [2][]string
+}
+
+func (c *processCluster) startLoad() *mixedLoad {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	load := &mixedLoad{cluster: c, stop: func() { cancel(); group.Wait() }}
+	c.t.Cleanup(load.stop)
+	for clientIndex, createService := range []func(name string) error{
+		func(name string) error {
+			return c.newCommand(c.oldBinary, "service", "create", "--detach", "--timeout", "2s", "--name", name, "--replicas", "0", "nginx").Run()
+		},
+		func(name string) error {
+			return c.admin.Execute(ctx, newDeployOperation(&api.ServiceSpec{Name: name, Replicas: new(uint32(0)), Task: &api.TaskSpec{Image: "nginx"}})).Err
+		},
+	} {
+		group.Go(func() {
+			for index := 0; wait.Sleep(ctx, 10*time.Millisecond) == nil; index++ {
+				if name := fmt.Sprintf("load%d-%d", clientIndex, index); createService(name) == nil {
+					load.mutex.Lock()
+					load.acknowledged[clientIndex] = append(load.acknowledged[clientIndex], name)
+					load.mutex.Unlock()
+				}
+			}
+		})
+	}
+	load.waitForProgress()
+	return load
+}
+
+func (l *mixedLoad) listAcknowledged() [2][]string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.acknowledged
+}
+
+func (l *mixedLoad) waitForProgress() {
+	l.cluster.t.Helper()
+	before := l.listAcknowledged()
+	waitUntil(l.cluster.t, func() error {
+		for clientIndex, names := range l.listAcknowledged() {
+			if count := len(names) - len(before[clientIndex]); count < 5 {
+				return fmt.Errorf("%d more commands of client %d have applied, expected 5", count, clientIndex)
+			}
+		}
+		return nil
+	})
+}
+
+func requireServices(t *testing.T, reader *client.Client, expectedNames [2][]string) {
+	t.Helper()
+	actualNames := map[string]bool{}
+	for _, service := range readDesiredState(t, reader).Services {
+		actualNames[service.Spec.Name] = true
+	}
+	for _, name := range slices.Concat(expectedNames[:]...) {
+		if !actualNames[name] {
+			t.Fatalf("the acknowledged service %s is lost", name)
+		}
+	}
+}

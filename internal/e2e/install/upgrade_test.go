@@ -1,0 +1,136 @@
+package install
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/require"
+)
+
+func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
+	t.Parallel()
+	c := startPreviousRelease(t)
+	load, signals := c.startLoad(), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
+	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
+		c.upgradeProcess(name, signals[index%2])
+		c.waitUntilAllVote()
+		load.waitForProgress()
+		c.deployProbe([]string{c.oldBinary, c.newBinary}[index%2])
+	}
+	// The last worker shows that the previous release keeps working at the new level.
+	c.raiseFeatureLevel()
+	load.waitForProgress()
+	c.deployProbe(c.oldBinary)
+	c.deployProbe(c.newBinary)
+	c.upgradeProcess(workerNames[1], syscall.SIGKILL)
+	// This manager replays a log in which the level rises.
+	c.upgradeProcess(managerNames[0], syscall.SIGKILL)
+	c.waitUntilAllVote()
+	c.deployProbe(c.newBinary)
+	load.waitForProgress()
+	load.stop()
+	requireServices(t, c.admin, load.listAcknowledged())
+
+	c.runProgram(c.newBinary, "service", "scale", "--detach", "--receipt-dir", "receipts", load.listAcknowledged()[0][0]+"=0")
+	for _, binary := range []string{c.oldBinary, c.newBinary} {
+		c.runProgram(binary, append([]string{"receipt", "verify"}, findPaths(t, c.directory, "receipts", "*")...)...)
+	}
+	require.NoError(t, c.checkTasks())
+}
+
+func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c := startPreviousRelease(t)
+	c.deployProbe(c.oldBinary)
+	c.runProgram(c.newBinary, append([]string{"node", "drain"}, workerNames...)...)
+	for _, name := range workerNames {
+		result, _, err := c.admin.Read(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: name})
+		if err != nil || len(result.Tasks) > 0 {
+			t.Errorf("after the drain, worker %s has the tasks %v (error %v), expected none", name, result.GetTasks(), err)
+		}
+	}
+}
+
+func (c *processCluster) raiseFeatureLevel() {
+	const advice = "quorate feature-level 2"
+	if output := c.runProgram(c.newBinary, "status"); !strings.Contains(output, advice) {
+		c.t.Errorf("the status of an upgraded cluster lacks %q:\n%s", advice, output)
+	}
+	// The command is rejected until a report of each upgraded manager has committed.
+	waitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", "2").Run() })
+	if output := c.runProgram(c.newBinary, "status"); strings.Contains(output, advice) {
+		c.t.Errorf("the status at level 2 has %q:\n%s", advice, output)
+	}
+}
+
+// No manager of the previous release is left to catch up from, so each data directory must open by itself.
+func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
+	t.Parallel()
+	c := startPreviousRelease(t)
+	load := c.startLoad()
+	// Over 1 MiB of blocks causes a snapshot.
+	for revision := range 12 {
+		require.NoError(t, c.admin.Execute(t.Context(), newPaddedDeployOperation(revision)).Err)
+	}
+	namesInBackup := load.listAcknowledged()
+	c.runProgram(c.oldBinary, "backup", "create", backupFile)
+	load.waitForProgress()
+	for _, name := range managerNames {
+		require.NoError(t, c.processes[name].Process.Kill())
+	}
+	for _, name := range slices.Concat(managerNames, workerNames) {
+		c.upgradeProcess(name, syscall.SIGKILL)
+	}
+	c.waitUntilAllVote()
+	load.waitForProgress()
+	load.stop()
+	requireServices(t, c.admin, load.listAcknowledged())
+	c.deployProbe(c.newBinary)
+
+	restoredNames := []string{"r0", "r1", "r2", "r3"}
+	restore := []string{"backup", "restore", backupFile, "--manager", c.generateIdentities(c.newBinary, restoredNames),
+		"--recovery-key", bootstrap.RecoveryKeyFile, "--output-dir", "restored"}
+	for _, name := range managerNames {
+		c.stopProcess(name, syscall.SIGKILL)
+	}
+	c.runProgram(c.newBinary, append(restore, "--detach")...)
+	for _, name := range restoredNames {
+		c.runProgram(c.newBinary, append([]string{"manager", "init", "restored/" + bootstrap.TrustFile, "--backup", backupFile}, listDirectoryFlags(name)...)...)
+		c.startProcess(name, c.newBinary, append([]string{"manager"}, listDirectoryFlags(name)...)...)
+	}
+	c.runProgram(c.newBinary, restore...)
+	requireServices(t, c.dialCluster(filepath.Join(c.directory, "restored", bootstrap.AdminConfigFile)), namesInBackup)
+}
+
+func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
+	t.Parallel()
+	c, name := startPreviousRelease(t), managerNames[0]
+	c.upgradeProcess(name, syscall.SIGKILL)
+	c.waitUntilAllVote()
+	c.deployProbe(c.oldBinary)
+	c.stopProcess(name, syscall.SIGKILL)
+	arguments := append([]string{"manager"}, listDirectoryFlags(name)...)
+	// The log is written lazily, so after SIGKILL it may hold no new record. The mark then causes the first refusal too.
+	const markRefusal = "high-water mark has format version 2"
+	for _, expected := range []string{"unknown kind|" + markRefusal, markRefusal} {
+		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !regexp.MustCompile(expected).Match(output) {
+			t.Fatalf("the previous release ended with %v, expected %q: %s", err, expected, output)
+		}
+		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data", "replica")))
+	}
+	for _, file := range []string{"mark", "journal.0", "journal.1"} {
+		require.NoError(t, os.Remove(filepath.Join(c.directory, name, "keys", file)))
+	}
+	// These commits pass the views that the manager may have skipped early.
+	c.deployProbe(c.oldBinary)
+	c.deployProbe(c.oldBinary)
+	c.startProcess(name, c.oldBinary, arguments...)
+	c.waitUntilAllVote()
+}

@@ -1,0 +1,161 @@
+package invariants
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/cluster/devcluster"
+	"github.com/quorate/quorate/internal/require"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+)
+
+// workerNames are also the directories in which devcluster stops the remaining tasks.
+var workerNames = []string{"worker1", "worker2", "worker3", "worker4"}
+
+// getWorkerAddress gives each worker its own loopback address, and so its own host ports.
+func getWorkerAddress(name string) string { return "127.0.1." + strings.TrimPrefix(name, "worker") }
+
+// cluster is the managers of a development cluster, with agents that a test can signal and restart.
+type cluster struct {
+	*devcluster.Cluster
+	t                           *testing.T
+	directory, secretsDirectory string
+	// agents holds the newest agent process of each data directory.
+	agents map[string]*exec.Cmd
+}
+
+func startCluster(t *testing.T) *cluster {
+	c := &cluster{t: t, directory: t.TempDir(), secretsDirectory: require.Value(os.MkdirTemp("/dev/shm", "invariants")), agents: map[string]*exec.Cmd{}}
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(c.secretsDirectory)) })
+	var err error
+	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Config{
+		Directory: c.directory, Executable: require.Value(os.Executable()), Notify: func(message string) { t.Error(message) },
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		for name := range c.agents {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.agents[name].Process.Pid))
+			if c.killAgent(name); t.Failed() {
+				t.Logf("log of %s (%.32s, then %v):\n%s", name, stat, c.agents[name].ProcessState, c.readFile(name+".log"))
+			}
+		}
+		require.NoError(t, c.Stop())
+	})
+	token, outcome := c.Client.CreateJoinToken(t.Context(), client.JoinTokenOptions{Name: "workers", Lifetime: time.Hour, Uses: 100})
+	require.NoError(t, outcome.Err)
+	require.NoError(t, os.WriteFile(c.getPath("token"), []byte(token), 0o600))
+	for _, name := range workerNames {
+		c.startAgent(name, "--name", name, "--address", getWorkerAddress(name))
+	}
+	c.waitForWorkers()
+	return c
+}
+
+func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
+
+// readFile returns "" for a file that does not exist yet.
+func (c *cluster) readFile(name string) string {
+	content, _ := os.ReadFile(c.getPath(name))
+	return string(content)
+}
+
+func (c *cluster) startAgent(name string, flags ...string) {
+	c.startProgram(name, append([]string{
+		"worker", "--data-dir", c.getPath(name), "--join-file", c.getPath("token"),
+		"--driver", "process", "--allow-commands", "--secrets-dir", c.secretsDirectory,
+	}, flags...)...)
+}
+
+func (c *cluster) startProgram(name string, arguments ...string) {
+	output := require.Value(os.OpenFile(c.getPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	defer output.Close()
+	command := exec.Command(require.Value(os.Executable()), arguments...)
+	command.Stdout, command.Stderr, c.agents[name] = output, output, command
+	require.NoError(c.t, command.Start())
+}
+
+// killAgent does nothing to an agent that has already exited.
+func (c *cluster) killAgent(name string) {
+	_ = c.agents[name].Process.Kill()
+	_ = c.agents[name].Wait()
+}
+
+func (c *cluster) signalAgent(name string, signal syscall.Signal) {
+	require.NoError(c.t, c.agents[name].Process.Signal(signal))
+}
+
+func (c *cluster) applyOperation(operation *api.Operation) {
+	c.t.Helper()
+	require.NoError(c.t, c.Client.Execute(c.t.Context(), operation).Err)
+}
+
+func (c *cluster) deployService(spec *api.ServiceSpec) {
+	c.applyOperation(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
+}
+
+func (c *cluster) setAvailability(name string, availability api.Availability) {
+	c.applyOperation(&api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{Name: name, Availability: &availability}}})
+}
+
+// drainAndActivate returns once the tasks of the worker have exited and it is active again.
+func (c *cluster) drainAndActivate(name string) {
+	c.setAvailability(name, api.Availability_AVAILABILITY_DRAIN)
+	c.waitForResult(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: name}, func(result *api.QueryResult) bool { return len(result.Tasks) == 0 })
+	c.setAvailability(name, api.Availability_AVAILABILITY_ACTIVE)
+}
+
+func (c *cluster) waitForResult(query *api.Query, isExpected func(*api.QueryResult) bool) *api.QueryResult {
+	c.t.Helper()
+	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
+		result, _, err := c.Client.Read(c.t.Context(), query)
+		if err == nil && isExpected(result) {
+			return result
+		}
+		if time.Now().After(deadline) {
+			c.t.Fatalf("after %v, query %v gives %v (error %v)", testcluster.Timeout, query, result, err)
+		}
+	}
+}
+
+func (c *cluster) waitForWorker(name string, isExpected func(*api.WorkerInfo) bool) {
+	c.t.Helper()
+	c.waitForResult(&api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Worker: name}, func(result *api.QueryResult) bool {
+		return slices.ContainsFunc(result.Workers, isExpected)
+	})
+}
+
+func (c *cluster) waitForWorkers() {
+	c.t.Helper()
+	for _, name := range workerNames {
+		c.waitForWorker(name, func(info *api.WorkerInfo) bool { return !info.Down && !info.LacksLease })
+	}
+}
+
+// waitForService waits until the service has only ready tasks of its current spec.
+func (c *cluster) waitForService(name string) {
+	c.t.Helper()
+	c.waitForResult(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name}, func(result *api.QueryResult) bool {
+		info := result.Services[0]
+		// These only make a failure hard to read.
+		info.Spec, info.Revisions = nil, nil
+		return info.RunningTasks == info.DesiredTasks && info.UpdatedTasks == info.DesiredTasks && info.StoppingTasks == 0 &&
+			!slices.ContainsFunc(result.Tasks, func(task *api.TaskInfo) bool { return task.Assigned && task.State != api.TaskState_TASK_STATE_RUNNING })
+	})
+}
+
+// createTaskSpec returns a task that knows its worker, and is healthy once it has created the file ready-TASK_ID.
+func (c *cluster) createTaskSpec(revision int, command ...string) *api.TaskSpec {
+	return &api.TaskSpec{
+		Image: fmt.Sprint("example:", revision), Command: command, WorkingDirectory: c.directory, Env: []string{"WORKER={{.Node.Hostname}}"},
+		HealthCheck: &api.HealthCheck{Command: []string{"sh", "-c", "test -e ready-$QUORATE_TASK_ID"}, StartPeriodMs: 3_600_000},
+	}
+}

@@ -1,0 +1,105 @@
+package timings
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+// stubNetwork is a manager's network that also connects stub workers. They need no sockets, of which one process
+// cannot open four for each of 20,000 agents.
+type stubNetwork struct {
+	transport.Network
+	// connections receives the stubs to connect.
+	connections chan *stubStream
+}
+
+func (n *stubNetwork) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler transport.Handler) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	handlers.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case stream := <-n.connections:
+				stream.ctx, stream.cancel = context.WithCancel(ctx)
+				handlers.Go(func() {
+					defer stream.Close()
+					handler(stream.ctx, transport.ChannelWorker, stream)
+				})
+			}
+		}
+	})
+	return n.Network.Serve(ctx, listener, getKey, handler)
+}
+
+// stubStream plays one worker towards one manager. It sends heartbeats, and reports each assigned task as healthy.
+type stubStream struct {
+	key       certificate.PublicKey
+	clusterID certificate.Hash
+	ctx       context.Context
+	cancel    context.CancelFunc
+	// assignment is that of the newest order, which ordered announces.
+	assignment atomic.Pointer[[]byte]
+	ordered    chan struct{}
+	heartbeats *time.Ticker
+	// isRegistered is set after the first request, before which a manager pushes no order.
+	isRegistered bool
+}
+
+func newStubStream(key certificate.PublicKey, clusterID certificate.Hash) *stubStream {
+	return &stubStream{key: key, clusterID: clusterID, ordered: make(chan struct{}, 1)}
+}
+
+func (s *stubStream) PeerKey() certificate.PublicKey { return s.key }
+
+func (*stubStream) ExportChannelBinding() ([]byte, error) { return nil, net.ErrClosed }
+
+func (s *stubStream) Close() { s.cancel() }
+
+func (s *stubStream) Send(message api.Message) {
+	if response, _ := message.(*api.WorkerResponse); response.GetOrder() != nil {
+		s.assignment.Store(&response.Order.Assignment)
+		select {
+		case s.ordered <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *stubStream) Receive(message api.Message) error {
+	if s.heartbeats == nil {
+		s.heartbeats = time.NewTicker(api.HeartbeatInterval)
+		return message.UnmarshalVT(api.Encode(&api.Hello{ProtocolVersion: link.ProtocolVersion, ClusterId: s.clusterID[:]}))
+	}
+	request := &api.WorkerRequest{Heartbeat: &api.Heartbeat{}}
+	if !s.isRegistered {
+		s.isRegistered, request.Heartbeat.Read = true, true
+		return message.UnmarshalVT(api.Encode(request))
+	}
+	select {
+	case <-s.ctx.Done():
+		return net.ErrClosed
+	case <-s.heartbeats.C:
+	case <-s.ordered:
+		var assignment api.Assignment
+		if err := assignment.UnmarshalVT(*s.assignment.Load()); err != nil {
+			return err
+		}
+		request.Status = &api.WorkerStatus{Complete: true, ChangeCounter: assignment.ChangeCounter}
+		for _, task := range assignment.Tasks {
+			request.Status.Facts = append(request.Status.Facts, &api.TaskFact{TaskId: task.Id, Started: true, Healthy: true})
+		}
+	}
+	return message.UnmarshalVT(api.Encode(request))
+}

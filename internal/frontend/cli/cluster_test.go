@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+// These tests need managers that misbehave, so they run in this process instead of in a script.
+
+// runCommand runs a command line as the administrator, requires its exit code, and returns its standard output.
+func runCommand(t *testing.T, cluster *testcluster.Cluster, expectedCode int, arguments ...string) string {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	code := Run(t.Context(), append([]string{"--config", cluster.AdminConfigPath}, arguments...), strings.NewReader(""), &stdout, &stderr)
+	if code != expectedCode {
+		t.Fatalf("%v has exit code %d, expected %d:\n%s%s", arguments, code, expectedCode, &stdout, &stderr)
+	}
+	return stdout.String()
+}
+
+func TestUnknownOutcomeIsResolvedByCommandStatus(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(_ int, network transport.Network) transport.Network {
+		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) { response.Receipts, response.ExecutedCommands = nil, nil })
+	}})
+	output := runCommand(t, cluster, exitUnknown, "--format", "json", "--timeout", "5s", "service", "create", "--name", "web", "nginx")
+	var document struct {
+		Outcome   string `json:"outcome"`
+		CommandID string `json:"command_id"`
+	}
+	if err := json.Unmarshal([]byte(output), &document); err != nil || document.Outcome != "unknown" {
+		t.Fatalf("got %s, %v", output, err)
+	}
+	cluster.WaitUntil(func(ctx context.Context) error {
+		_, err := cluster.Client.GetService(ctx, "web")
+		return err
+	})
+	if output := runCommand(t, cluster, 0, "command", "status", document.CommandID); !strings.HasPrefix(output, "applied") {
+		t.Errorf("got %q, expected applied", output)
+	}
+}
+
+// signConflictingVotes returns evidence against manager culprit that manager signer has signed.
+func signConflictingVotes(t *testing.T, cluster *testcluster.Cluster, signer int, culprit uint32) []byte {
+	t.Helper()
+	keys, err := keystore.Open(cluster.KeyDirectories[signer])
+	if err != nil {
+		t.Fatal(err)
+	}
+	signVote := func(height uint64) *api.SignedStatement {
+		vote := (&certificate.Checkpoint{View: 7, Height: height}).Encode()
+		signature := keys.GetOldestKeys().Signing.Sign(cluster.Trust.Current().Scope(certificate.DomainBlockVote), vote)
+		return &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote, Signature: signature}
+	}
+	return api.Encode(&api.Evidence{FormatVersion: certificate.EvidenceVersion, Epoch: 1, Signer: culprit, First: signVote(1), Second: signVote(2)})
+}
+
+func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {
+	t.Parallel()
+	var claims atomic.Pointer[api.ManagerStatus]
+	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
+		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+			if index == 3 && response.Status != nil {
+				response.Status = claims.Load()
+			}
+		})
+	}})
+	genuine, forged := signConflictingVotes(t, cluster, 3, 3), signConflictingVotes(t, cluster, 3, 0)
+	claims.Store(&api.ManagerStatus{
+		Phase:    hostileText + strings.Repeat("x", 1<<16),
+		Peers:    []*api.PeerStatus{{Index: 99, Suspicion: "out of range"}, {Index: 0, Suspicion: hostileText}},
+		Evidence: [][]byte{forged, {1, 2, 3}, genuine, genuine},
+	})
+
+	directory := t.TempDir()
+	output := runCommand(t, cluster, 0, "status", "--evidence-dir", directory)
+	const proven = "manager4 signed two different block votes in view 7 of epoch 1"
+	if findNonGraphic(output) >= 0 || len(output) > 1<<13 || !strings.Contains(output, "manager1 is suspected by manager4") ||
+		strings.Count(output, " signed ") != 1 || !strings.Contains(output, proven) {
+		t.Fatalf("unexpected status:\n%.8192q", output)
+	}
+	files, err := os.ReadDir(directory)
+	if err != nil || len(files) != 1 {
+		t.Fatalf("saved %v, %v; expected one file", files, err)
+	}
+
+	for _, member := range cluster.Managers {
+		member.Stop()
+	}
+	path := filepath.Join(directory, files[0].Name())
+	if output := runCommand(t, cluster, 0, "evidence", "verify", path); !strings.Contains(output, proven) {
+		t.Errorf("got %q, expected %q", output, proven)
+	}
+	runCommand(t, cluster, exitFailure, "receipt", "verify", path)
+	if err := saveProof(path, apijson.EvidenceFormat, forged); err != nil {
+		t.Fatal(err)
+	}
+	runCommand(t, cluster, exitFailure, "evidence", "verify", path)
+}

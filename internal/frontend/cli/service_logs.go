@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/frontend/apijson"
+)
+
+// logTimeLayout has a fixed width, so that lines sort by time.
+const logTimeLayout = "2006-01-02T15:04:05.000000000Z07:00"
+
+func (a *app) newServiceLogsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "logs SERVICE",
+		Short: "Print the output of a service's tasks",
+		Long:  "Print the output of a service's tasks. Workers sign it and encrypt it to this process, so no manager can read or forge it.",
+		Args:  cobra.ExactArgs(1),
+	}
+	var options client.LogOptions
+	flags := command.Flags()
+	flags.BoolVarP(&options.Follow, "follow", "f", false, "keep printing new output")
+	flags.Uint64Var(&options.TaskID, "task", 0, "only the task with this ID")
+	valueType[int]{"string", parseTailLines}.bind(flags, "tail,n", "lines to print from the end of each task's output (default all)",
+		func(count int) { options.TailLines = count })
+	raw := flags.Bool("raw", false, "omit the task and worker before each line")
+	showsTimestamps := flags.BoolP("timestamps", "t", false, "show when each line of a container was written")
+	omitsTaskIDs := flags.Bool("no-task-ids", false, "omit the task ID before each line")
+	addRedundantFlags(command, "no-trunc", "no-resolve", "details")
+	var since time.Time
+	valueType[time.Time]{"time", func(text string) (time.Time, error) { return parseSince(text, time.Now()) }}.
+		bind(flags, "since", "omit the lines of containers from before a time, or from more than a duration ago", func(value time.Time) { since = value })
+	warnOfMissingTime := sync.OnceFunc(func() {
+		printLine(a.stderr, "Warning: the output of stand-ins has no times, so --since does not filter it")
+	})
+
+	command.RunE = a.withSession(func(ctx context.Context, s *session, names []string) error {
+		failureCount := 0
+		err := s.client.ReadLogs(ctx, names[0], options, func(line client.LogLine) error {
+			source := fmt.Sprintf("%s.%d@%s", formatTaskName(line.Service, line.Slot), line.TaskID, line.Worker)
+			if *omitsTaskIDs {
+				source = formatTaskName(line.Service, line.Slot) + "@" + line.Worker
+			}
+			if line.Err != nil {
+				failureCount++
+				printLine(a.stderr, "Warning: %s: %v", source, line.Err)
+				return nil
+			}
+			if !since.IsZero() && line.Time.IsZero() {
+				warnOfMissingTime()
+			} else if line.Time.Before(since) {
+				return nil
+			}
+			if a.useJSON {
+				document := object{
+					"service": line.Service, "slot": line.Slot, "task_id": line.TaskID, "worker": line.Worker, "text": line.Text,
+				}
+				if !line.Time.IsZero() {
+					document["time"] = line.Time.Format(logTimeLayout)
+				}
+				return apijson.Write(a.stdout, document, false)
+			}
+			// Tabs are common in logs, and can hide nothing.
+			text := strings.Join(mapItems(strings.Split(strings.TrimSuffix(line.Text, "\r"), "\t"), sanitize), "\t")
+			if !*raw {
+				text = sanitize(source) + " | " + text
+			}
+			if *showsTimestamps && !line.Time.IsZero() {
+				text = line.Time.Format(logTimeLayout) + " " + text
+			}
+			_, err := fmt.Fprintln(a.stdout, text)
+			return err
+		})
+		if options.Follow && ctx.Err() != nil {
+			return nil
+		}
+		if err == nil && failureCount > 0 {
+			a.printed = true
+			return fmt.Errorf("the output has %d gaps", failureCount)
+		}
+		return err
+	})
+	return command
+}
+
+// parseTailLines converts Docker's --tail to client.LogOptions.TailLines, in which 0 means all and -1 none.
+func parseTailLines(text string) (int, error) {
+	if strings.EqualFold(text, "all") || text == "-1" {
+		return 0, nil
+	}
+	count, err := parseCount(text)
+	return cmp.Or(int(count), -1), err
+}
+
+// parseSince accepts what Docker's --since does: a duration before now, Unix seconds, or a time, by default in now's zone.
+func parseSince(text string, now time.Time) (time.Time, error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.UnixMicro(int64(seconds * 1e6)), nil
+	}
+	if age, err := time.ParseDuration(text); err == nil {
+		return now.Add(-age), nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if parsed, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, errors.New("expected a duration such as 42m, or a time such as 2027-01-02T13:23:37Z")
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/spec/taskspec"
+)
+
+var (
+	environmentValue   = valueType[string]{"list", parseEnvironmentEntry}
+	signalValue        = valueType[string]{"signal", checkSignal}
+	portValue          = valueType[uint32]{"port", parsePort}
+	spreadValue        = valueType[string]{"pref", parseSpread}
+	httpProbeValue     = valueType[*api.HealthCheck]{"port[/path]", parseHTTPProbe}
+	orderValue         = newChoiceValue(map[string]bool{"stop-first": false, "start-first": true})
+	failureActionValue = newChoiceValue(map[string]api.FailureAction{
+		"pause":    api.FailureAction_FAILURE_ACTION_PAUSE,
+		"continue": api.FailureAction_FAILURE_ACTION_CONTINUE,
+		"rollback": api.FailureAction_FAILURE_ACTION_ROLLBACK,
+	})
+	restartConditionValue = newChoiceValue(map[string]api.RestartCondition{
+		"any":        api.RestartCondition_RESTART_CONDITION_ANY,
+		"on-failure": api.RestartCondition_RESTART_CONDITION_ON_FAILURE,
+		"none":       api.RestartCondition_RESTART_CONDITION_NONE,
+	})
+)
+
+// parseEnvironmentEntry accepts KEY=VALUE, or KEY for the value in this process's environment.
+func parseEnvironmentEntry(text string) (string, error) {
+	key, _, hasValue := strings.Cut(text, "=")
+	if key == "" || strings.ContainsAny(key, " \t") {
+		return "", fmt.Errorf("variable name %q is empty or holds white space", key)
+	}
+	if hasValue {
+		return text, nil
+	}
+	value, found := os.LookupEnv(key)
+	if !found {
+		return "", fmt.Errorf("variable %q has no value and is not in the environment", key)
+	}
+	return key + "=" + value, nil
+}
+
+func getEnvironmentKey(entry string) string {
+	key, _, _ := strings.Cut(entry, "=")
+	return key
+}
+
+func checkSignal(name string) (string, error) {
+	_, err := taskspec.ParseSignal(name)
+	return name, err
+}
+
+// formatPort marks an ingress port with *:, as Docker does.
+func formatPort(port *api.Port) string {
+	if port.Ingress != 0 {
+		return "*:" + getPortMapping(port)
+	}
+	return getPortMapping(port)
+}
+
+// getPortMapping describes port without its mode.
+func getPortMapping(port *api.Port) string {
+	if number := cmp.Or(port.Published, port.Ingress); number != 0 {
+		return fmt.Sprintf("%d->%s", number, getPortTarget(port))
+	}
+	return getPortTarget(port)
+}
+
+func getPortTarget(port *api.Port) string {
+	return fmt.Sprintf("%d/%s", port.Target, cmp.Or(port.Protocol, "tcp"))
+}
+
+func parseSpread(text string) (string, error) {
+	strategy, attribute, _ := strings.Cut(text, "=")
+	if !strings.EqualFold(strategy, "spread") || attribute == "" {
+		return "", errors.New("expected spread=ATTRIBUTE, such as spread=node.labels.rack")
+	}
+	return attribute, nil
+}
+
+func parseHTTPProbe(text string) (*api.HealthCheck, error) {
+	portText, path, _ := strings.Cut(text, "/")
+	port, err := parsePort(portText)
+	return &api.HealthCheck{HttpPort: port, HttpPath: "/" + path}, err
+}
+
+func removeWhiteSpace(text string) string { return strings.Join(strings.Fields(text), "") }

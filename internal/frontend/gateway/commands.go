@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/frontend/apijson"
+)
+
+const servicePath = "/v1/services/{name}"
+
+var deployParameters = []parameter{
+	{getField(&api.DeployService{}, "mode"), "Whether the service must not exist (create) or must exist (update)."},
+	{getField(&api.DeployService{}, "expected_version"), "Reject the command unless the service has this version."},
+}
+
+func (g *gateway) listCommandRoutes() []route {
+	return []route{
+		{
+			method: http.MethodPut, path: servicePath, operationID: "deployService", summary: "Create a service or replace its spec",
+			parameters: deployParameters,
+			describeBody: func(schemas apijson.Schemas) apijson.Object {
+				return schemas.DescribeMessage((&api.ServiceSpec{}).ProtoReflect().Descriptor())
+			},
+			describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseDeploy),
+		},
+		{
+			method: http.MethodPost, path: servicePath + "/scale", operationID: "scaleService", summary: "Set a service's replica count",
+			describeBody: func(schemas apijson.Schemas) apijson.Object {
+				return describeObject(apijson.Object{"replicas": schemas.DescribeField(replicasField)}, "replicas")
+			},
+			describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseScale),
+		},
+		{
+			method: http.MethodDelete, path: servicePath, operationID: "removeService", summary: "Remove a service and stop its tasks",
+			describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseRemove),
+		},
+		{
+			method: http.MethodPost, path: "/v1/operators/{name}/suspend", operationID: "suspendOperator",
+			summary:          "Take all rights from the key of an operator who is no administrator",
+			describeResponse: describeOutcomeSchema, handle: g.suspendOperator,
+		},
+		{
+			method: http.MethodGet, path: "/v1/commands/{id}", operationID: "getCommand", summary: "Resolve a command whose outcome was unknown",
+			describeResponse: describeOutcomeSchema, handle: g.getCommand,
+		},
+	}
+}
+
+func parseDeploy(request *http.Request, body []byte) (*api.Operation, error) {
+	deploy, name := &api.DeployService{Spec: &api.ServiceSpec{}}, request.PathValue("name")
+	if err := apijson.Decode(body, deploy.Spec); err != nil {
+		return nil, newBadRequest("%w", err)
+	}
+	if deploy.Spec.Name != "" && deploy.Spec.Name != name {
+		return nil, newBadRequest("the body names service %.64q, and the path %.64q", deploy.Spec.Name, name)
+	}
+	deploy.Spec.Name = name
+	return &api.Operation{Kind: &api.Operation_DeployService{DeployService: deploy}}, applyParameters(request, deployParameters, deploy)
+}
+
+var replicasField = getField(&api.ScaleService{}, "replicas")
+
+// parseScale requires the member replicas. Its default, 0, would stop the service.
+func parseScale(request *http.Request, body []byte) (*api.Operation, error) {
+	document, err := apijson.Parse(body)
+	if err != nil {
+		return nil, newBadRequest("%w", err)
+	}
+	members, _ := document.(apijson.Object)
+	number, isNumber := members["replicas"].(json.Number)
+	if !isNumber || len(members) != 1 {
+		return nil, newBadRequest(`the body must be {"replicas": COUNT}`)
+	}
+	replicas, err := apijson.ParseScalar(replicasField, number.String())
+	if err != nil {
+		return nil, newBadRequest("replicas: %w", err)
+	}
+	scale := &api.ScaleService{Name: request.PathValue("name"), Replicas: uint32(replicas.Uint())}
+	return &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: scale}}, nil
+}
+
+func parseRemove(request *http.Request, _ []byte) (*api.Operation, error) {
+	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: request.PathValue("name")}}}, nil
+}
+
+func parseSuspend(request *http.Request, _ []byte) (*api.Operation, error) {
+	return &api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: request.PathValue("name")}}}, nil
+}
+
+// suspendOperator spares administrators, so that access to a gateway cannot lock them out.
+func (g *gateway) suspendOperator(ctx context.Context, request *http.Request) (any, error) {
+	result, _, err := g.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
+	if err != nil {
+		return nil, err
+	}
+	for _, operator := range result.Operators {
+		if operator.Name == request.PathValue("name") && operator.Role == api.Role_ROLE_ADMIN {
+			return nil, newBadRequest("operator %q is an administrator: use `quorate operator suspend`", operator.Name)
+		}
+	}
+	return g.newCommandHandler(parseSuspend)(ctx, request)
+}
+
+func (g *gateway) newCommandHandler(parse func(*http.Request, []byte) (*api.Operation, error)) func(context.Context, *http.Request) (any, error) {
+	return func(ctx context.Context, request *http.Request) (any, error) {
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return nil, newBadRequest("read the body, of at most %d bytes: %w", maxBodyBytes, err)
+		}
+		operation, err := parse(request, body)
+		if err == nil {
+			err = g.pinImage(ctx, operation.GetDeployService().GetSpec().GetTask())
+		}
+		if err != nil {
+			return nil, err
+		}
+		pending := g.Client.Submit(operation)
+		outcome := pending.Wait(ctx)
+		if outcome.Status == client.StatusUnknown {
+			g.unknown.add(outcome.CommandID, pending)
+		}
+		return reportOutcome(outcome)
+	}
+}
+
+// getCommand answers as the request that sent the command would have, had it waited.
+func (g *gateway) getCommand(ctx context.Context, request *http.Request) (any, error) {
+	var id certificate.Hash
+	if err := id.UnmarshalText([]byte(request.PathValue("id"))); err != nil {
+		return nil, newBadRequest("the command ID is not %d hexadecimal digits", 2*len(id))
+	}
+	if pending := g.unknown.find(id); pending != nil {
+		return reportOutcome(pending.Wait(ctx))
+	}
+	return reportOutcome(g.Client.LookUpOutcome(ctx, id))
+}
+
+// commandError is the outcome of a command that was not applied.
+type commandError struct{ outcome client.Outcome }
+
+func (e *commandError) Error() string { return e.outcome.Err.Error() }
+
+func (e *commandError) Unwrap() error { return e.outcome.Err }
+
+func reportOutcome(outcome client.Outcome) (any, error) {
+	if outcome.Err != nil {
+		return nil, &commandError{outcome}
+	}
+	return describeOutcome(outcome), nil
+}
+
+func describeOutcome(outcome client.Outcome) apijson.Object {
+	document := apijson.Object{"outcome": outcome.Status}
+	if outcome.Err != nil {
+		document["error"] = outcome.Err.Error()
+	}
+	if !outcome.CommandID.IsZero() {
+		document["command_id"] = outcome.CommandID
+	}
+	if result := outcome.Result; result != nil {
+		document["code"], document["height"] = apijson.FormatEnum(result.Code), result.Height
+		if len(result.ServiceVersions) == 1 {
+			document["service_version"] = result.ServiceVersions[0]
+		}
+	}
+	if outcome.Receipt != nil {
+		document["receipt"] = apijson.Proof{Format: apijson.ReceiptFormat, Proof: api.Encode(outcome.Receipt)}
+	}
+	return document
+}
+
+// unknownCommands holds the newest commands that were answered as unknown. The client goes on to resolve and
+// acknowledge them, after which the cluster discards their results: only these entries can still tell the outcome.
+type unknownCommands struct {
+	mutex   sync.Mutex
+	entries map[certificate.Hash]*client.Pending
+	order   []certificate.Hash
+}
+
+func (u *unknownCommands) add(id certificate.Hash, pending *client.Pending) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.entries == nil {
+		u.entries = map[certificate.Hash]*client.Pending{}
+	}
+	if len(u.order) == maxUnknownCommands {
+		delete(u.entries, u.order[0])
+		u.order = u.order[1:]
+	}
+	u.entries[id], u.order = pending, append(u.order, id)
+}
+
+func (u *unknownCommands) find(id certificate.Hash) *client.Pending {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.entries[id]
+}

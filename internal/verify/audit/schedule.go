@@ -1,0 +1,66 @@
+package main
+
+import (
+	"math/rand/v2"
+	"regexp"
+	"slices"
+)
+
+// behaviors lists the lies of docs/byzantine.md.
+var behaviors = []string{
+	"slow", "slow-unsuspected", behaviorCensor, "equivocate", "view-change-flood", "frame-peers", "withhold-block",
+	"forge-commands", "forge-orders", "replay-orders", "forge-status", "drop-status", "stale-read", "forge-receipts",
+	"skew-clock", "silent",
+}
+
+// unloggedBehaviors lists the lies that send the peers signatures which the liar's log lacks.
+var unloggedBehaviors = []string{"equivocate", "view-change-flood", "frame-peers", "forge-commands"}
+
+const (
+	behaviorCensor  = "censor"
+	faultReplace    = "replace"
+	faultLongOutage = "long-outage"
+)
+
+// repeatableFaults lists the faults that injector.injectFault can repeat in one run.
+var repeatableFaults = []string{
+	"kill-one", "kill-two", "kill-all", "kill-repeatedly", "pause-one", "pause-two", "wipe", "rollback", "rollback-keys",
+	"restart-worker", "restart-everything", "wipe-then-kill", "reset-connections",
+}
+
+// step is a lie, a fault, or a fault during a lie.
+type step struct{ behavior, fault string }
+
+// String returns the name that --filter matches.
+func (s step) String() string {
+	if s.behavior != "" && s.fault != "" {
+		return s.fault + "+" + s.behavior
+	}
+	return s.fault + s.behavior
+}
+
+// drawRound returns those of these steps that filter matches, in random order: each lie, each fault, each fault
+// during a random lie, and a long outage. A filter that is not empty selects among all pairs of a fault and a lie.
+// The first round also replaces the liar, in its middle.
+func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
+	var steps []step
+	for _, behavior := range behaviors {
+		steps = append(steps, step{behavior: behavior})
+	}
+	for _, fault := range repeatableFaults {
+		steps = append(steps, step{fault: fault})
+		drawn := behaviors[random.IntN(len(behaviors))]
+		for _, behavior := range behaviors {
+			if behavior == drawn || filter.String() != "" {
+				steps = append(steps, step{fault: fault, behavior: behavior})
+			}
+		}
+	}
+	// The outage outlasts the 10 s after which a silent worker is evicted.
+	steps = append(steps, step{fault: faultLongOutage, behavior: "forge-status"})
+	random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
+	if isFirst {
+		steps = slices.Insert(steps, len(steps)/2, step{fault: faultReplace, behavior: behaviors[random.IntN(len(behaviors))]})
+	}
+	return slices.DeleteFunc(steps, func(s step) bool { return !filter.MatchString(s.String()) })
+}

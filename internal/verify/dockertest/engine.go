@@ -1,0 +1,146 @@
+package dockertest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/require"
+)
+
+// engineTimeout bounds the start and the stop of an engine.
+const engineTimeout = time.Minute
+
+// EngineOptions configures an Engine.
+type EngineOptions struct {
+	// NetworkNamespace is the path of the engine's network namespace, such as /run/netns/worker1. Default: the caller's.
+	// Two engines cannot share one, because each manages docker0 and the packet filter.
+	NetworkNamespace string
+	// Arguments are further arguments of dockerd, such as --live-restore.
+	Arguments []string
+}
+
+// Engine is a dockerd with its own containerd, socket and storage.
+type Engine struct {
+	*client.Client
+	// Host is the value of $DOCKER_HOST for this engine.
+	Host    string
+	Options EngineOptions
+
+	directory string
+	process   *exec.Cmd
+	// exitContext ends when process has exited.
+	exitContext context.Context
+}
+
+// StartEngine returns an engine that lasts until the end of the test. See RequireIsolation.
+func StartEngine(t testing.TB, options EngineOptions) *Engine {
+	t.Helper()
+	RequireIsolation(t)
+	engine, err := NewEngine(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	return engine
+}
+
+// NewEngine starts an engine without images. The process must be isolated.
+func NewEngine(options EngineOptions) (*Engine, error) {
+	if !IsIsolated() {
+		return nil, errors.Join(errors.New("a private engine needs the namespaces of dockertest.RunIsolated"), CheckRequirements())
+	}
+	// The path of a socket is limited to 108 bytes, which a test's temporary directory may exceed.
+	directory, err := os.MkdirTemp("", "engine")
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{Host: "unix://" + filepath.Join(directory, "socket"), Options: options, directory: directory}
+	if e.Client, err = client.New(client.WithHost(e.Host)); err != nil {
+		return nil, errors.Join(err, os.Remove(directory))
+	}
+	// As a mount point, the directory can be detached together with all that the engine has mounted in it.
+	err = errors.Join(syscall.Mount(directory, directory, "", syscall.MS_BIND, ""), os.WriteFile(filepath.Join(directory, "daemon.json"), []byte("{}"), 0o600))
+	if err == nil {
+		err = e.Start()
+	}
+	if err != nil {
+		return nil, errors.Join(err, e.removeDirectory())
+	}
+	return e, nil
+}
+
+// Start starts a stopped engine with its current Options, and waits until it responds.
+func (e *Engine) Start() error {
+	getPath := func(name string) string { return filepath.Join(e.directory, name) }
+	arguments := append([]string{
+		"dockerd", "--host", e.Host, "--config-file", getPath("daemon.json"), "--data-root", getPath("data"),
+		"--exec-root", getPath("exec"), "--pidfile", getPath("pid"), "--shutdown-timeout", "1",
+	}, e.Options.Arguments...)
+	if e.Options.NetworkNamespace != "" {
+		arguments = append([]string{"nsenter", "--net=" + e.Options.NetworkNamespace}, arguments...)
+	}
+	log, err := os.Create(getPath("log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	process := exec.Command(arguments[0], arguments[1:]...)
+	process.Stdout, process.Stderr = log, log
+	if err := process.Start(); err != nil {
+		return err
+	}
+	exitContext, markExited := context.WithCancelCause(context.Background())
+	go func() { markExited(process.Wait()) }()
+	e.process, e.exitContext = process, exitContext
+	ctx, cancel := context.WithTimeout(exitContext, engineTimeout)
+	defer cancel()
+	if err := wait.Until(ctx, 20*time.Millisecond, func() bool {
+		_, err := e.ContainerList(ctx, client.ContainerListOptions{})
+		return err == nil
+	}); err != nil {
+		output, _ := os.ReadFile(log.Name())
+		return errors.Join(fmt.Errorf("dockerd did not start: %w\n%s", err, output), e.Stop())
+	}
+	return nil
+}
+
+// Stop shuts the engine down. Its containers keep running only with --live-restore.
+func (e *Engine) Stop() error {
+	if err := e.Signal(syscall.SIGTERM); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	if wait.Sleep(e.exitContext, engineTimeout) == nil {
+		return errors.Join(fmt.Errorf("dockerd did not stop within %v", engineTimeout), e.process.Process.Kill())
+	}
+	return nil
+}
+
+// Signal sends a signal to dockerd, such as SIGSTOP.
+func (e *Engine) Signal(signal syscall.Signal) error { return e.process.Process.Signal(signal) }
+
+// Close removes the engine with its containers and images.
+func (e *Engine) Close() (err error) {
+	if e.exitContext.Err() != nil {
+		err = e.Start()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), engineTimeout)
+	defer cancel()
+	listed, listErr := e.ContainerList(ctx, client.ContainerListOptions{})
+	for _, running := range listed.Items {
+		// This fails only for a container that has exited meanwhile.
+		_, _ = e.ContainerKill(ctx, running.ID, client.ContainerKillOptions{})
+	}
+	return errors.Join(err, listErr, e.Stop(), e.Client.Close(), e.removeDirectory())
+}
+
+func (e *Engine) removeDirectory() error {
+	return errors.Join(syscall.Unmount(e.directory, syscall.MNT_DETACH), os.RemoveAll(e.directory))
+}

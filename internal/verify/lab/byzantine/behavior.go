@@ -1,0 +1,168 @@
+package byzantine
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/lab/adversary"
+)
+
+// The values of Behavior.Name.
+const (
+	Honest           = ""
+	Slow             = "slow"
+	SlowUnsuspected  = "slow-unsuspected"
+	Censor           = "censor"
+	Equivocate       = "equivocate"
+	ViewChangeFlood  = "view-change-flood"
+	FramePeers       = "frame-peers"
+	WithholdBlock    = "withhold-block"
+	ForgeCommands    = "forge-commands"
+	ForgeOrders      = "forge-orders"
+	ReplayOrders     = "replay-orders"
+	ForgeStatus      = "forge-status"
+	DropStatus       = "drop-status"
+	StaleRead        = "stale-read"
+	ForgeReceipts    = "forge-receipts"
+	SkewClock        = "skew-clock"
+	Silent           = "silent"
+	ExtendChain      = "extend-chain"
+	FillSyncQueue    = "fill-sync-queue"
+	SyncRequestFlood = "sync-request-flood"
+	FloodAll         = "flood-all"
+	// CustomStrategy follows Behavior.Strategy.
+	CustomStrategy = "strategy"
+)
+
+// Behavior selects a lie.
+type Behavior struct {
+	Name string
+	// Delay, if not 0, replaces the delay of each proposal under Slow and SlowUnsuspected.
+	Delay time.Duration
+	// Victim is the operator whose commands Censor omits.
+	Victim certificate.PublicKey
+	// Strategy is that of CustomStrategy.
+	Strategy adversary.Strategy
+}
+
+var strategyConstructors = map[string]func(obstructor) strategy{
+	Censor:           func(base obstructor) strategy { return &censor{base} },
+	ViewChangeFlood:  func(base obstructor) strategy { return &complaintFlooder{obstructor: base} },
+	ForgeCommands:    newCommandForger,
+	ForgeOrders:      func(base obstructor) strategy { return &orderForger{obstructor: base} },
+	ReplayOrders:     func(base obstructor) strategy { return &orderReplayer{obstructor: base} },
+	ForgeStatus:      func(base obstructor) strategy { return &statusForger{obstructor: base} },
+	DropStatus:       func(base obstructor) strategy { return &statusDropper{base} },
+	StaleRead:        newStaleReader,
+	ForgeReceipts:    func(base obstructor) strategy { return &receiptForger{base} },
+	ExtendChain:      func(base obstructor) strategy { return &chainExtender{obstructor: base} },
+	FillSyncQueue:    newFlooder((*flooder).sendEmptySyncEntries),
+	SyncRequestFlood: newFlooder((*flooder).sendSyncRequests),
+	FloodAll: newFlooder((*flooder).sendEmptySyncEntries, (*flooder).sendSyncRequests, (*flooder).sendPeerRequests,
+		(*flooder).replayOrders, (*flooder).replayReceipts),
+	CustomStrategy: newCustomStrategy,
+	// buildConsensusStrategy, Liar.Now and stream.Send implement the others.
+	Slow: keepObstructor, SlowUnsuspected: keepObstructor, Equivocate: keepObstructor, FramePeers: keepObstructor,
+	WithholdBlock: keepObstructor, SkewClock: keepObstructor, Silent: keepObstructor,
+}
+
+func keepObstructor(base obstructor) strategy { return base }
+
+// ListBehaviors returns the names of all behaviors but Honest and CustomStrategy, sorted.
+func ListBehaviors() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(strategyConstructors)), func(name string) bool { return name == CustomStrategy })
+}
+
+// NeedsLeadership reports whether the behavior called name does most of its harm in the manager's own views.
+func NeedsLeadership(name string) bool {
+	return slices.Contains([]string{Slow, SlowUnsuspected, Censor, Equivocate, FramePeers, WithholdBlock, ForgeCommands, DropStatus}, name)
+}
+
+// buildConsensusStrategy returns what the behavior does to the consensus messages of manager self.
+func (b Behavior) buildConsensusStrategy(self int) adversary.Strategy {
+	if b.Name == CustomStrategy {
+		return b.Strategy
+	}
+	built := adversary.NewWithholdingStrategy()
+	built.Leader.Overstays = NeedsLeadership(b.Name)
+	for offset := 1; offset < certificate.ManagerCount; offset++ {
+		peer := &built.Peers[(self+offset)%certificate.ManagerCount]
+		// Short round trips get it chosen as a leader, but it cannot meet them, so SlowUnsuspected keeps the true ones.
+		if NeedsLeadership(b.Name) && b.Name != SlowUnsuspected {
+			peer.RoundTripError = -roundTripDeflationMs
+		}
+		switch b.Name {
+		case Slow, SlowUnsuspected:
+			delay := cmp.Or(b.Delay, map[string]time.Duration{Slow: slowDelay, SlowUnsuspected: unsuspectedDelay}[b.Name])
+			if b.Name == SlowUnsuspected && offset == 2 {
+				delay += slowDelay // One complaint has no effect.
+			}
+			peer.Delays.Block = adversary.Milliseconds(delay.Seconds() * 1000)
+			peer.Delays.LeaderVote = peer.Delays.Block
+		case Equivocate:
+			peer.Delays.FollowerVote, built.Follower.Equivocates, built.Leader.Failure = 0, true, adversary.Fork
+		case FramePeers:
+			if built.Follower.Complains, built.Leader.SuccessorOffset = true, 1; offset == 1 {
+				peer.Delays.Block, peer.Delays.LeaderVote = adversary.Never, adversary.Never
+			}
+		case WithholdBlock:
+			if offset < certificate.ManagerCount-1 {
+				peer.Delays.Block = adversary.Never
+			}
+		case ForgeCommands:
+			built.Leader.Failure = adversary.InvalidBlock
+		}
+	}
+	return built
+}
+
+func (b Behavior) validate() error {
+	switch {
+	case b.Name != Honest && strategyConstructors[b.Name] == nil:
+		return fmt.Errorf("behavior is %q, expected one of %q", b.Name, ListBehaviors())
+	case b.Delay < 0:
+		return fmt.Errorf("behavior %s has delay %v, expected 0 or more", b.Name, b.Delay)
+	case b.Name == Censor && b.Victim == certificate.PublicKey{}:
+		return fmt.Errorf("behavior %s needs a victim", b.Name)
+	}
+	return b.Strategy.Validate()
+}
+
+// Action is a kind of misbehavior that a Liar counts. Its value is a plural noun phrase.
+type Action string
+
+// The actions. Each counts messages to one recipient, except where its name says otherwise.
+const (
+	DelayedProposals      Action = "delayed proposals"
+	FalseRoundTrips       Action = "false round trips"
+	DelayedCommands       Action = "delayed commands"
+	ColludingCommands     Action = "commands of the colluding client"
+	PaddingFacts          Action = "useless facts in its own reports"
+	CensoredCommands      Action = "censored commands"
+	ConflictingProposals  Action = "conflicting proposals"
+	ConflictingVotes      Action = "conflicting votes"
+	UnjustifiedComplaints Action = "unjustified complaints"
+	WithheldBlocks        Action = "withheld blocks"
+	ForgedCommands        Action = "forged commands"
+	ForgedOrders          Action = "forged orders"
+	ReplayedOrders        Action = "replayed orders"
+	ForgedReports         Action = "forged reports"
+	ForgedStatuses        Action = "forged manager statuses"
+	DroppedStatuses       Action = "dropped status messages"
+	StaleReads            Action = "stale read replies"
+	ForgedReceipts        Action = "forged receipts"
+	SkewedClockReadings   Action = "skewed clock readings"
+	SuppressedMessages    Action = "suppressed messages"
+	ChainCommitVotes      Action = "votes that commit a long chain"
+	EmptySyncResponses    Action = "catch-up responses with empty entries"
+	SyncRequests          Action = "catch-up requests"
+	PeerRequests          Action = "block requests, start-up pings and replayed commands"
+	ReplayedReceipts      Action = "replayed receipts"
+	// Every behavior causes the last two.
+	WithheldVotes   Action = "withheld votes"
+	WithheldReplies Action = "withheld replies"
+)

@@ -1,0 +1,54 @@
+package byzantine
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+// chainExtender ends every view without a commit, so the uncommitted chain grows while an honest manager is down. Once
+// in each chainPeriod of that outage it votes, so that one certificate covers the whole chain. Otherwise its peers get only
+// pings without certificates: it never helps a returning manager.
+type chainExtender struct {
+	obstructor
+	// completeAt is the last time at which all peers were voting.
+	completeAt   time.Time
+	isCommitting atomic.Bool
+}
+
+func (e *chainExtender) handleTick(now time.Time) {
+	if e.completeAt.IsZero() || e.epoch.areAllPeersVoting() {
+		e.completeAt = now
+	}
+	e.isCommitting.Store(now.Sub(e.completeAt)%chainPeriod > chainPeriod-chainCommitDuration)
+}
+
+func (e *chainExtender) sendConsensus(to int, message *api.PeerMessage) {
+	if ping := message.Ping; ping != nil {
+		e.epoch.sendToPeer(to, &api.PeerMessage{Ping: &api.Ping{SentAtUs: ping.SentAtUs, EchoUs: ping.EchoUs, Height: ping.Height, View: ping.View, Voting: true}})
+	}
+}
+
+func (*chainExtender) sendGossip(int, *api.Gossip) {}
+
+// editPeerMessage responds to the honest votes and complaints, and changes nothing.
+func (e *chainExtender) editPeerMessage(message *api.PeerMessage) bool {
+	checkpoint, err := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
+	switch signer := e.epoch.signer; {
+	case err == nil && e.isCommitting.Load():
+		e.broadcastVote(ChainCommitVotes, signer.SignBlockVote(checkpoint, message.Vote.Header))
+	case message.Vote != nil:
+		e.broadcastVote(UnjustifiedComplaints, signer.SignSkipVote(message.Vote.View))
+	case len(message.Complaints) > 0:
+		e.broadcastVote(UnjustifiedComplaints, signer.SignSkipVote(message.Complaints[0].View))
+	}
+	return false
+}
+
+func (e *chainExtender) broadcastVote(action Action, vote *api.Vote) {
+	for _, index := range e.epoch.listPeers() {
+		e.liar.countAction(action, e.epoch.sendToPeer(index, &api.PeerMessage{Vote: vote}))
+	}
+}

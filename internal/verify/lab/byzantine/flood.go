@@ -1,0 +1,113 @@
+package byzantine
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+// flooder runs its floods at every tick. Its pings claim a false height, so that each peer expects catch-up responses.
+type flooder struct {
+	obstructor
+	floods    []func(*flooder)
+	tickCount uint64
+	// firstHeight is the committed height at the first request. Requests for it pin the log above it.
+	firstHeight uint64
+	// gossip and receipts are the newest genuine ones, for replays.
+	gossip   atomic.Pointer[api.Gossip]
+	receipts atomic.Pointer[api.ClientResponse]
+
+	complaints complaintFlooder
+	orders     orderReplayer
+}
+
+func newFlooder(floods ...func(*flooder)) func(obstructor) strategy {
+	return func(base obstructor) strategy {
+		return &flooder{obstructor: base, floods: floods, complaints: complaintFlooder{obstructor: base}, orders: orderReplayer{obstructor: base}}
+	}
+}
+
+func (f *flooder) sendConsensus(to int, message *api.PeerMessage) {
+	if message.Ping != nil {
+		message = message.CloneVT()
+		message.Ping.Height += claimedHeightExcess
+	}
+	f.obstructor.sendConsensus(to, message)
+}
+
+func (f *flooder) sendClientResponse(s *stream, response *api.ClientResponse) {
+	if response.Receipts != nil {
+		f.receipts.Store(response.CloneVT())
+	}
+	f.obstructor.sendClientResponse(s, response)
+}
+
+func (f *flooder) editClientRequest(_ *stream, request *api.ClientRequest) bool {
+	if len(request.Commands) > 0 {
+		f.gossip.Store(&api.Gossip{Commands: request.Commands})
+	}
+	return false
+}
+
+func (f *flooder) handleTick(time.Time) {
+	f.tickCount++
+	for _, flood := range f.floods {
+		flood(f)
+	}
+}
+
+// broadcastMessage sends message count times on every open stream of channel.
+func (f *flooder) broadcastMessage(channel transport.Channel, action Action, count int, message api.Message) {
+	for key := range f.liar.streams.Range {
+		if open := key.(*stream); open.channel == channel {
+			for range count {
+				open.Stream.Send(message)
+			}
+			f.liar.countAction(action, count)
+		}
+	}
+}
+
+// sendEmptySyncEntries sends a response that never ends, of entries that take 4 bytes each on the wire.
+func (f *flooder) sendEmptySyncEntries() {
+	for _, entry := range []*api.SyncEntry{{Commit: &api.CommitCertificate{}}, {Block: &api.Block{}}} {
+		response := &api.SyncResponse{Height: claimedHeightExcess, Continued: true, Entries: slices.Repeat([]*api.SyncEntry{entry}, entriesPerResponse)}
+		f.broadcastMessage(transport.ChannelSync, EmptySyncResponses, syncResponsesPerTick/2, &api.PeerMessage{SyncResponse: response})
+	}
+}
+
+// sendSyncRequests asks for all blocks since the start of the flood. Successive requests differ.
+func (f *flooder) sendSyncRequests() {
+	if checkpoint, err := certificate.DecodeCheckpoint(f.epoch.getCommit().GetCheckpoint()); err == nil && f.firstHeight == 0 {
+		f.firstHeight = checkpoint.Height
+	}
+	request := &api.SyncRequest{Height: f.firstHeight + f.tickCount%2, NeedsSnapshot: f.tickCount%16 == 0}
+	f.broadcastMessage(transport.ChannelSync, SyncRequests, 1, &api.PeerMessage{SyncRequest: request})
+}
+
+// sendPeerRequests sends the messages of the Peer channel that cause a response or a signature check.
+func (f *flooder) sendPeerRequests() {
+	f.complaints.handleTick(time.Now())
+	epoch := f.epoch.signer.Managers.Epoch()
+	if checkpoint, err := certificate.DecodeCheckpoint(f.epoch.getCommit().GetCheckpoint()); err == nil {
+		request := &api.PeerMessage{Epoch: epoch, BlockRequest: checkpoint.BlockHash[:], RequestedBlockCount: entriesPerResponse}
+		f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, request)
+	}
+	ping := &api.Ping{Height: claimedHeightExcess, Voting: true, Starting: true}
+	f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, &api.PeerMessage{Epoch: epoch, Ping: ping})
+	if gossip := f.gossip.Load(); gossip != nil {
+		f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, &api.PeerMessage{Gossip: api.Encode(gossip)})
+	}
+}
+
+func (f *flooder) replayOrders() { f.orders.handleTick(time.Now()) }
+
+func (f *flooder) replayReceipts() {
+	if receipts := f.receipts.Load(); receipts != nil {
+		f.broadcastMessage(transport.ChannelClient, ReplayedReceipts, 1, receipts)
+	}
+}

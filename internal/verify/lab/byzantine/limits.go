@@ -1,0 +1,53 @@
+package byzantine
+
+import "time"
+
+// What the liar knows of internal/consensus and its leader policy.
+const (
+	// slowDelay is just under the margin of the timeout, and unsuspectedDelay just under the delay that counts as late.
+	slowDelay        = 32 * time.Millisecond
+	unsuspectedDelay = time.Millisecond
+	maxViewsAhead    = 16
+)
+
+const (
+	// roundTripDeflationMs exceeds any real round trip.
+	roundTripDeflationMs = 10_000
+	// peerAbsenceTimeout is the time without a ping from a voting peer after which the cluster needs the liar.
+	peerAbsenceTimeout = time.Second
+
+	tickInterval = 10 * time.Millisecond
+	// complaintsPerTick gives 1,000 complaints a second to each of the three peers.
+	complaintsPerTick = 10
+	// ordersPerTick gives at most 2,000 unsolicited orders a second.
+	ordersPerTick = 20
+	// forgedOrderInterval is the time for which a worker stops reading a stream after an invalid order.
+	forgedOrderInterval   = time.Second
+	replayedOrderInterval = 100 * time.Millisecond
+	forgedCommandInterval = 100 * time.Millisecond
+	// taskListLifetime is how long ForgeStatus reuses its list of assigned tasks.
+	taskListLifetime = 250 * time.Millisecond
+
+	// maxRecordedOrders and maxRecordedSpecs bound what is kept for each worker.
+	maxRecordedOrders = 4
+	maxRecordedSpecs  = 64
+	// maxStaleReplyBytes bounds the read replies that StaleRead keeps.
+	maxStaleReplyBytes = 64 << 20
+
+	// SkewClock is ahead by clockSkew for one clockSkewPeriod, then behind by as much for the next.
+	clockSkew       = 365 * 24 * time.Hour
+	clockSkewPeriod = 2 * time.Second
+)
+
+// The floods stay near the receivers' rate limits, above which only the sender's own queue grows.
+const (
+	claimedHeightExcess = 1 << 20
+	entriesPerResponse  = 512
+	// syncResponsesPerTick gives 6.5 MB/s on the two Sync streams to a peer, which its rate limit counts as 215 MB/s.
+	syncResponsesPerTick = 16
+	requestsPerTick      = 10
+
+	// ExtendChain votes for the last chainCommitDuration of each chainPeriod.
+	chainPeriod         = 70 * time.Second
+	chainCommitDuration = 10 * time.Second
+)

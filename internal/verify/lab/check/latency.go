@@ -1,0 +1,157 @@
+package check
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/lab/clock"
+	"github.com/quorate/quorate/internal/verify/lab/history"
+	"github.com/quorate/quorate/internal/verify/lab/trace"
+)
+
+// numbers is removed from errors, so that errors of one kind are counted together.
+var numbers = regexp.MustCompile(`[0-9a-f]{16,}|[0-9]+`)
+
+// findEffectTime returns when a change took effect on its worker.
+//
+// A task can leave the assignment before its worker has started it, or exit before the worker stops it. The driver
+// then gets no call, and the change takes effect when the worker acts on an assignment without the task:
+// from then on, the worker's tasks reflect the command and its successors.
+func (c *checker) findEffectTime(changed *task, isStart bool) clock.Time {
+	actedAt := changed.stoppedAt
+	if isStart {
+		actedAt = min(changed.startedAt, changed.exitedAt)
+	}
+	if actedAt != clock.Never || changed.removed == nil {
+		return actedAt
+	}
+	c.report.Checked.SupersededTaskChanges++
+	if changed.removed == changed.added {
+		// The task was in no certified assignment.
+		return changed.added.committedAt
+	}
+	return c.agents[changed.Worker].findOrder(changed.removed.Height)
+}
+
+// findLastEffects returns, for each command that changed tasks, when the last change took effect.
+func (c *checker) findLastEffects() map[*command]clock.Time {
+	type serviceBlock struct {
+		service string
+		block   *block
+	}
+	lastEffects, lastServiceEffects := map[*command]clock.Time{}, map[serviceBlock]clock.Time{}
+	for _, agreed := range c.blocks {
+		for _, change := range agreed.Changes {
+			sent, changed := c.byID[change.Command], c.tasks[change.ID]
+			if change.Cause != api.CauseKind_CAUSE_KIND_COMMAND || sent == nil || changed == nil || sent.event.Phase != trace.PhaseRun {
+				continue
+			}
+			at := c.findEffectTime(changed, change.IsStart)
+			if c.timeline.isCutOff(c.getWorkerEndpoint(change.Worker), agreed.committedAt, at) {
+				c.report.LeftOut.CutOffTaskChanges++
+				continue
+			}
+			lastEffects[sent] = max(lastEffects[sent], at)
+			if sent.event.Service == change.Service {
+				key := serviceBlock{change.Service, agreed}
+				lastServiceEffects[key] = max(lastServiceEffects[key], at)
+			}
+		}
+	}
+	// The commands for one service in one block are reconciled together, so each waits for all their changes.
+	for _, sent := range c.executed {
+		if at, found := lastServiceEffects[serviceBlock{sent.event.Service, sent.block}]; found && sent.isApplied() {
+			lastEffects[sent] = max(lastEffects[sent], at)
+		}
+	}
+	return lastEffects
+}
+
+func getLatencyMs(start, end clock.Time) float64 {
+	if end == clock.Never {
+		return infiniteMs
+	}
+	return convertToMs(end - start)
+}
+
+// getAnswerTime returns clock.Never for a request that was refused or not answered, and counts its error.
+func (c *checker) getAnswerTime(sent *request, recorded *history.Request) clock.Time {
+	if recorded.Error != "" {
+		summary, _, _ := strings.Cut(recorded.Error, ";")
+		c.report.Errors[numbers.ReplaceAllString(summary, "N")]++
+	}
+	if recorded.Status == history.StatusRefused || recorded.Status == history.StatusUnknown {
+		return clock.Never
+	}
+	return sent.doneAt
+}
+
+func (c *checker) isClientCutOff(sent *request) bool {
+	return c.timeline.isCutOff(trace.Endpoint{Region: sent.region}, sent.dueAt, sent.doneAt)
+}
+
+func summarizeGroups(samples map[string][]float64) map[string]Latency {
+	summaries := map[string]Latency{}
+	for name, sample := range samples {
+		summaries[name] = summarizeLatency(sample)
+	}
+	return summaries
+}
+
+func (c *checker) measureLatencies() {
+	report, lastEffects := c.report, c.findLastEffects()
+	var acks, effects, reads []float64
+	byType, byRegion, byOperator := map[string][]float64{}, map[string][]float64{}, map[string][]float64{}
+	bySecond := make([][]float64, c.Workload.Duration()/time.Second+1)
+	othersBySecond := make([][]float64, len(bySecond))
+	for _, sent := range c.commands {
+		answeredAt := c.getAnswerTime(&sent.request, &sent.Request)
+		if sent.event.Phase == trace.PhaseSetup {
+			report.SetupCommands.add(sent.Status)
+			continue
+		}
+		report.Commands.add(sent.Status)
+		if c.isClientCutOff(&sent.request) {
+			report.LeftOut.CutOffCommands++
+			continue
+		}
+		effect := getLatencyMs(sent.dueAt, max(answeredAt, lastEffects[sent]))
+		acks, effects = append(acks, getLatencyMs(sent.dueAt, answeredAt)), append(effects, effect)
+		byType[sent.event.Type] = append(byType[sent.event.Type], effect)
+		byRegion[sent.region] = append(byRegion[sent.region], effect)
+		byOperator[sent.operator] = append(byOperator[sent.operator], effect)
+		second := min(max(int(c.getRunMs(sent.dueAt)/1000), 0), len(bySecond)-1)
+		bySecond[second] = append(bySecond[second], effect)
+		if sent.operator != trace.BulkOperator {
+			othersBySecond[second] = append(othersBySecond[second], effect)
+		}
+	}
+	for _, sent := range c.reads {
+		answeredAt := c.getAnswerTime(&sent.request, &sent.Request)
+		if sent.event.Phase == trace.PhaseSetup {
+			continue
+		}
+		report.Reads.add(sent.Status)
+		if c.isClientCutOff(&sent.request) {
+			report.LeftOut.CutOffReads++
+		} else {
+			reads = append(reads, getLatencyMs(sent.dueAt, answeredAt))
+		}
+	}
+	report.AckMs, report.EffectMs, report.ReadMs = summarizeLatency(acks), summarizeLatency(effects), summarizeLatency(reads)
+	report.EffectMsByType, report.EffectMsByRegion, report.EffectMsByOperator = summarizeGroups(byType), summarizeGroups(byRegion), summarizeGroups(byOperator)
+	report.OtherEffectMs = summarizeLatency(slices.Concat(othersBySecond...))
+	for second, sample := range bySecond {
+		report.OtherEffectMsBySecond = append(report.OtherEffectMsBySecond, summarizeLatency(othersBySecond[second]))
+		report.EffectMsBySecond = append(report.EffectMsBySecond, summarizeLatency(sample))
+	}
+	for _, latency := range report.EffectMsByOperator {
+		report.WorstOperatorEffectP99Ms = max(report.WorstOperatorEffectP99Ms, latency.P99)
+		if latency.Count >= busyOperatorCommands {
+			report.WorstBusyOperatorEffectP99Ms = max(report.WorstBusyOperatorEffectP99Ms, latency.P99)
+		}
+	}
+}

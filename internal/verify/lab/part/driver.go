@@ -1,0 +1,85 @@
+package part
+
+import (
+	"sync"
+
+	"github.com/quorate/quorate/internal/verify/lab/history"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// fleetDriver is what the memory and process drivers have in common.
+type fleetDriver interface {
+	driver.Driver
+	ListRunning() []uint64
+	CrashTasks() []uint64
+}
+
+// recordingDriver writes what an agent does to its tasks to the history.
+type recordingDriver struct {
+	fleetDriver
+	history   *history.Writer
+	worker    int
+	endpoints endpointConsumer
+
+	mutex sync.Mutex
+	// signalled holds the tasks that were told to stop and have not been removed.
+	signalled map[uint64]bool
+}
+
+func newRecordingDriver(tasks fleetDriver, writer *history.Writer, worker int) *recordingDriver {
+	return &recordingDriver{fleetDriver: tasks, history: writer, worker: worker, signalled: map[uint64]bool{}}
+}
+
+func (d *recordingDriver) record(event history.WorkerEvent) {
+	event.Worker = d.worker
+	d.history.Append(history.Record{Worker: &event})
+}
+
+func (d *recordingDriver) recordOrder(height uint64) {
+	d.record(history.WorkerEvent{OrderHeight: height})
+}
+
+func (d *recordingDriver) recordListing() {
+	d.record(history.WorkerEvent{Listing: &history.Listing{Tasks: d.ListRunning()}, EndpointUpdates: d.endpoints.takeUpdateCount()})
+}
+
+func (d *recordingDriver) Attach(report func(driver.Status)) ([]driver.Record, error) {
+	defer d.recordListing()
+	return d.fleetDriver.Attach(func(status driver.Status) {
+		d.mutex.Lock()
+		isUnexpectedExit := status.Exited && !d.signalled[status.TaskID]
+		d.mutex.Unlock()
+		if isUnexpectedExit {
+			d.record(history.WorkerEvent{Exited: status.TaskID})
+		}
+		report(status)
+	})
+}
+
+func (d *recordingDriver) Start(task driver.Task) driver.Status {
+	status := d.fleetDriver.Start(task)
+	if status.Started {
+		d.record(history.WorkerEvent{Started: task.ID})
+		d.endpoints.addTask(task)
+	}
+	if status.Exited {
+		d.record(history.WorkerEvent{Exited: task.ID})
+	}
+	return status
+}
+
+func (d *recordingDriver) Stop(taskID uint64) {
+	d.mutex.Lock()
+	d.signalled[taskID] = true
+	d.mutex.Unlock()
+	d.fleetDriver.Stop(taskID)
+	d.record(history.WorkerEvent{Stopped: taskID})
+}
+
+func (d *recordingDriver) Remove(taskID uint64) {
+	d.fleetDriver.Remove(taskID)
+	d.endpoints.removeTask(taskID)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.signalled, taskID)
+}

@@ -1,0 +1,81 @@
+package part
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/lab/trace"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/worker/discovery"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// endpointConsumer selects what the router of a container worker would select for the same tasks, and routes nothing.
+type endpointConsumer struct {
+	mutex sync.Mutex
+	// lookups holds each network of each task, with the name that the task resolves there, if any.
+	lookups     map[uint64][]directory.Selection
+	view        discovery.View
+	updateCount int
+}
+
+func (c *endpointConsumer) addTask(task driver.Task) {
+	if len(task.Spec.Networks) == 0 {
+		return
+	}
+	var name string
+	for _, variable := range task.Spec.Env {
+		if value, found := strings.CutPrefix(variable, trace.LookupVariable+"="); found {
+			name = value
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lookups == nil {
+		c.lookups = map[uint64][]directory.Selection{}
+	}
+	for _, network := range task.Spec.Networks {
+		c.lookups[task.ID] = append(c.lookups[task.ID], directory.Selection{Scope: network.Name, Name: name})
+	}
+}
+
+func (c *endpointConsumer) removeTask(taskID uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.lookups, taskID)
+}
+
+func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, lookups := range c.lookups {
+		for _, lookup := range lookups {
+			network := directory.Selection{Scope: lookup.Scope}
+			if selections = append(selections, network); network.IsTooLarge(c.view[network]) {
+				selections = append(selections, lookup)
+			}
+		}
+	}
+	return selections
+}
+
+func (c *endpointConsumer) ApplyView(_ certificate.PublicKey, view discovery.View) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for selection, content := range view {
+		if content.GetHash() != c.view[selection].GetHash() {
+			c.updateCount++
+			break
+		}
+	}
+	c.view = view
+}
+
+// takeUpdateCount returns the number of verified changes of the view since the last call.
+func (c *endpointConsumer) takeUpdateCount() (count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count, c.updateCount = c.updateCount, 0
+	return count
+}

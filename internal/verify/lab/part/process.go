@@ -1,0 +1,181 @@
+// Package part holds what every process of a run needs (history, clock, faults, emulated links, profiles),
+// and the two parts that run the product's servers: the manager and the fleet.
+//
+// A part takes instructions only from its flags and, if it is supervised, from its standard input.
+package part
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/verify/lab/clock"
+	"github.com/quorate/quorate/internal/verify/lab/history"
+	"github.com/quorate/quorate/internal/verify/lab/netem"
+	"github.com/quorate/quorate/internal/verify/lab/plan"
+)
+
+const (
+	// sampleInterval is the longest time between two history.Sample records.
+	sampleInterval = time.Second
+	// sharedHeapGCPercent is GOGC for the parts that are not managers.
+	sharedHeapGCPercent = 400
+)
+
+// Options holds the settings that every part has.
+type Options struct {
+	PlanDirectory   string
+	OutputDirectory string
+	// IsSupervised makes the part read Conditions from its standard input, and end when that is closed.
+	IsSupervised bool
+	// Faults are in the syntax of trace.ParseFault. The part applies them to itself.
+	Faults []string
+	// Profile writes a CPU profile of the run phase, and a heap profile, next to the history.
+	Profile  bool
+	LogLevel slog.Level
+}
+
+// Process is a running part.
+type Process struct {
+	Options
+	Plan    *plan.Plan
+	History *history.Writer
+	Logger  *slog.Logger
+
+	emulator netem.Emulator
+
+	// mutex guards the remaining fields, and is held while watchers run.
+	mutex      sync.Mutex
+	conditions Conditions
+	watchers   []func(*Conditions)
+	links      map[linkKey]*netem.Link
+}
+
+// Identity says which part a process is.
+type Identity struct {
+	Kind history.Kind
+	// Name names the part's files.
+	Name         string
+	ManagerIndex int
+}
+
+// Run calls body with a Process, and records its failure. The end of ctx is not a failure.
+func Run(ctx context.Context, options Options, identity Identity, body func(context.Context, *Process) error) (err error) {
+	p := &Process{Options: options, links: map[linkKey]*netem.Link{}}
+	p.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: options.LogLevel}))
+	if p.Plan, err = plan.Load(options.PlanDirectory); err != nil {
+		return err
+	}
+	faults, err := p.parseFaults(identity.Kind)
+	if err != nil {
+		return err
+	}
+	p.History, err = history.Create(options.OutputDirectory, p.Plan.Trust.ClusterID(), identity.Kind, identity.Name, identity.ManagerIndex)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			p.History.Append(history.Record{Failure: err.Error()})
+		}
+		err = errors.Join(err, p.History.Close())
+	}()
+	defer p.emulator.Close()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if options.IsSupervised {
+		if err := p.followSupervisor(cancel); err != nil {
+			return err
+		}
+	}
+	for id, fault := range faults {
+		background.Go(func() { p.applyOwnFault(ctx, id, fault) })
+	}
+	if p.Plan.ClockAddress != "" {
+		background.Go(func() { p.probeClock(ctx) })
+	}
+	if options.Profile {
+		background.Go(func() {
+			if err := p.writeProfiles(ctx); err != nil {
+				p.Logger.Error("profiling failed", "error", err)
+			}
+		})
+	}
+	if identity.Kind != history.KindManager {
+		// A collection delays all the agents or clients of a process at once, which separate machines would not see.
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(sharedHeapGCPercent)
+		}
+		background.Go(func() {
+			for ok := true; ok; ok = wait.Sleep(ctx, sampleInterval) == nil {
+				p.History.Append(history.Record{Sample: sampleResources()})
+			}
+		})
+	}
+	if err := body(ctx, p); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+		return err
+	}
+	return nil
+}
+
+func (p *Process) probeClock(ctx context.Context) {
+	err := clock.Probe(ctx, p.Plan.ClockAddress,
+		func(sample clock.Sample) { p.History.Append(history.Record{Clock: &sample}) },
+		func(start clock.Time) { p.SetRunStart(start) })
+	if err != nil {
+		p.Logger.Error("the clock offset cannot be measured", "address", p.Plan.ClockAddress, "error", err)
+	}
+}
+
+func sampleResources() *history.Sample {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return &history.Sample{CPUMicros: (usage.Utime.Nano() + usage.Stime.Nano()) / 1000, PeakRSSKiB: readPeakRSS()}
+}
+
+// readPeakRSS returns VmHWM in KiB. The peak that getrusage reports includes that of the parent before exec.
+func readPeakRSS() int64 {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	value, _, _ := strings.Cut(rest, "kB")
+	kibibytes, _ := strconv.ParseInt(strings.TrimSpace(value), 10, 64)
+	return kibibytes
+}
+
+// writeProfiles profiles the CPU from the start of the run phase until the supervisor or ctx ends it.
+func (p *Process) writeProfiles(ctx context.Context) error {
+	if p.Wait(ctx, func(c *Conditions) bool { return c.RunStart != 0 }) != nil {
+		return nil
+	}
+	prefix := strings.TrimSuffix(p.History.Path, "history")
+	cpuFile, err := os.Create(prefix + "cpu.pprof")
+	if err != nil {
+		return err
+	}
+	defer cpuFile.Close()
+	if err := pprof.StartCPUProfile(cpuFile); err != nil {
+		return err
+	}
+	_ = p.Wait(ctx, func(c *Conditions) bool { return c.AreFaultsOver })
+	pprof.StopCPUProfile()
+	heapFile, err := os.Create(prefix + "heap.pprof")
+	if err != nil {
+		return err
+	}
+	defer heapFile.Close()
+	runtime.GC()
+	return pprof.WriteHeapProfile(heapFile)
+}

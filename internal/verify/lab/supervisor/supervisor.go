@@ -1,0 +1,261 @@
+// Package supervisor runs all parts of a trace as processes on this machine, and injects the trace's faults.
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/lab/clock"
+	"github.com/quorate/quorate/internal/verify/lab/history"
+	"github.com/quorate/quorate/internal/verify/lab/part"
+	"github.com/quorate/quorate/internal/verify/lab/pin"
+	"github.com/quorate/quorate/internal/verify/lab/plan"
+	"github.com/quorate/quorate/internal/verify/lab/replay"
+	"github.com/quorate/quorate/internal/verify/lab/trace"
+)
+
+// Options configures a run.
+type Options struct {
+	replay.Load
+	NetworkOptions
+	// Executable is the quorate-lab program. OtherExecutable, if set, is that of another release, which runs the parts.
+	Executable, OtherExecutable string
+	// Directory gets the managers' data, and WorkerDirectory the agents'.
+	// OutputDirectory gets the plan, histories, logs and profiles.
+	Directory, OutputDirectory, WorkerDirectory string
+	Driver                                      string
+	NoDelay, NoPin, Profile                     bool
+	// LogLevel is that of the parts. Logger gets the run's progress.
+	LogLevel slog.Level
+	Logger   *slog.Logger
+}
+
+type supervisor struct {
+	Options
+	workload *trace.Trace
+	plan     *plan.Plan
+	history  *history.Writer
+	cores    [certificate.ManagerCount + 1]*unix.CPUSet
+	// abort ends the run with a failure.
+	abort    context.CancelCauseFunc
+	stages   chan history.Stage
+	statuses chan managerStatus
+	// statusMutex serializes status requests, and replacementMutex manager replacements.
+	statusMutex, replacementMutex sync.Mutex
+
+	// mutex guards the remaining fields.
+	mutex      sync.Mutex
+	conditions part.Conditions
+	// members holds the current manager of each index. managers adds the retired ones and the newcomers.
+	members  [certificate.ManagerCount]*managerHost
+	managers []*managerHost
+	fleets   []fleetProcess
+	replays  []*child
+	// replacement is the part of the latest manager replacement, or nil.
+	replacement *child
+	packets     packetNetwork
+	// isPrimaryHeld keeps new conditions from the primary replay.
+	isPrimaryHeld bool
+}
+
+type fleetProcess struct {
+	*child
+	region string
+}
+
+// Run runs workload and stops everything that it has started. It returns an error only if there is no history;
+// a later failure is in the history, where the checker finds it.
+func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Plan, error) {
+	if err := errors.Join(part.CheckDriver(options.Driver), options.Validate()); err != nil {
+		return nil, err
+	}
+	s := &supervisor{
+		Options: options, workload: workload, stages: make(chan history.Stage, 16), statuses: make(chan managerStatus, 64),
+		conditions: part.Conditions{SpareIndexes: map[int]int{}},
+	}
+	if !options.NoPin {
+		s.cores = pin.DivideCores()
+	}
+	planOptions, err := s.openNetwork()
+	if s.packets.Network != nil {
+		defer s.packets.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if planDirectory := filepath.Join(options.OutputDirectory, "plan"); options.OtherExecutable == "" {
+		s.plan, err = plan.Prepare(planDirectory, workload, planOptions)
+	} else {
+		s.plan, err = plan.PrepareWithExecutable(options.OtherExecutable, planDirectory, workload, planOptions)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s.history, err = history.Create(options.OutputDirectory, s.plan.Trust.ClusterID(), history.KindSupervisor, "supervisor", 0); err != nil {
+		return nil, err
+	}
+	ctx, s.abort = context.WithCancelCause(ctx)
+	defer s.abort(nil)
+	s.recordFailure(s.run(ctx))
+	s.stopChildren()
+	return s.plan, s.history.Close()
+}
+
+func (s *supervisor) recordFailure(err error) {
+	if err != nil {
+		s.history.Append(history.Record{Failure: err.Error()})
+	}
+}
+
+func (s *supervisor) run(ctx context.Context) error {
+	faults := newInjector(ctx, s)
+	defer faults.close()
+	if err := s.update(s.startManagersAndReplay); err != nil {
+		return err
+	}
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case stage := <-s.stages:
+			if stage == "" {
+				return nil
+			}
+			s.Logger.Info("reached", "stage", stage)
+			switch stage {
+			case history.StageEnrolled:
+				err = s.update(s.startFleets)
+			case history.StageSetup:
+				err = faults.startPhase(trace.PhaseSetup)
+			case history.StageReady:
+				s.logPacketStatistics(trace.PhaseSetup)
+				err = faults.startPhase(trace.PhaseRun)
+			case history.StageSent:
+				s.logPacketStatistics(trace.PhaseRun)
+				err = faults.finish()
+			}
+		}
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+// update calls change, which may modify the fields under s.mutex, and then brings every process in line with them.
+func (s *supervisor) update(change func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := change()
+	for index, host := range s.members {
+		s.conditions.Members[index] = host.number
+	}
+	if s.packets.Network != nil {
+		s.packets.UpdatePaths()
+	}
+	for _, host := range s.managers {
+		err = errors.Join(err, s.reconcileManager(host))
+	}
+	line, encodeError := json.Marshal(s.conditions)
+	line = append(line, '\n')
+	for _, fleet := range s.fleets {
+		fleet.setPaused(s.conditions.HasFault(trace.ActionPause, trace.Endpoint{Region: fleet.region}))
+	}
+	for _, running := range s.listChildren() {
+		if !s.isPrimaryHeld || running != s.replays[0] {
+			running.sendConditions(line)
+		}
+	}
+	return errors.Join(err, encodeError)
+}
+
+func (s *supervisor) listChildren() []*child {
+	var children []*child
+	for _, host := range s.managers {
+		if host.child != nil {
+			children = append(children, host.child)
+		}
+	}
+	for _, fleet := range s.fleets {
+		children = append(children, fleet.child)
+	}
+	if s.replacement != nil {
+		children = append(children, s.replacement)
+	}
+	return append(children, s.replays...)
+}
+
+// startPart starts a part with the flags that all parts share. By default, its exit aborts the run.
+func (s *supervisor) startPart(config childConfig) (*child, error) {
+	config.arguments = append(config.arguments, "--supervised", "--plan", s.plan.Directory, "--output-directory", s.OutputDirectory,
+		"--log-level", s.LogLevel.String(), "--profile="+strconv.FormatBool(s.Profile))
+	if config.onExit == nil {
+		config.onExit = func(err error) { s.abort(cmp.Or(err, fmt.Errorf("%s exited before the end of the run", config.name))) }
+	}
+	return startChild(cmp.Or(s.OtherExecutable, s.Executable), s.OutputDirectory, config)
+}
+
+func (s *supervisor) startManagersAndReplay() error {
+	for index := range s.members {
+		s.members[index] = s.addManager(index)
+	}
+	return s.startReplays()
+}
+
+// startFleets gives each region its own processes, so that a pause of a region is a real SIGSTOP.
+func (s *supervisor) startFleets() error {
+	counts := map[string]int{}
+	for _, group := range s.plan.Fleet.Workers {
+		counts[group.Region] += group.Count
+	}
+	for region, count := range counts {
+		options := part.FleetOptions{Region: region, SliceCount: (count + agentsPerProcess - 1) / agentsPerProcess}
+		for options.Slice = range options.SliceCount {
+			host, err := s.packets.addRegionalHost(region)
+			if err != nil {
+				return err
+			}
+			started, err := s.startPart(childConfig{
+				name: options.Name(), host: host, cores: s.cores[certificate.ManagerCount], onNotification: func(part.Notification) {},
+				arguments: []string{
+					"fleet", "--region=" + region, "--slice", strconv.Itoa(options.Slice), "--slice-count", strconv.Itoa(options.SliceCount),
+					"--driver", s.Driver, "--data-directory", s.WorkerDirectory,
+				},
+			})
+			if err != nil {
+				return err
+			}
+			s.fleets = append(s.fleets, fleetProcess{child: started, region: region})
+		}
+	}
+	return nil
+}
+
+func (s *supervisor) stopChildren() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var stopping sync.WaitGroup
+	for _, running := range s.listChildren() {
+		stopping.Go(func() { s.recordFailure(running.stop()) })
+	}
+	stopping.Wait()
+}
+
+// setRunStart announces the start of the run phase, and returns it.
+func (s *supervisor) setRunStart() (start clock.Time, err error) {
+	start = clock.Now().Add(startDelay)
+	return start, s.update(func() error {
+		s.conditions.RunStart = start
+		return nil
+	})
+}

@@ -1,0 +1,155 @@
+package virtual
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/verify/lab/adversary"
+)
+
+// commandCounts holds a number of commands for each session. As a consensus.State, it counts the executed ones.
+type commandCounts [operatorCount + 1]int32
+
+// application is a manager's pool and state machine. In a payload, a command is its operator's index followed by its
+// padding. In gossip, it is that index and its sequence number.
+type application struct {
+	// The Core does not call the methods for snapshots and epochs.
+	consensus.Application
+	*cluster
+	index int
+	// received counts the commands that have arrived without a gap.
+	received, committed commandCounts
+	// pendingSessions has a bit for each session with received commands that are not committed.
+	pendingSessions uint64
+	// executionTime is the cost of the executions that the manager has not yet waited for.
+	executionTime time.Duration
+}
+
+const (
+	forwardedCommandBytes = 5
+	// paddingMarker and a number of facts start a payload that has a padded report of the faulty manager.
+	paddingMarker      = 254
+	paddingHeaderBytes = 3
+)
+
+func (a *application) addCommand(operator int, added *command) {
+	added.holders |= consensus.SelectPeer(a.index)
+	for count := &a.received[operator]; int(*count) < len(a.sessions[operator]) && a.sessions[operator][*count].holders.Contains(a.index); {
+		*count++
+		a.pendingSessions |= 1 << operator
+	}
+}
+
+func (a *application) iteratePendingSessions(yield func(operator int) bool) {
+	for remaining := a.pendingSessions; remaining != 0 && yield(bits.TrailingZeros64(remaining)); {
+		remaining &= remaining - 1
+	}
+}
+
+func (a *application) AllowsPipelining(consensus.State) bool { return true }
+
+func (a *application) HasWork(parent consensus.State) bool {
+	for operator := range a.iteratePendingSessions {
+		if a.received[operator] > parent.(*commandCounts)[operator] {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
+	if filter := a.managers[a.index].filter; filter != nil {
+		if factCount := filter.TakePaddingFacts(a.getTime()); factCount > 0 {
+			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(factCount)), make([]byte, factCount*adversary.PaddingFactBytes)...)
+		}
+	}
+	for operator := range a.iteratePendingSessions {
+		for sequence := parent.(*commandCounts)[operator]; sequence < a.received[operator]; sequence++ {
+			size := a.sessions[operator][sequence].size
+			if len(payload)+1+size > api.MaxPayloadBytes {
+				break
+			}
+			payload = append(append(payload, byte(operator)), make([]byte, size)...)
+		}
+	}
+	return payload
+}
+
+var errInvalidPayload = errors.New("the payload has a command that no operator has sent")
+
+func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _ uint64, payload []byte) (consensus.Execution, error) {
+	executed := *parent.(*commandCounts)
+	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
+	execution := consensus.Execution{State: &executed}
+	if len(payload) > 0 && payload[0] == paddingMarker {
+		factCount := int(binary.BigEndian.Uint16(payload[1:]))
+		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(factCount*adversary.PaddingFactBytes, factCount)
+		payload, a.executionTime = payload[paddingHeaderBytes+factCount*adversary.PaddingFactBytes:], a.executionTime+time.Duration(factCount)*executionCostPerFact
+	}
+	for len(payload) > 0 {
+		operator := int(payload[0])
+		if operator >= len(executed) || int(executed[operator]) == len(a.sessions[operator]) {
+			return consensus.Execution{}, errInvalidPayload
+		}
+		included := a.sessions[operator][executed[operator]]
+		if payload = payload[1+included.size:]; !included.holders.Contains(a.index) {
+			a.addCommand(operator, included)
+		}
+		executed[operator]++
+		a.executionTime += a.Noise.CommandCost
+	}
+	return execution, nil
+}
+
+// ForwardWork forwards one command of each session, and no large one, as the real pool does.
+func (a *application) ForwardWork(parent consensus.State, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
+	for operator := range a.iteratePendingSessions {
+		session, next := a.sessions[operator][:a.received[operator]], parent.(*commandCounts)[operator]
+		unsent := next
+		for int(unsent) < len(session) && session[unsent].leaderCopies[a.index].view == view {
+			unsent++
+		}
+		if int(unsent) < len(session) && session[unsent].size < pool.MinLargeCommandBytes {
+			session[unsent].leaderCopies[a.index] = leaderCopy{view, a.now}
+			gossip, unsent = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent)), unsent+1
+		}
+		if next < unsent {
+			if sentAt := startTime.Add(session[next].leaderCopies[a.index].sentAt); !found || sentAt.Before(oldest) {
+				oldest, found = sentAt, true
+			}
+		}
+	}
+	return gossip, oldest, found
+}
+
+func (a *application) visitForwardedCommands(gossip []byte, visit func(operator int, forwarded *command)) {
+	for ; len(gossip) > 0; gossip = gossip[forwardedCommandBytes:] {
+		visit(int(gossip[0]), a.sessions[gossip[0]][binary.BigEndian.Uint32(gossip[1:])])
+	}
+}
+
+// commitState removes the commands of executed from the pool. If sendsCertificates, they take effect.
+func (a *application) commitState(executed *commandCounts, sendsCertificates bool) {
+	for operator := range a.iteratePendingSessions {
+		if executed[operator] >= a.received[operator] {
+			a.pendingSessions &^= 1 << operator
+		}
+	}
+	for operator, session := range a.sessions {
+		for _, final := range session[a.committed[operator]:executed[operator]] {
+			for region, earliest := range final.deliveredAt {
+				if at := a.now + a.drawHopDelay(a.index, region) + deliveryCost; sendsCertificates && (earliest == 0 || at < earliest) {
+					final.deliveredAt[region] = at
+				}
+			}
+		}
+	}
+	a.committed = *executed
+}

@@ -1,0 +1,265 @@
+package virtual
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/verify/lab/adversary"
+)
+
+// manager does for one Core what a replica does, with a delay in place of each execution, sync and transfer.
+type manager struct {
+	application
+	core   *consensus.Core
+	policy *leadership.Policy
+	// filter is nil for an honest manager.
+	filter    *adversary.Filter
+	links     [certificate.ManagerCount]link
+	isStopped bool
+	// busyUntil is the end of the current execution or pause, and wakeAt the time of the next Step, if that is later than now.
+	busyUntil, pausedUntil, wakeAt time.Duration
+	// The last sync starts at syncStartsAt, and covers the records appended until then.
+	syncStartsAt, syncEndsAt time.Duration
+	// announcedHeight is the height of the peers at the last ping.
+	announcedHeight uint64
+}
+
+type link struct {
+	// arrivesAt and blockArrivesAt keep messages in order. Others overtake a large block.
+	arrivesAt, blockArrivesAt time.Duration
+	pingSentAtUs              int64
+	pingArrivedAt             time.Duration
+}
+
+func newManager(c *cluster, signer *consensus.Signer) *manager {
+	m := &manager{application: application{cluster: c, index: signer.Index}, policy: leadership.New(signer.Index, leadership.DefaultMaxTimeout)}
+	m.core = consensus.New(consensus.Config{
+		Signer: *signer, Application: &m.application, Policy: m.policy, Statistics: &consensus.Statistics{}, Root: consensus.Root{State: &commandCounts{}},
+	})
+	if c.Strategy != nil && c.Faulty == m.index {
+		c.scheduleEvent(faultStart, func() { m.filter = adversary.NewFilter(*c.Strategy, signer, c.getTime()) })
+	}
+	for peer := range m.links {
+		m.policy.SetConnected(peer, true)
+	}
+	c.scheduleEvent(c.drawDuration(pingInterval), m.sendPings)
+	c.scheduleEvent(2*pingInterval, func() {
+		m.core.SetVoting(true)
+		m.stepCore()
+	})
+	if c.Noise.MaxPause > 0 {
+		m.schedulePause()
+	}
+	return m
+}
+
+func (m *manager) schedulePause() {
+	m.scheduleEvent(m.now+time.Duration(m.noiseRandom.ExpFloat64()*float64(m.Noise.MeanPauseInterval)), func() {
+		m.pausedUntil = max(m.pausedUntil, m.now+m.drawDuration(m.Noise.MaxPause))
+		m.busyUntil = max(m.busyUntil, m.pausedUntil)
+		m.schedulePause()
+	})
+}
+
+func (m *manager) getPingClock() int64 { return m.now.Microseconds() + 1 }
+
+func (m *manager) sendPings() {
+	if m.now < m.pausedUntil {
+		m.scheduleEvent(m.pausedUntil, m.sendPings)
+		return
+	}
+	for peer := range m.links {
+		if peer == m.index || m.isStopped {
+			continue
+		}
+		ping := &api.Ping{SentAtUs: m.getPingClock(), Voting: true}
+		if received := &m.links[peer]; received.pingSentAtUs != 0 {
+			ping.EchoUs, received.pingSentAtUs = received.pingSentAtUs+(m.now-received.pingArrivedAt).Microseconds(), 0
+		}
+		m.core.FillPing(ping)
+		m.sendMessage(peer, &api.PeerMessage{Epoch: m.core.Managers().Epoch(), Ping: ping})
+	}
+	if m.filter == nil {
+		m.recordAccusations(m.policy.DescribePeers(m.getTime()))
+	}
+	m.requestCatchUp()
+	m.scheduleEvent(m.now+pingInterval, m.sendPings)
+}
+
+// requestCatchUp copies final blocks from the nearest honest peer, if the manager has lagged for a ping interval.
+func (m *manager) requestCatchUp() {
+	height, target, source := m.core.GetCommitted().Height, m.announcedHeight, -1
+	m.announcedHeight = uint64(len(m.finalBlocks))
+	for index, peer := range m.managers {
+		canServe := peer.filter == nil && !peer.isStopped && peer.core.GetCommitted().Height >= target
+		if canServe && (source < 0 || m.Network[m.index][index] < m.Network[m.index][source]) {
+			source = index
+		}
+	}
+	if height >= target || source < 0 || m.isStopped {
+		return
+	}
+	missing := m.finalBlocks[height:min(m.managers[source].core.GetCommitted().Height, m.announcedHeight)]
+	m.scheduleEvent(m.now+2*m.drawHopDelay(source, m.index), func() {
+		for _, entry := range slices.Backward(missing) {
+			m.core.ReceiveFinal(m.getTime(), source, entry)
+		}
+		m.requestStep(m.now)
+	})
+}
+
+func (m *manager) sendMessage(to int, message *api.PeerMessage) {
+	if m.filter == nil {
+		m.recordVote(message.Vote)
+		m.transmitMessage(to, message)
+		return
+	}
+	if message.BlockRequest != nil {
+		m.transmitMessage(to, message)
+	}
+	for _, sent := range m.filter.FilterMessage(m.getTime(), to, message) {
+		if sent.Delay == 0 {
+			m.transmitMessage(to, sent.Message)
+		} else if sent.Delay > 0 {
+			m.scheduleEvent(m.now+sent.Delay, func() { m.transmitMessage(to, sent.Message) })
+		}
+	}
+}
+
+func (m *manager) transmitMessage(to int, message *api.PeerMessage) {
+	outgoing, at := &m.links[to], m.now+m.drawHopDelay(m.index, to)
+	if m.Noise.LossPercent > 0 && m.noiseRandom.Float64()*100 < m.Noise.LossPercent {
+		at += m.Network[m.index][to] + minRetransmissionDelay
+	}
+	at = max(at, outgoing.arrivesAt)
+	if outgoing.arrivesAt = at; message.Block != nil || message.FetchedBlocks != nil {
+		at = max(at, outgoing.blockArrivesAt) + time.Duration(message.SizeVT())*transferCostPerByte
+		outgoing.blockArrivesAt = at
+	}
+	m.scheduleEvent(at, func() { m.managers[to].receiveMessage(m.index, message) })
+}
+
+func (m *manager) receiveMessage(from int, message *api.PeerMessage) {
+	if m.now < m.pausedUntil {
+		m.scheduleEvent(m.pausedUntil, func() { m.receiveMessage(from, message) })
+		return
+	}
+	switch {
+	case m.isStopped:
+	case message.Gossip != nil:
+		m.visitForwardedCommands(message.Gossip, m.receiveCommand)
+	case message.Ping != nil:
+		m.receivePing(from, message.Ping)
+		m.requestStep(m.now)
+	default:
+		m.core.Receive(m.getTime(), from, message)
+		m.requestStep(m.now)
+	}
+}
+
+func (m *manager) receivePing(from int, ping *api.Ping) {
+	if m.filter != nil {
+		m.filter.EditReceivedPing(m.getTime(), from, ping)
+	}
+	var roundTrip time.Duration
+	if ping.EchoUs != 0 {
+		roundTrip = time.Duration(m.getPingClock()-ping.EchoUs) * time.Microsecond
+	}
+	m.links[from].pingSentAtUs, m.links[from].pingArrivedAt = ping.SentAtUs, m.now
+	m.policy.RecordPing(m.getTime(), from, ping.Voting, max(0, roundTrip))
+	m.core.ReceivePing(m.getTime(), from, ping)
+}
+
+func (m *manager) receiveCommand(operator int, received *command) {
+	if received.holders.Contains(m.index) {
+		return
+	}
+	var delay time.Duration
+	if m.filter != nil && operator < operatorCount {
+		delay = m.filter.GetCommandDelay(m.getTime(), m.getRegion(operator), operator+1, received.digest)
+	}
+	addCommand := func() {
+		m.addCommand(operator, received)
+		m.requestStep(m.now)
+	}
+	if delay == 0 {
+		addCommand()
+	} else if delay > 0 {
+		m.scheduleEvent(m.now+delay, addCommand)
+	}
+}
+
+// requestStep schedules a Step for the first time from at on when the manager is not busy, unless one comes sooner.
+func (m *manager) requestStep(at time.Duration) {
+	if at = max(at, m.busyUntil); m.wakeAt != 0 && m.wakeAt <= at {
+		return
+	}
+	m.wakeAt = at
+	m.scheduleEvent(at, func() {
+		if m.wakeAt == at {
+			m.wakeAt = 0
+			m.stepCore()
+		}
+	})
+}
+
+func (m *manager) stepCore() {
+	for !m.isStopped && m.failure == nil {
+		if m.now < m.busyUntil {
+			m.requestStep(m.busyUntil)
+			return
+		}
+		output := m.core.Step(m.getTime())
+		m.handleOutput(&output)
+		m.busyUntil, m.executionTime = m.now+m.executionTime, 0
+		if output.WakeAt.IsZero() {
+			return
+		}
+		if wakeAt := output.WakeAt.Sub(startTime); wakeAt > m.now {
+			m.requestStep(wakeAt)
+			return
+		}
+	}
+}
+
+func (m *manager) handleOutput(output *consensus.Output) {
+	m.failure = cmp.Or(m.failure, output.Failure)
+	if output.Signed != nil || output.Blocks != nil {
+		m.syncJournal(output)
+	}
+	for _, envelope := range output.Messages {
+		for to := range m.links {
+			if envelope.To.Contains(to) {
+				m.sendMessage(to, envelope.Message)
+			}
+		}
+	}
+	for index := range output.Commits {
+		final := &output.Commits[index]
+		if m.commitState(final.Execution.State.(*commandCounts), m.filter == nil); m.filter == nil {
+			m.recordCommit(final)
+		}
+	}
+}
+
+func (m *manager) syncJournal(output *consensus.Output) {
+	if m.now >= m.syncStartsAt {
+		m.syncStartsAt = max(m.now, m.syncEndsAt)
+		m.syncEndsAt = m.syncStartsAt + minSyncCost + m.drawDuration(minSyncCost)
+	}
+	for _, appended := range output.Blocks {
+		m.syncEndsAt += time.Duration(len(appended.Payload)) * syncCostPerByte
+	}
+	if output.Signed == nil {
+		return
+	}
+	m.scheduleEvent(m.syncEndsAt, func() {
+		m.core.ConfirmSynced(1)
+		m.requestStep(m.now)
+	})
+}

@@ -1,0 +1,285 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+)
+
+// The checker reports any height that a manager applies twice or out of order.
+func TestCatchUpRacesLiveCommitsAndAppliesEachHeightOnce(t *testing.T) {
+	s := newScenario(t, 0)
+	var oldResponse *api.SyncResponse
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+		if oldResponse == nil && len(message.SyncResponse.GetEntries()) > 0 {
+			oldResponse = message.SyncResponse
+		}
+		return message
+	})
+	s.startAll()
+	s.commitCommands(2, 0, 1, 2, 3)
+	s.cutPower(managerA)
+	s.startLoad(5*time.Millisecond, 3*time.Second)
+	s.runFor(2 * time.Second)
+	s.startAll()
+	s.runFor(time.Second)
+	s.requireLiveness()
+
+	s.runFor(time.Second)
+	replayCount, current := 0, s.machines[managerA].running
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+		if message.SyncResponse != nil {
+			replayCount++
+			return &api.PeerMessage{SyncResponse: oldResponse}
+		}
+		return claimHugeHeight(message)
+	})
+	committed, writeCount := current.committed, current.machine.disk.writeCount
+	if s.runFor(time.Second); replayCount == 0 || current.committed != committed || current.machine.disk.writeCount != writeCount {
+		t.Fatalf("%d old responses changed the state or the disk of a current manager", replayCount)
+	}
+}
+
+func claimHugeHeight(message *api.PeerMessage) *api.PeerMessage {
+	if message.Ping != nil {
+		message = message.CloneVT()
+		message.Ping.Height = math.MaxUint64
+	}
+	return message
+}
+
+func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
+	for name, rewrite := range map[string]func(*api.SyncResponse) *api.SyncResponse{
+		"withholds": func(*api.SyncResponse) *api.SyncResponse { return nil },
+		"trickles": func(response *api.SyncResponse) *api.SyncResponse {
+			response.Entries, response.Continued = response.Entries[:min(len(response.Entries), 1)], true
+			return response
+		},
+		"corrupts": func(response *api.SyncResponse) *api.SyncResponse {
+			response.Chunk = append(response.Chunk, 0)
+			for _, entry := range response.Entries {
+				if entry.Block != nil {
+					entry.Block.Payload = []byte("forged")
+				}
+			}
+			return response
+		},
+		"offers its own snapshot": func(response *api.SyncResponse) *api.SyncResponse {
+			digest := sha256.Sum256([]byte("forged"))
+			for _, offer := range response.Offers {
+				offer.Manifest.Size, offer.Manifest.ChunkDigests = 6, digest[:]
+			}
+			response.Chunk = []byte("forged")
+			return response
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, 3000)
+			s.useFrequentSnapshots()
+			s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+				if message.SyncResponse == nil {
+					return claimHugeHeight(message)
+				}
+				if response := rewrite(message.SyncResponse.CloneVT()); response != nil {
+					return &api.PeerMessage{SyncResponse: response}
+				}
+				return nil
+			})
+			s.network.links[managerZ][managerA].latency = 0
+			s.startAll()
+			s.commitCommands(2, 0, 1, 2, 3)
+			s.cutPower(managerA)
+			s.commitCommands(longOutageCommands, managerB, managerC)
+			s.startAll()
+			if s.waitUntilApplied(500*time.Millisecond, managerA); s.counts["snapshot transferred"] != 1 {
+				t.Fatalf("expected one snapshot transfer: %v", s.counts)
+			}
+		})
+	}
+}
+
+func TestStarvedManagerStillCommitsAndAnswersReads(t *testing.T) {
+	s := newScenario(t, 0)
+	s.scriptLiar(func(peer int, message *api.PeerMessage) *api.PeerMessage {
+		if peer == managerA && message.Ping == nil {
+			return nil
+		}
+		return message
+	})
+	s.startAll()
+	s.commitCommands(1, managerA)
+	for range 30 {
+		s.commitCommands(1, managerZ)
+		s.checker.startRead()
+		s.waitUntilApplied(200*time.Millisecond, managerA, managerB, managerC)
+	}
+	s.requireLiveness()
+}
+
+// The transfer takes longer than the peers would retain the snapshot and the log behind it. Simulated time and a
+// slower link stand in for a snapshot of hundreds of MiB.
+func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
+	s := newScenario(t, 64<<10)
+	s.tuning.SnapshotWeight, s.tuning.ChunkBytes, s.tuning.SegmentBytes = 2<<10, 1<<10, 1
+	s.network.bytesPerSecond = 2 << 10
+	s.startAll()
+	s.commitCommands(longOutageCommands+100, 0, 1, 2, 3)
+	s.replaceDataOfA(nil)
+	s.startAll()
+	startedAt := s.elapsed
+	for hasBroken := false; s.counts["snapshot transferred"] == 0; s.runFor(20 * time.Millisecond) {
+		if !hasBroken && s.elapsed > startedAt+8*time.Second {
+			hasBroken = true
+			s.setCut(true, managerA, managerZ, managerB, managerC)
+			s.setCut(false, managerA, managerZ, managerB, managerC)
+		}
+		s.submitCommand()
+		if s.waitUntilApplied(250*time.Millisecond, managerB); s.elapsed > startedAt+15*time.Second {
+			t.Fatal("the transfer started again, or has stalled")
+		}
+	}
+	s.network.bytesPerSecond = 0
+	if s.requireLiveness(); s.counts["snapshot transferred"] != 1 {
+		t.Fatalf("the manager needed %d snapshots", s.counts["snapshot transferred"])
+	}
+}
+
+// Each forged certificate, and a valid one with a junk fourth signature, goes through every entry point of a manager
+// that has no other peer.
+func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
+	source := newScenario(t, 0)
+	block, _ := source.captureRivalBlocks()
+	source.sendFromLiar(managerB, &api.PeerMessage{Block: block})
+	source.waitUntil("B has voted", time.Second, func() bool { return source.findSentVote(managerB, 1) != nil })
+	encoded := source.findSentVote(managerB, 1).Checkpoint
+	managers := getFixture().genesis.Current()
+	signAs := func(set *certificate.Managers, domain certificate.Domain, signers ...uint32) (signatures []*api.Signature) {
+		for _, signer := range signers {
+			signatures = append(signatures, &api.Signature{Signer: signer, Signature: source.scheme.Sign(set, signer, nil, domain, encoded)})
+		}
+		return signatures
+	}
+	twoVotes := signAs(managers, certificate.DomainBlockVote, 1, 2)
+	nextEpoch := requireValue(certificate.NewManagers(managers.ClusterID(), getFixture().buildSet(2, [...]int{0, 1, 2, 3})))
+	certificates := map[string][]*api.Signature{
+		"valid":              append([]*api.Signature{{Signer: 3, Signature: []byte("junk")}}, signAs(managers, certificate.DomainBlockVote, 1, 2, 3)...),
+		"two signers":        twoVotes,
+		"a repeated signer":  signAs(managers, certificate.DomainBlockVote, 1, 1, 2),
+		"another domain":     slices.Concat(twoVotes, signAs(managers, certificate.DomainProposal, 3)),
+		"another epoch":      slices.Concat(twoVotes, signAs(nextEpoch, certificate.DomainBlockVote, 3)),
+		"index out of range": slices.Concat(twoVotes, signAs(managers, certificate.DomainBlockVote, 4)),
+	}
+	var content bytes.Buffer
+	application := &ledger.Ledger{}
+	requireNoError(application.WriteSnapshot(requireValue(application.Execute(&ledger.State{}, managers, 1, block.Payload)).State, &content))
+	digest := sha256.Sum256(content.Bytes())
+	manifest := &api.SnapshotManifest{FormatVersion: 1, Checkpoint: encoded, Size: uint64(content.Len()), ChunkSize: 512, ChunkDigests: digest[:]}
+	entryPoints := map[string]func(*api.CommitCertificate) []*api.PeerMessage{
+		"commit": func(commit *api.CommitCertificate) []*api.PeerMessage {
+			return []*api.PeerMessage{{Commit: commit, Block: block}}
+		},
+		"ping": func(commit *api.CommitCertificate) []*api.PeerMessage {
+			return []*api.PeerMessage{{Ping: &api.Ping{Commit: commit}, Block: block}}
+		},
+		"justification": func(commit *api.CommitCertificate) []*api.PeerMessage {
+			return []*api.PeerMessage{{Justification: &api.Justification{View: 2, Commit: commit}, Block: block}}
+		},
+		"start-up reply": func(commit *api.CommitCertificate) []*api.PeerMessage {
+			return []*api.PeerMessage{{StartupReply: &api.StartupReply{Commit: commit}, Block: block}}
+		},
+		"catch-up": func(commit *api.CommitCertificate) []*api.PeerMessage {
+			return []*api.PeerMessage{{SyncResponse: &api.SyncResponse{Entries: []*api.SyncEntry{{Commit: commit}, {Block: block}}}}}
+		},
+		"snapshot": func(commit *api.CommitCertificate) []*api.PeerMessage {
+			offer := &api.SnapshotOffer{Manifest: manifest, Proof: &api.CheckpointProof{Certificate: commit}}
+			return []*api.PeerMessage{
+				{SyncResponse: &api.SyncResponse{Height: 1, Offers: []*api.SnapshotOffer{offer}}},
+				{SyncResponse: &api.SyncResponse{SnapshotHeight: 1, Chunk: content.Bytes()}},
+			}
+		},
+	}
+	for entryName, buildMessages := range entryPoints {
+		for name, signatures := range certificates {
+			s := newScenario(t, 0)
+			victim := s.startIsolated()
+			for _, message := range buildMessages(&api.CommitCertificate{Checkpoint: encoded, Signatures: signatures}) {
+				s.deliverDirectly(victim, message, managerZ, managerB)
+			}
+			if s.requireNoViolation(); (victim.committed.Height == 1) != (name == "valid") {
+				t.Errorf("%s through %s led to height %d", name, entryName, victim.committed.Height)
+			}
+		}
+	}
+}
+
+// startIsolated starts only A, and makes it ask two peers for blocks.
+func (s *scenario) startIsolated() *process {
+	s.machines[managerA].startProcess(false)
+	victim := s.machines[managerA].running
+	victim.node.SetSyncConnected(managerZ, true)
+	victim.node.SetSyncConnected(managerB, true)
+	s.deliverDirectly(victim, &api.PeerMessage{Ping: &api.Ping{Height: 1}}, managerZ, managerB)
+	return victim
+}
+
+func (s *scenario) deliverDirectly(victim *process, message *api.PeerMessage, senders ...int) {
+	message.Epoch = 1
+	for _, sender := range senders {
+		victim.runCall(func(*process) { victim.node.Receive(s.getTime(), sender, message) })
+	}
+	s.runFor(2 * node.DefaultTuning.PingInterval)
+}
+
+func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newScenario(t, 1000)
+		s.random = newWorld(seed, Options{}).random
+		s.useFrequentSnapshots()
+		s.startAll()
+		s.commitCommands(3, managerA)
+		s.cutPower(managerA)
+		s.commitCommands(longOutageCommands, managerB)
+		liar := s.addLiar(managerZ)
+		liar.script = func(sender *process, peer int, message *api.PeerMessage) {
+			for range 3 {
+				mutated := liar.mutateMessage(liar.getSigner(sender), message)
+				consensus.VisitSignatures(mutated, func(uint32, *api.SignedStatement) bool { return true })
+				s.sendMessage(sender.machine, peer, mutated, 0)
+			}
+			s.sendMessage(sender.machine, peer, message, 0)
+		}
+		s.startAll()
+		s.commitCommands(25, managerA)
+		s.requireLiveness()
+	}
+}
+
+func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
+	s := newScenario(t, 3000)
+	s.useFrequentSnapshots()
+	s.startAll()
+	s.commitCommands(2, 0, 1, 2, 3)
+	s.cutPower(managerA)
+	s.commitCommands(longOutageCommands, managerB)
+	flood := &api.SyncResponse{Continued: true, Entries: slices.Repeat([]*api.SyncEntry{{Commit: &api.CommitCertificate{}}}, 500)}
+	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+		if message.SyncResponse != nil {
+			return nil
+		}
+		return claimHugeHeight(message)
+	})
+	for delay := range 200 {
+		s.scheduleEvent(time.Duration(delay)*scenarioLatency, func() { s.sendFromLiar(managerA, &api.PeerMessage{SyncResponse: flood}) })
+	}
+	s.startAll()
+	s.waitUntilApplied(500*time.Millisecond, managerA)
+}

@@ -1,0 +1,39 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/fuzzing"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+func FuzzGreeting(f *testing.F) {
+	epoch := linktest.NewEpoch(f)
+	next, clusterID := epoch.Replace(f, 3, 9).Trust, epoch.Trust.ClusterID()
+	hello := api.Encode(&api.Hello{ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: 1})
+	welcome := api.Encode(&api.Welcome{Handovers: next.ListHandoversSince(1)})
+	f.Add(fuzzing.NewMask(hello), fuzzing.NewMask(welcome))
+	f.Fuzz(func(t *testing.T, helloMask, welcomeMask []byte) {
+		// receiveBytes returns a stream whose next message is encoded.
+		receiveBytes := func(encoded []byte) transport.Stream {
+			receiver, sender := linktest.NewPipe(t.Context(), certificate.PublicKey{}, epoch.SigningKeys[0].Public())
+			message := &api.Hello{}
+			message.ProtoReflect().SetUnknown(encoded)
+			sender.Send(message)
+			return receiver
+		}
+		mutatedHello := fuzzing.ApplyMask(hello, helloMask)
+		if Accept(receiveBytes(mutatedHello), next, func() error { return nil }) == nil && !bytes.Contains(mutatedHello, clusterID[:]) {
+			t.Fatalf("the Hello %x of another cluster was accepted", mutatedHello)
+		}
+		err := greeting{trust: epoch.Trust}.greetManager(t.Context(), receiveBytes(fuzzing.ApplyMask(welcome, welcomeMask)), func(*api.Welcome) error { return nil })
+		if handover, found := errors.AsType[*HandoverError](err); found && handover.Trust.Current().Hash() != next.Current().Hash() {
+			t.Fatalf("the forged manager set %v was accepted", handover.Trust.Current().Set())
+		}
+	})
+}

@@ -1,0 +1,174 @@
+// Package link opens streams to the current manager set and follows its handovers.
+//
+// Every stream starts with api.Hello and api.Welcome. The Welcome carries the handovers that the dialer lacks. They
+// certify themselves, so they are served to anyone and accepted from anyone, before either key is checked.
+package link
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+// RefusalError is a manager's refusal of a stream. The manager may merely lag, or lie.
+type RefusalError struct{ Reason string }
+
+// Error implements error.
+func (e *RefusalError) Error() string { return "refused the connection: " + QuoteRemoteText(e.Reason) }
+
+// UnknownKeyReason ends the refusal of a client's key by a manager that has caught up.
+const UnknownKeyReason = "is not the key of an operator or of a valid join token"
+
+// UnknownWorkerReason ends the refusal of a key that is not a worker's.
+const UnknownWorkerReason = "is not the key of a worker"
+
+// HandoverError reports that the dialed manager set has been replaced.
+type HandoverError struct {
+	// Trust extends the dialer's chain by the verified handovers.
+	Trust *certificate.Trust
+}
+
+// Error implements error.
+func (e *HandoverError) Error() string {
+	return fmt.Sprintf("the manager set has been replaced by that of epoch %d", e.Trust.Current().Epoch())
+}
+
+// QuoteRemoteText truncates and quotes text from a peer, so that it is safe in a terminal or a log.
+func QuoteRemoteText(text string) string {
+	if len(text) > maxRemoteTextBytes {
+		return strconv.Quote(text[:maxRemoteTextBytes]) + "..."
+	}
+	return strconv.Quote(text)
+}
+
+// Accept is the server's side of the greeting. It calls authorize after Hello has arrived, and sends an error of
+// authorize as the refusal. If it returns an error, the caller closes the stream.
+func Accept(stream transport.Stream, trust *certificate.Trust, authorize func() error) error {
+	_, err := acceptGreeting(stream, trust, &api.Welcome{}, authorize)
+	return err
+}
+
+// acceptGreeting completes welcome and sends it.
+func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *api.Welcome, authorize func() error) (*api.Hello, error) {
+	hello := &api.Hello{}
+	if err := receiveGreeting(context.Background(), stream, hello); err != nil {
+		return nil, fmt.Errorf("receive Hello: %w", err)
+	}
+	err := checkHello(hello, trust)
+	if err == nil {
+		welcome.Handovers = trust.ListHandoversSince(hello.Epoch)
+		err = authorize()
+	}
+	if err != nil {
+		welcome.Refusal = err.Error()
+	}
+	stream.Send(welcome)
+	return hello, err
+}
+
+func checkHello(hello *api.Hello, trust *certificate.Trust) error {
+	clusterID, epoch := trust.ClusterID(), trust.Current().Epoch()
+	switch {
+	case hello.ProtocolVersion != ProtocolVersion:
+		return fmt.Errorf("the dialer has protocol version %d, expected %d", hello.ProtocolVersion, ProtocolVersion)
+	case !bytes.Equal(hello.ClusterId, clusterID[:]):
+		return fmt.Errorf("this manager belongs to cluster %s, and the dialer to another", clusterID)
+	case hello.Epoch > epoch:
+		return fmt.Errorf("this manager is still in epoch %d, and the dialer is in epoch %d", epoch, hello.Epoch)
+	}
+	return nil
+}
+
+// Dial opens one stream to manager, greets it and checks its key. The error is a *HandoverError if the manager
+// proves that trust is outdated, and a *RefusalError if it refuses key. ctx bounds only the dial and the greeting.
+func Dial(
+	ctx context.Context, network transport.Network, channel transport.Channel,
+	key *certificate.PrivateKey, trust *certificate.Trust, manager *api.Manager,
+) (transport.Stream, error) {
+	return dialManager(ctx, network, channel, key, greeting{trust: trust}, manager)
+}
+
+func dialManager(
+	ctx context.Context, network transport.Network, channel transport.Channel, key *certificate.PrivateKey, sent greeting, manager *api.Manager,
+) (transport.Stream, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream, err := network.Dial(dialCtx, manager.Address, channel, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := sent.greetManager(ctx, stream, func(*api.Welcome) error {
+		if peerKey := stream.PeerKey(); !bytes.Equal(peerKey[:], manager.SigningKey) {
+			return fmt.Errorf("the server has key %s, which is not this manager's key in epoch %d of cluster %s",
+				peerKey, sent.trust.Current().Epoch(), sent.trust.ClusterID())
+		}
+		return nil
+	}); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+// greeting is what a dialer says in api.Hello.
+type greeting struct {
+	trust             *certificate.Trust
+	supportsRebinding bool
+}
+
+// checkHandovers returns a *HandoverError if handovers extend trust, and nil if they add nothing.
+func checkHandovers(trust *certificate.Trust, handovers []*api.Handover) error {
+	for _, handover := range handovers {
+		// A valid handover can be padded, and would be persisted with its padding.
+		if size := handover.SizeVT(); size > maxHandoverBytes {
+			return fmt.Errorf("handover has %d bytes, limit %d", size, maxHandoverBytes)
+		}
+	}
+	extended, err := trust.Extend(handovers...)
+	if err == nil && extended != trust {
+		return &HandoverError{Trust: extended}
+	}
+	return err
+}
+
+func (g greeting) greetManager(ctx context.Context, stream transport.Stream, checkKey func(*api.Welcome) error) error {
+	clusterID := g.trust.ClusterID()
+	stream.Send(&api.Hello{
+		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(), SupportsRebinding: g.supportsRebinding,
+	})
+	welcome := &api.Welcome{}
+	if err := receiveGreeting(ctx, stream, welcome); err != nil {
+		return fmt.Errorf("receive Welcome: %w", err)
+	}
+	// A survivor of a replacement has a new key, so its handovers are read before its key is checked.
+	if err := checkHandovers(g.trust, welcome.Handovers); err != nil {
+		return err
+	}
+	if err := checkKey(welcome); err != nil {
+		return err
+	}
+	if welcome.Refusal != "" {
+		return &RefusalError{Reason: welcome.Refusal}
+	}
+	return nil
+}
+
+// receiveGreeting receives one message, and closes stream if ctx or greetingTimeout ends first.
+func receiveGreeting(ctx context.Context, stream transport.Stream, message api.GeneratedMessage) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, greetingTimeout, errGreetingTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, stream.Close)
+	_, err := ReceiveBounded(stream, message)
+	if !stop() {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+var errGreetingTimeout = errors.New("no message within " + greetingTimeout.String())

@@ -1,0 +1,209 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+// Config configures Maintain. The callbacks of different manager indexes run concurrently.
+type Config struct {
+	Network transport.Network
+	Channel transport.Channel
+	// GetKey returns the dialer's identity.
+	GetKey func() *certificate.PrivateKey
+	// Trust is the pinned chain to start from.
+	Trust *certificate.Trust
+	// SaveTrust persists a longer chain. It is called after every Serve of the old epoch has returned, and is
+	// retried until it succeeds before the new managers are dialed. Optional.
+	SaveTrust func(*certificate.Trust) error
+	// Serve uses a stream whose peer is manager index of managers. It returns when Receive fails. The stream ends
+	// when Serve returns or ctx ends. Calls for one index never overlap.
+	Serve func(ctx context.Context, managers *certificate.Managers, index int, stream transport.Stream)
+	// OnError reports why manager index of the current set has no stream. A failure of SaveTrust is reported for
+	// every index. Optional.
+	OnError func(index int, err error)
+}
+
+// Maintain keeps one stream open to each manager of the current set. It returns after ctx has ended and every
+// callback has returned.
+func Maintain(ctx context.Context, config Config) {
+	if config.OnError == nil {
+		config.OnError = func(int, error) {}
+	}
+	var dialers [certificate.ManagerCount]dialer
+	for index := range dialers {
+		dialers[index] = dialer{config: &config, index: index}
+	}
+	for trust := config.Trust; ; {
+		if trust = maintainEpoch(ctx, &dialers, trust); trust == nil || !saveTrust(ctx, &config, trust) {
+			break
+		}
+	}
+	for index := range dialers {
+		dialers[index].closeConnection()
+	}
+}
+
+// maintainEpoch returns the chain that supersedes trust, or nil if ctx ends first.
+func maintainEpoch(ctx context.Context, dialers *[certificate.ManagerCount]dialer, trust *certificate.Trust) *certificate.Trust {
+	epochCtx, endEpoch := context.WithCancelCause(ctx)
+	defer endEpoch(nil)
+	keptCount := 0
+	for index := range dialers {
+		if d := &dialers[index]; d.isUsableIn(trust) && d.key.Public() == d.config.GetKey().Public() {
+			keptCount++
+		} else {
+			d.closeConnection()
+		}
+	}
+	var group sync.WaitGroup
+	for index := range dialers {
+		group.Go(func() {
+			d := &dialers[index]
+			// The survivors suffice for a lease, and the new manager has its peers to connect to first.
+			if d.connection == nil && keptCount >= certificate.Quorum && d.config.Channel == transport.ChannelWorker &&
+				wait.Sleep(epochCtx, minNewManagerDialDelay+rand.N(maxNewManagerDialDelay-minNewManagerDialDelay)) != nil {
+				return
+			}
+			d.maintainStream(epochCtx, trust, endEpoch)
+		})
+	}
+	group.Wait()
+	return getNextTrust(epochCtx)
+}
+
+// getNextTrust returns the chain whose handover has ended epochCtx, or nil.
+func getNextTrust(epochCtx context.Context) *certificate.Trust {
+	if handover, ok := errors.AsType[*HandoverError](context.Cause(epochCtx)); ok {
+		return handover.Trust
+	}
+	return nil
+}
+
+// dialer holds the connection to the manager at index, across epochs.
+type dialer struct {
+	config *Config
+	index  int
+	// connection is nil, or was opened to address with key.
+	connection transport.Stream
+	address    string
+	key        *certificate.PrivateKey
+	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
+	expiryTimer *time.Timer
+}
+
+func (d *dialer) isUsableIn(trust *certificate.Trust) bool {
+	return d.connection != nil && trust != nil && trust.Current().Set().Managers[d.index].Address == d.address
+}
+
+func (d *dialer) closeConnection() {
+	if d.connection != nil {
+		d.connection.Close()
+	}
+	if d.expiryTimer != nil {
+		d.expiryTimer.Stop()
+	}
+	d.connection, d.expiryTimer = nil, nil
+}
+
+// maintainStream redials until ctx ends. It passes a *HandoverError to endEpoch.
+func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		err := d.openStream(ctx, trust)
+		if err == nil {
+			openedAt := time.Now()
+			if end := d.serveStream(ctx, trust.Current()); end != nil {
+				if ctx.Err() == nil {
+					err = checkHandovers(trust, end.Handovers)
+				}
+				if d.reportError(ctx, err, endEpoch); ctx.Err() != nil {
+					return
+				}
+			}
+			if time.Since(openedAt) >= maxBackoff {
+				backoff = minBackoff
+			}
+		} else {
+			d.reportError(ctx, err, endEpoch)
+		}
+		if d.closeConnection(); !sleepWithJitter(ctx, backoff) {
+			return
+		}
+	}
+}
+
+func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.CancelCauseFunc) {
+	if handover, ok := errors.AsType[*HandoverError](err); ok {
+		endEpoch(handover)
+	} else if err != nil && ctx.Err() == nil {
+		d.config.OnError(d.index, err)
+	}
+}
+
+// openStream greets the manager on the kept connection, or on a new one.
+func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err error) {
+	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true}
+	if d.connection == nil {
+		manager := managers.Set().Managers[d.index]
+		d.address, d.key = manager.Address, d.config.GetKey()
+		d.connection, err = dialManager(ctx, d.config.Network, d.config.Channel, d.key, sent, manager)
+		return err
+	}
+	if d.expiryTimer == nil {
+		d.expiryTimer = time.AfterFunc(addJitter(maxReboundLifetime), d.connection.Close)
+	}
+	d.connection.Send(&api.EpochEnd{NextEpoch: managers.Epoch()})
+	return sent.greetManager(ctx, d.connection, func(welcome *api.Welcome) error {
+		return verifyKeyBinding(d.connection, managers, d.index, welcome.KeyBinding)
+	})
+}
+
+// serveStream calls Config.Serve. It returns the manager's api.EpochEnd if the connection can carry another stream.
+func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers) *api.EpochEnd {
+	stream := &epochStream{Stream: d.connection}
+	interrupt := sync.OnceFunc(func() {
+		if d.isUsableIn(getNextTrust(ctx)) {
+			stream.beginEnding(nil, epochEndTimeout)
+		} else {
+			d.connection.Close()
+		}
+	})
+	stop := context.AfterFunc(ctx, interrupt)
+	if d.config.Serve(ctx, managers, d.index, stream); !stop() {
+		interrupt()
+	}
+	return stream.releaseConnection()
+}
+
+// saveTrust reports whether it saved trust before ctx ended.
+func saveTrust(ctx context.Context, config *Config, trust *certificate.Trust) bool {
+	for config.SaveTrust != nil {
+		err := config.SaveTrust(trust)
+		if err == nil {
+			break
+		}
+		for index := range certificate.ManagerCount {
+			config.OnError(index, fmt.Errorf("save the manager set of epoch %d: %w", trust.Current().Epoch(), err))
+		}
+		if !sleepWithJitter(ctx, maxBackoff) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// sleepWithJitter sleeps between half of limit and limit, and reports whether ctx is still live.
+func sleepWithJitter(ctx context.Context, limit time.Duration) bool {
+	return wait.Sleep(ctx, addJitter(limit)) == nil
+}
+
+func addJitter(limit time.Duration) time.Duration { return limit/2 + rand.N(limit/2) }

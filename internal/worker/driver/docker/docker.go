@@ -1,0 +1,285 @@
+// Package docker is a driver that runs each task as a container of the Docker Engine on the worker's machine.
+//
+// The engine is the only store of its tasks: record.go describes the labels. prepare.go, image.go, files.go and
+// container.go turn a spec into a container, supervise.go and health.go follow it until its exit, and logs.go copies its output.
+package docker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/client"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/driver/logstore"
+	"github.com/quorate/quorate/internal/worker/overlay"
+)
+
+// Config configures a Driver.
+type Config struct {
+	// Directory identifies the worker's containers and holds copies of their output. It is created if necessary, and
+	// one Driver at a time can use it.
+	Directory string
+	// Host is the engine's socket, such as unix:///run/docker.sock. Default: $DOCKER_HOST, or Docker's default.
+	Host string
+	// SecretsDirectory is where the tasks' secret directories are created. It must be on tmpfs. Default: /dev/shm.
+	SecretsDirectory string
+	// EngineTimeout is how long the engine may be unavailable before the driver stops waiting for it. Default: 30 s.
+	EngineTimeout time.Duration
+	// Logger is optional.
+	Logger *slog.Logger
+}
+
+// Driver implements driver.Driver.
+type Driver struct {
+	config Config
+	engine *client.Client
+	lock   *flock.Flock
+	logs   *logstore.Store
+	router *overlay.Router
+	// routerError, if set, is why router does not run.
+	routerError error
+	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
+	owner string
+	// ctx ends at Close, and with it the goroutines that background counts.
+	ctx                 context.Context
+	cancel              context.CancelFunc
+	background          sync.WaitGroup
+	creations, removals *semaphore.Weighted
+	// monitorEngine sets lacksEngine after a third of Config.EngineTimeout, and hasEngineTimedOut after all of it.
+	lacksEngine, hasEngineTimedOut atomic.Bool
+
+	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
+	mutex sync.Mutex
+	tasks map[uint64]*task
+	// removedTasks holds the tasks whose container is being removed.
+	removedTasks map[uint64]*task
+	// pulls has a channel for each image that is being pulled, which is closed afterwards.
+	pulls  map[string]chan struct{}
+	report func(driver.Status)
+}
+
+// Open locks config.Directory and adopts the containers that an earlier Driver has started.
+func Open(ctx context.Context, config Config) (_ *Driver, err error) {
+	if config.Directory == "" {
+		return nil, errors.New("docker.Config needs Directory")
+	}
+	config.SecretsDirectory = cmp.Or(config.SecretsDirectory, "/dev/shm")
+	for _, path := range []*string{&config.Directory, &config.SecretsDirectory} {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return nil, err
+		}
+	}
+	config.EngineTimeout = cmp.Or(config.EngineTimeout, defaultEngineTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Host = cmp.Or(config.Host, os.Getenv(client.EnvOverrideHost), client.DefaultDockerHost)
+	if !strings.HasPrefix(config.Host, "unix://") {
+		return nil, fmt.Errorf("engine address %q is not a unix:// socket; the engine must share this machine's files and network", config.Host)
+	}
+	d := &Driver{
+		config: config, lock: flock.New(filepath.Join(config.Directory, "lock")),
+		creations: semaphore.NewWeighted(maxConcurrentRequests), removals: semaphore.NewWeighted(maxConcurrentRequests),
+		tasks: map[uint64]*task{}, removedTasks: map[uint64]*task{}, pulls: map[string]chan struct{}{},
+	}
+	if d.engine, err = client.New(client.WithHost(config.Host)); err != nil {
+		return nil, err
+	}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	if err = d.openDirectory(); err == nil {
+		d.openRouter()
+		err = d.adoptContainers(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	d.background.Go(d.monitorEngine)
+	return d, nil
+}
+
+// HasBeenOpened reports whether a Driver with directory has ever reached its engine.
+func HasBeenOpened(directory string) bool {
+	_, err := os.Stat(getLogDirectory(directory))
+	return err == nil
+}
+
+func getLogDirectory(directory string) string { return filepath.Join(directory, "logs") }
+
+func (d *Driver) openDirectory() error {
+	directory := d.config.Directory
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	isLocked, err := d.lock.TryLock()
+	if !isLocked {
+		return cmp.Or(err, fmt.Errorf("directory %s is in use by another worker", directory))
+	}
+	d.owner, err = loadOwner(directory)
+	return err
+}
+
+func (d *Driver) adoptContainers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	listed, err := d.engine.ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
+	if err != nil {
+		return fmt.Errorf("list the containers of Docker Engine: %w", err)
+	}
+	var identities []driver.Identity
+	states := map[*task]*container.State{}
+	for _, summary := range listed.Items {
+		adopted, err := decodeRecord(summary.Labels[recordLabel])
+		if err != nil {
+			return fmt.Errorf("label %s of container %.12s: %w", recordLabel, summary.ID, err)
+		}
+		// `docker commit` copies the labels into an image, and from there into containers that are not ours.
+		if !slices.Contains(summary.Names, "/"+d.getContainerName(&adopted)) {
+			continue
+		}
+		t := d.newTask(adopted)
+		t.containerID = summary.ID
+		if states[t], err = d.inspectState(ctx, t); err != nil {
+			return err
+		}
+		identities = append(identities, adopted.getIdentity())
+	}
+	if d.logs, err = logstore.Open(getLogDirectory(d.config.Directory), identities); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for t, state := range states {
+		d.tasks[t.ID] = t
+		switch {
+		case isRunning(state):
+			t.hasBeenStarted = true
+			d.lockFiles(t)
+			if t.Attachment != nil {
+				d.router.AddTask(t.ID, t.Attachment)
+			}
+			d.superviseTask(t)
+		case state == nil || state.Status != container.StateCreated || state.Error != "":
+			t.hasBeenStarted = true
+			d.finishTask(t, state)
+		}
+	}
+	return d.removeOrphanedFiles()
+}
+
+// Close releases the directory. The containers keep running, and the next Open adopts them.
+func (d *Driver) Close() error {
+	ctx, cancel := context.WithTimeout(d.ctx, closeTimeout)
+	defer cancel()
+	// The next Open finishes a removal that takes longer, but a worker that has left its cluster has no next Open.
+	_ = d.waitForRemovals(ctx)
+	d.mutex.Lock()
+	d.cancel()
+	d.mutex.Unlock()
+	d.background.Wait()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, t := range d.tasks {
+		t.lockedFiles.Unlock()
+	}
+	return errors.Join(d.engine.Close(), d.lock.Close())
+}
+
+// runInBackground does nothing after Close. The caller holds the mutex.
+func (d *Driver) runInBackground(work func()) {
+	if d.ctx.Err() == nil {
+		d.background.Go(work)
+	}
+}
+
+// GetTraits implements driver.Driver.
+func (d *Driver) GetTraits() driver.Traits {
+	return driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.lacksEngine}
+}
+
+// Attach implements driver.Driver.
+func (d *Driver) Attach(report func(driver.Status)) (records []driver.Record, _ error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.ctx.Err() != nil {
+		return nil, errors.New("the docker driver is closed")
+	}
+	d.report = report
+	for _, t := range d.tasks {
+		if t.hasBeenStarted {
+			records = append(records, driver.Record{Identity: t.getIdentity(), Status: t.status, StopDelay: t.StopDelay})
+		} else {
+			d.removeTask(t)
+		}
+	}
+	return records, nil
+}
+
+// Detach implements driver.Driver.
+func (d *Driver) Detach() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.report = nil
+}
+
+// StopAll stops every task, as a failure, and waits for the exits. Call it after the agent has returned.
+func (d *Driver) StopAll(ctx context.Context) error {
+	return d.waitForEach(ctx, d.tasks, func(t *task) <-chan struct{} {
+		if !t.hasBeenStarted {
+			d.removeTask(t)
+			return t.removed
+		}
+		d.stopTask(t, "stopped because the worker shut down")
+		return t.ctx.Done()
+	})
+}
+
+// RemoveAll stops every task and removes its container, and then the worker's part of the overlay. Named volumes stay.
+func (d *Driver) RemoveAll(ctx context.Context) error {
+	if err := d.StopAll(ctx); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	for _, t := range d.tasks {
+		d.removeTask(t)
+	}
+	d.mutex.Unlock()
+	if err := d.waitForRemovals(ctx); err != nil {
+		return err
+	}
+	return d.router.RemoveAll(ctx)
+}
+
+func (d *Driver) waitForRemovals(ctx context.Context) error {
+	return d.waitForEach(ctx, d.removedTasks, func(t *task) <-chan struct{} { return t.removed })
+}
+
+// waitForEach calls begin for each of tasks, under the mutex, and waits until all the channels that it returns are closed.
+func (d *Driver) waitForEach(ctx context.Context, tasks map[uint64]*task, begin func(*task) <-chan struct{}) error {
+	var completions []<-chan struct{}
+	d.mutex.Lock()
+	for _, t := range tasks {
+		completions = append(completions, begin(t))
+	}
+	d.mutex.Unlock()
+	for _, completed := range completions {
+		select {
+		case <-completed:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the containers with the label %s=%s: %w", ownerLabel, d.owner, ctx.Err())
+		}
+	}
+	return nil
+}

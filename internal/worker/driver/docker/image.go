@@ -1,0 +1,152 @@
+package docker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/containerd/errdefs"
+	"github.com/distribution/reference"
+	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
+	"github.com/moby/moby/api/pkg/authconfig"
+	registrytypes "github.com/moby/moby/api/types/registry"
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/spec/registry"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// localImage is an image that the engine has.
+type localImage struct {
+	reference string
+	config    *imagespec.DockerOCIImageConfig
+}
+
+// ensureImage pulls the task's image, unless the engine has its digest. The engine verifies what it pulls against the
+// digest. As in Swarm, an unresolved tag is pulled for every task, and the engine's copy serves if that fails.
+func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localImage, error) {
+	spec := request.Spec
+	if !spec.HasImageDigest() && !spec.UnresolvedImage {
+		return nil, fmt.Errorf("image %q has no digest", spec.Image)
+	}
+	name, err := registry.ParseImage(spec.Image)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		// The first inspection also waits for an engine that is restarting.
+		if image, err := d.inspectImage(ctx, name); err == nil && spec.HasImageDigest() || ignoreNotFound(err) != nil {
+			return image, err
+		}
+		if d.acquirePull(ctx, name.String()) {
+			break
+		}
+	}
+	pullErr := d.pullImage(ctx, name, request)
+	d.releasePull(name.String())
+	image, err := d.inspectImage(ctx, name)
+	if pullErr != nil && errdefs.IsNotFound(err) {
+		return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviateDigest(describeEngineError(pullErr), name))
+	}
+	if pullErr != nil && err == nil {
+		d.config.Logger.Warn("cannot pull an image; running the engine's copy", "image", spec.Image, "error", pullErr)
+	}
+	return image, err
+}
+
+// abbreviateDigest leaves room for the cause in a task's status message.
+func abbreviateDigest(message string, name reference.Named) string {
+	if digested, hasDigest := name.(reference.Digested); hasDigest {
+		encoded := digested.Digest().Encoded()
+		return strings.ReplaceAll(message, encoded, encoded[:12])
+	}
+	return message
+}
+
+func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*localImage, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	deadline, familiarName := time.Now().Add(d.config.EngineTimeout), reference.FamiliarString(name)
+	for {
+		inspected, err := d.engine.ImageInspect(ctx, familiarName)
+		if err == nil {
+			return &localImage{reference: familiarName, config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{})}, nil
+		}
+		if !client.IsErrConnectionFailed(err) || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
+			return nil, err
+		}
+	}
+}
+
+// acquirePull reports whether the caller may pull an image. If another task is pulling it, it waits for that one or for
+// ctx and returns false, so that the replicas of a service cost the registry one pull.
+func (d *Driver) acquirePull(ctx context.Context, name string) bool {
+	d.mutex.Lock()
+	finished, isInProgress := d.pulls[name]
+	if !isInProgress {
+		d.pulls[name] = make(chan struct{})
+	}
+	d.mutex.Unlock()
+	if isInProgress {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		}
+	}
+	return !isInProgress
+}
+
+func (d *Driver) releasePull(name string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	close(d.pulls[name])
+	delete(d.pulls, name)
+}
+
+func (d *Driver) pullImage(ctx context.Context, name reference.Named, request driver.Task) error {
+	credentials, err := encodeCredentials(name, request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	progressTimer := time.AfterFunc(pullProgressTimeout, func() { cancel(fmt.Errorf("no progress for %v", pullProgressTimeout)) })
+	defer progressTimer.Stop()
+	response, err := d.engine.ImagePull(ctx, name.String(), client.ImagePullOptions{RegistryAuth: credentials})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer response.Close()
+	for message, err := range response.JSONMessages(ctx) {
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		// A pull that fails after its first message still has the HTTP status 200.
+		if message.Error != nil {
+			return message.Error
+		}
+		progressTimer.Reset(pullProgressTimeout)
+	}
+	return nil
+}
+
+// encodeCredentials returns the X-Registry-Auth header for the task's image, which is empty for an anonymous pull.
+func encodeCredentials(name reference.Named, request driver.Task) (string, error) {
+	index := slices.IndexFunc(request.Spec.Secrets, (*api.SecretReference).GetRegistryCredentials)
+	if index < 0 {
+		return "", nil
+	}
+	found, err := registry.FindCredentials(request.Secrets[index], name)
+	if err != nil {
+		return "", err
+	}
+	return authconfig.Encode(registrytypes.AuthConfig{
+		Username: found.Username, Password: found.Password, IdentityToken: found.IdentityToken, RegistryToken: found.RegistryToken,
+		ServerAddress: reference.Domain(name),
+	})
+}

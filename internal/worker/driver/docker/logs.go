@@ -1,0 +1,179 @@
+package docker
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/containerd/errdefs"
+	"github.com/moby/moby/api/pkg/stdcopy"
+	"github.com/moby/moby/client"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/quorate/quorate/internal/wire/tasklog"
+	"github.com/quorate/quorate/internal/worker/driver/logstore"
+)
+
+// The engine collects a container's output, also while no agent runs. It offers no offsets, so the driver appends the
+// new output to a log file when a reader asks, and before it removes the container. Each line of that file starts with
+// an RFC 3339 timestamp and a space.
+
+// streamPosition is the newest copied message of one stream. The parts of a long line share a timestamp.
+type streamPosition struct {
+	timestamp    time.Time
+	messageCount int
+}
+
+// outputCursor is how much of a container's output this Driver has copied.
+type outputCursor struct {
+	copies singleflight.Group
+	mutex  sync.Mutex
+	// hasCopied is false until the log file has been started afresh.
+	hasCopied bool
+	// positions holds those of stdout and stderr.
+	positions [2]streamPosition
+	// unterminatedStream, if set, is the stream whose line the file ends in.
+	unterminatedStream *streamPosition
+}
+
+// ReadLog implements driver.Driver.
+func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes int) ([]byte, int64, error) {
+	d.mutex.Lock()
+	t := cmp.Or(d.tasks[taskID], d.removedTasks[taskID])
+	hasOutput := t != nil && t.Service == service && t.status.Started
+	hasExited := hasOutput && t.status.Exited
+	d.mutex.Unlock()
+	// A reader that is behind the copy needs nothing from the engine.
+	if data, dataOffset, err := d.logs.Read(service, taskID, offset, maxBytes); !hasOutput || offset > 0 && len(data) == maxBytes {
+		return data, dataOffset, err
+	}
+	// The copy outlasts this call, and a repeated call waits for the same one. A copy that began before the exit may lack
+	// the last lines, so the key differs afterwards.
+	copied := t.output.copies.DoChan(strconv.FormatBool(hasExited), func() (any, error) {
+		ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
+		defer cancel()
+		return nil, d.copyOutput(ctx, t)
+	})
+	select {
+	case result := <-copied:
+		if result.Err != nil {
+			return nil, 0, result.Err
+		}
+	case <-time.After(tasklog.ReadTimeout):
+		return nil, 0, tasklog.ErrPending
+	}
+	return d.logs.Read(service, taskID, offset, maxBytes)
+}
+
+// copyOutput appends the container's new output to its log file.
+func (d *Driver) copyOutput(ctx context.Context, t *task) error {
+	cursor := &t.output
+	cursor.mutex.Lock()
+	defer cursor.mutex.Unlock()
+	options := client.ContainerLogsOptions{ShowStdout: true, ShowStderr: true, Timestamps: true}
+	if newest := slices.MaxFunc(cursor.positions[:], compareTimestamps).timestamp; !newest.IsZero() {
+		options.Since = newest.Add(-streamSkew).Format(time.RFC3339Nano)
+	}
+	messages, err := d.engine.ContainerLogs(ctx, t.containerID, options)
+	if errdefs.IsConflict(err) {
+		return nil // The container is being removed.
+	}
+	if err != nil {
+		return ignoreNotFound(err)
+	}
+	defer messages.Close()
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	if !cursor.hasCopied {
+		flags |= os.O_TRUNC
+	}
+	file, err := os.OpenFile(d.logs.Claim(t.getIdentity()), flags, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	output := bufio.NewWriter(file)
+	stdout, stderr := cursor.newStreamWriter(0, output), cursor.newStreamWriter(1, output)
+	if t.HasTerminal {
+		err = copyLines(stdout, messages)
+	} else {
+		// StdCopy writes each frame, which is one message, in one call.
+		_, err = stdcopy.StdCopy(stdout, stderr, messages)
+	}
+	writeErr := output.Flush()
+	if cursor.hasCopied = writeErr == nil; !cursor.hasCopied {
+		cursor.positions, cursor.unterminatedStream = [2]streamPosition{}, nil
+	}
+	return errors.Join(err, writeErr, logstore.Trim(file))
+}
+
+func compareTimestamps(a, b streamPosition) int { return a.timestamp.Compare(b.timestamp) }
+
+// timestampBytes is the length of a message's timestamp with its space.
+const timestampBytes = len("2006-01-02T15:04:05.000000000Z ")
+
+// nextMessagePattern finds the end of a long line's last part, which has no newline on engine 20.10.
+var nextMessagePattern = regexp.MustCompile(`(?:^|\r)\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z `)
+
+// copyLines splits the output of a container with a terminal, which has no frames, into messages.
+func copyLines(write writerFunc, messages io.Reader) error {
+	const maxLength = timestampBytes + maxMessageBytes
+	reader := bufio.NewReaderSize(messages, 4*maxLength)
+	for continuesLine := false; ; {
+		data, err := reader.Peek(maxLength + timestampBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if len(data) < timestampBytes {
+			return nil
+		}
+		length := min(cmp.Or(bytes.IndexByte(data, '\n')+1, len(data)), maxLength)
+		if continuesLine {
+			// The match is shifted by one timestamp, and ends with another.
+			if match := nextMessagePattern.FindIndex(data[timestampBytes:]); match != nil {
+				length = min(length, match[1])
+			}
+		}
+		write(data[:length])
+		continuesLine = length == maxLength && data[length-1] != '\n'
+		_, _ = reader.Discard(length)
+	}
+}
+
+// newStreamWriter returns a writer of the messages of one stream, which skips those that have been copied before.
+func (c *outputCursor) newStreamWriter(stream int, output *bufio.Writer) writerFunc {
+	position, copied := &c.positions[stream], c.positions[stream]
+	// The errors of output are sticky, and Flush returns them.
+	return func(message []byte) {
+		prefix, text, _ := bytes.Cut(message, []byte{' '})
+		timestamp, err := time.Parse(time.RFC3339Nano, string(prefix))
+		switch {
+		case err != nil || copied.messageCount > 0 && timestamp.Before(copied.timestamp):
+			return
+		case copied.messageCount > 0 && timestamp.Equal(copied.timestamp):
+			copied.messageCount--
+			return
+		case !timestamp.Equal(position.timestamp):
+			*position = streamPosition{timestamp: timestamp}
+		}
+		position.messageCount++
+		// Engine 20.10 omits the newline of a long line's last part, so only the timestamp tells a part from the next line.
+		if c.unterminatedStream == position && position.messageCount > 1 {
+			message = text
+		} else if c.unterminatedStream != nil {
+			_ = output.WriteByte('\n')
+		}
+		_, _ = output.Write(message)
+		if c.unterminatedStream = nil; !bytes.HasSuffix(message, []byte{'\n'}) {
+			c.unterminatedStream = position
+		}
+	}
+}

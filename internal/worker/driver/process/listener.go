@@ -1,0 +1,139 @@
+package process
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http/httptrace"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// Tasks share the machine's ports, so the task that is being replaced, or any other process, may answer a probe.
+
+var probeAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// probeOwnListener is driver.ProbeNetwork that passes only if a descendant of rootPID answers.
+func probeOwnListener(ctx context.Context, check *api.HealthCheck, rootPID int) error {
+	port := uint16(cmp.Or(check.HttpPort, check.TcpPort))
+	foreignError := fmt.Errorf("port %d is served by a process that does not belong to this task", port)
+	for range maxSharedPortAttempts {
+		listeners, err := listSockets(port, 0)
+		if err != nil || len(listeners) == 0 {
+			return cmp.Or(err, fmt.Errorf("no process listens on %v", netip.AddrPortFrom(probeAddress, port)))
+		}
+		ownedCount, err := countOwnedSockets(rootPID, listeners)
+		if err != nil || ownedCount == 0 {
+			return cmp.Or(err, foreignError)
+		}
+		if ownedCount == len(listeners) || check.HttpPort == 0 {
+			return driver.ProbeNetwork(ctx, check, probeAddress.String())
+		}
+		// With SO_REUSEPORT, the kernel selects one of the listeners for each connection.
+		var isOwned bool
+		trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isOwned = isAcceptedBy(ctx, rootPID, port, info.Conn) }}
+		if err := driver.ProbeNetwork(httptrace.WithClientTrace(ctx, trace), check, probeAddress.String()); isOwned || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return foreignError
+}
+
+// isAcceptedBy waits until a process has accepted connection, and reports whether it descends from rootPID.
+func isAcceptedBy(ctx context.Context, rootPID int, port uint16, connection net.Conn) bool {
+	// The server may accept and close the connection between two polls.
+	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
+	defer cancel()
+	var accepted []string
+	// After an error or a timeout, there is no socket to count.
+	_ = wait.Until(ctx, acceptPollInterval, func() bool {
+		var err error
+		accepted, err = listSockets(port, connection.LocalAddr().(*net.TCPAddr).AddrPort().Port())
+		return err != nil || len(accepted) > 0
+	})
+	ownedCount, _ := countOwnedSockets(rootPID, accepted)
+	return ownedCount > 0
+}
+
+// listSockets returns, as the targets of links in /proc/PID/fd, the sockets of processes that serve port on probeAddress:
+// the one that is connected to remotePort or, if that is 0, the listeners.
+func listSockets(port, remotePort uint16) (sockets []string, err error) {
+	const localField, remoteField, inodeField = 1, 2, 9
+	for _, path := range []string{"/proc/self/net/tcp", "/proc/self/net/tcp6"} {
+		table, openError := os.Open(path)
+		if errors.Is(openError, fs.ErrNotExist) {
+			continue
+		} else if openError != nil {
+			return nil, openError
+		}
+		lines := bufio.NewScanner(table)
+		for lines.Scan() {
+			fields := strings.Fields(lines.Text())
+			if len(fields) <= inodeField || fields[inodeField] == "0" {
+				continue
+			}
+			local, remote := parseSocketAddress(fields[localField]), parseSocketAddress(fields[remoteField])
+			if local.Port() == port && remote.Port() == remotePort && (local.Addr() == probeAddress || local.Addr().IsUnspecified()) {
+				sockets = append(sockets, "socket:["+fields[inodeField]+"]")
+			}
+		}
+		err = errors.Join(err, lines.Err(), table.Close())
+	}
+	return sockets, err
+}
+
+// parseSocketAddress parses hexadecimal 32-bit words in host byte order, a colon and a port. Other text gives an
+// invalid address.
+func parseSocketAddress(text string) netip.AddrPort {
+	words, portText, _ := strings.Cut(text, ":")
+	var address []byte
+	for word := range slices.Chunk([]byte(words), 8) {
+		value, err := strconv.ParseUint(string(word), 16, 32)
+		if err != nil {
+			return netip.AddrPort{}
+		}
+		address = binary.NativeEndian.AppendUint32(address, uint32(value))
+	}
+	port, _ := strconv.ParseUint(portText, 16, 16)
+	parsed, _ := netip.AddrFromSlice(address)
+	return netip.AddrPortFrom(parsed.Unmap(), uint16(port))
+}
+
+// countOwnedSockets returns how many of sockets are open in the descendants of rootPID, or in their sessions.
+func countOwnedSockets(rootPID int, sockets []string) (int, error) {
+	processes, err := listProcesses(func(int) bool { return true })
+	isMember, remaining := map[int]bool{rootPID: true}, slices.Clone(sockets)
+	for memberCount := 0; memberCount < len(isMember); {
+		memberCount = len(isMember)
+		for _, stat := range processes {
+			if isMember[stat.parentID] || isMember[stat.sessionID] {
+				isMember[stat.pid] = true
+			}
+		}
+	}
+	for pid := range isMember {
+		directory := fmt.Sprintf("/proc/%d/fd/", pid)
+		descriptors, readError := os.ReadDir(directory)
+		if errors.Is(readError, fs.ErrPermission) && pid != rootPID {
+			// A process with file capabilities hides its descriptors, and must still be able to become healthy.
+			return len(sockets), nil
+		}
+		for _, descriptor := range descriptors {
+			target, _ := os.Readlink(directory + descriptor.Name())
+			remaining = slices.DeleteFunc(remaining, func(socket string) bool { return socket == target })
+		}
+	}
+	return len(sockets) - len(remaining), err
+}

@@ -1,0 +1,80 @@
+package process
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/worker/driver/process/supervisor"
+)
+
+// Each process that the driver starts for a task has the task's record as its standard input, in a file in memory.
+// The record lasts exactly as long as the process, so Open finds every running task whatever has become of the ledger.
+
+// processRecord is the content of that file.
+type processRecord struct {
+	supervisor.Input
+	Entry entry `json:"entry"`
+}
+
+// getRecordName returns the name of the record files of this driver's directory.
+func (d *Driver) getRecordName() string {
+	return "quorate-task-" + certificate.HashTagged("quorate/task-directory/v1", []byte(d.config.Directory)).String()
+}
+
+func (d *Driver) createRecordFile(record processRecord) (*os.File, error) {
+	descriptor, err := unix.MemfdCreate(d.getRecordName(), unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "task record")
+	record.Entry.FormatVersion = entryVersion
+	if err := json.NewEncoder(file).Encode(record); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// listRunningEntries returns the entries in the records of this directory, each with its process, oldest first.
+func (d *Driver) listRunningEntries() (entries []entry, err error) {
+	expectedTarget := "/memfd:" + d.getRecordName() + " (deleted)"
+	processes, err := listProcesses(func(pid int) bool {
+		target, _ := os.Readlink(getInputPath(pid))
+		return target == expectedTarget
+	})
+	for _, stat := range processes {
+		if found, isValid := readRecordedEntry(stat.pid); isValid {
+			found.PID, found.StartTicks = stat.pid, stat.startTicks
+			entries = append(entries, found)
+		}
+	}
+	return entries, err
+}
+
+func getInputPath(pid int) string { return fmt.Sprintf("/proc/%d/fd/0", pid) }
+
+// readRecordedEntry ignores a file of another user, who can choose any name and content.
+func readRecordedEntry(pid int) (_ entry, isValid bool) {
+	file, err := os.OpenFile(getInputPath(pid), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return entry{}, false
+	}
+	defer file.Close()
+	var stat unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &stat) != nil || int(stat.Uid) != os.Geteuid() || stat.Nlink != 0 {
+		return entry{}, false
+	}
+	return decodeRecordedEntry(file)
+}
+
+func decodeRecordedEntry(reader io.Reader) (_ entry, isValid bool) {
+	var record processRecord
+	isValid = json.NewDecoder(reader).Decode(&record) == nil && record.Entry.FormatVersion == entryVersion
+	return record.Entry, isValid
+}
