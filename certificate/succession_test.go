@@ -3,9 +3,10 @@ package certificate_test
 import (
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // successionFixture has the managers of epoch 1 (keys 0 to 3) and of epoch 2 (4 to 7), an administrator (8) and a
@@ -24,10 +25,10 @@ func newSuccessionFixture() *successionFixture {
 		sets[index/4].Managers = append(sets[index/4].Managers, &api.Manager{SigningKey: key[:]})
 	}
 	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: sets[0], Administrators: []*api.Administrator{{Key: sets[2].Managers[0].SigningKey}}}
-	f.first = require.Value(certificate.NewTrust(api.Encode(genesis)))
+	f.first = lo.Must(certificate.NewTrust(api.Encode(genesis)))
 	checkpoint := certificate.Checkpoint{ClusterID: f.first.ClusterID(), Epoch: 1, NextManagersHash: certificate.HashManagerSet(sets[1])}
 	commit := &api.CommitCertificate{Checkpoint: checkpoint.Encode(), Signatures: f.signAs(certificate.DomainBlockVote, checkpoint.Encode(), 0, 1, 2)}
-	f.second = require.Value(f.first.Extend(&api.Handover{Certificate: commit, NextManagers: sets[1]}))
+	f.second = lo.Must(f.first.Extend(&api.Handover{Certificate: commit, NextManagers: sets[1]}))
 	genesis.Nonce = []byte{1}
 	f.successor = api.Encode(genesis)
 	return f

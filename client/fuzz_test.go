@@ -7,16 +7,17 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/fuzzing"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 func FuzzDecodeOperatorFiles(f *testing.F) {
 	keys, signer, snapshot := linktest.NewEpoch(f), certificate.GenerateKey(), []byte("snapshot")
-	trustText := require.Value(keys.Trust.MarshalText())
+	trustText := lo.Must(keys.Trust.MarshalText())
 	header := backupHeader{
 		Trust: keys.Trust, Proof: api.Encode(&api.CheckpointProof{Certificate: keys.Certify(certificate.Checkpoint{Height: 7}, 0, 1, 2)}),
 		Signer: signer.Public(), Digest: sha256.Sum256(snapshot), Size: uint64(len(snapshot)),
@@ -24,7 +25,7 @@ func FuzzDecodeOperatorFiles(f *testing.F) {
 	files := [][]byte{
 		fmt.Appendf(nil, "version: 1\nname: admin\nprivate_key: %s\ntrust: %s\n", encodePrivateKey(signer), trustText),
 		fmt.Appendf(nil, "%s%s.%s", joinTokenPrefix, encodePrivateKey(signer), trustText),
-		append(require.Value(header.encodeSigned(signer)), snapshot...),
+		append(lo.Must(header.encodeSigned(signer)), snapshot...),
 	}
 	for index, content := range files {
 		f.Add(uint8(index), fuzzing.NewMask(content))

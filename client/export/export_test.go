@@ -12,11 +12,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/client/export"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 

@@ -10,8 +10,10 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/random"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 )
 
@@ -26,7 +28,7 @@ func startRegistry(t *testing.T) *dockertest.Registry {
 func TestPolicyDecidesWhetherAMovedTagIsFollowed(t *testing.T) {
 	registry := startRegistry(t)
 	pushImage := func(tag string) string {
-		return require.Value(registry.PushImage(tag, require.Value(random.Image(1, 1))))
+		return lo.Must(registry.PushImage(tag, lo.Must(random.Image(1, 1))))
 	}
 	earlier, moved, other := pushImage("web:1"), pushImage("web:1"), pushImage("web:2")
 	tag, otherTag := registry.Address+"/web:1", registry.Address+"/web:2"
@@ -56,9 +58,9 @@ func TestPolicyDecidesWhetherAMovedTagIsFollowed(t *testing.T) {
 }
 
 func TestImageWithSeveralPlatformsResolvesToItsIndex(t *testing.T) {
-	image, index := startRegistry(t).Address+"/web", require.Value(random.Index(1, 1, 2))
-	require.NoError(t, remote.WriteIndex(require.Value(name.NewTag(image+":latest")), index))
-	if actual, err := ResolveDigest(t.Context(), image); actual != image+"@"+require.Value(index.Digest()).String() {
+	image, index := startRegistry(t).Address+"/web", lo.Must(random.Index(1, 1, 2))
+	require.NoError(t, remote.WriteIndex(lo.Must(name.NewTag(image+":latest")), index))
+	if actual, err := ResolveDigest(t.Context(), image); actual != image+"@"+lo.Must(index.Digest()).String() {
 		t.Errorf("the image is %s with the error %v", actual, err)
 	}
 }
@@ -75,7 +77,7 @@ func TestOnlyLoopbackMayUsePlainHTTP(t *testing.T) {
 		"http://127.0.0.1:5000": true, "http://[::1]:5000": true, "http://localhost": true, "https://registry.test": true,
 		"http://registry.test": false, "http://127.0.0.1.registry.test": false,
 	} {
-		_, err := tlsOnlyTransport{refusingTransport{}}.RoundTrip(require.Value(http.NewRequest(http.MethodGet, url, nil))) //nolint:bodyclose // There is no response.
+		_, err := tlsOnlyTransport{refusingTransport{}}.RoundTrip(lo.Must(http.NewRequest(http.MethodGet, url, nil))) //nolint:bodyclose // There is no response.
 		if errors.Is(err, errSent) != isSent || !isSent && !strings.Contains(err.Error(), "HTTPS") {
 			t.Errorf("%s gives %v", url, err)
 		}

@@ -8,9 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -23,7 +24,7 @@ type orderStream struct {
 }
 
 func (c *probedCluster) openOrderStream(index int) *orderStream {
-	stream := require.Value(link.Dial(c.t.Context(), transport.NewNetwork(nil), transport.ChannelWorker, c.workerKey, c.Trust, c.Managers[index].Identity))
+	stream := lo.Must(link.Dial(c.t.Context(), transport.NewNetwork(nil), transport.ChannelWorker, c.workerKey, c.Trust, c.Managers[index].Identity))
 	c.t.Cleanup(stream.Close)
 	return &orderStream{Stream: stream}
 }

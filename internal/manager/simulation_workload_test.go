@@ -6,10 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/simulation"
 )
@@ -54,7 +55,7 @@ func (w *stateWorkload) initialize(trust *certificate.Trust, random *rand.Rand) 
 	for signer := range certificate.ManagerCount {
 		block.Reports = append(block.Reports, state.Report{Signer: signer, Body: &api.Report{Sequence: genesisReportSequence, ClockMs: simulatedStart.UnixMilli()}})
 	}
-	genesis, _ := require.Value(state.New(trust)).Execute(block)
+	genesis, _ := lo.Must(state.New(trust)).Execute(block)
 	*w = stateWorkload{
 		random: random, genesis: genesis, newest: genesis, snapshotDigests: map[[2]uint64][sha256.Size]byte{}, counts: map[string]int{},
 		session: state.SessionKey{Signer: simulation.GetAdministratorKey().Public(), ExpiresAtMs: simulatedStart.Add(time.Hour / 2).UnixMilli()},
@@ -69,7 +70,7 @@ func (w *stateWorkload) CreateCommand(now time.Time) simulation.Command {
 	} else if w.random.IntN(4) == 0 {
 		operations = append(operations, w.drawOperation())
 	}
-	managers := require.Value(certificate.NewManagers(w.genesis.ClusterID(), w.newest.Managers()))
+	managers := lo.Must(certificate.NewManagers(w.genesis.ClusterID(), w.newest.Managers()))
 	return w.signSubmission(managers, operations, func() *api.Report { return w.drawReport(now) })
 }
 
@@ -92,7 +93,7 @@ func (w *stateWorkload) CreateHandover(now time.Time, current *certificate.Manag
 func (w *stateWorkload) signSubmission(managers *certificate.Managers, operations []*api.Operation, buildReport func() *api.Report) *submission {
 	clusterID, sequence := managers.ClusterID(), uint64(len(w.commandIDs)+1)
 	executedSequence := uint64(len(w.results))
-	signed := &submission{epoch: managers.Epoch(), command: require.Value(state.DecodeCommand(clusterID, certificate.SignCommand(simulation.GetAdministratorKey(), &api.Command{
+	signed := &submission{epoch: managers.Epoch(), command: lo.Must(state.DecodeCommand(clusterID, certificate.SignCommand(simulation.GetAdministratorKey(), &api.Command{
 		ClusterId: clusterID[:], SignerKey: w.session.Signer[:], SessionId: w.session.ID[:], SessionExpiresAtMs: w.session.ExpiresAtMs,
 		Sequence: sequence, AcknowledgedSequence: executedSequence, Operations: operations,
 	})))}

@@ -9,9 +9,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 

@@ -13,10 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 var snapshotMiB = flag.Int("snapshot-mib", 8, "the snapshot size of TestLargeSnapshotCrossesASlowLinkWhileCommitsContinue")

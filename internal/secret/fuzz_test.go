@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/verify/fuzzing"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
@@ -21,7 +23,7 @@ func FuzzCombineShares(f *testing.F) {
 	openShare := func(index int, sealedShare []byte) ([]byte, error) {
 		return secret.OpenShare(epoch.SealingKeys[index], epoch.Trust.Current(), index, "db", digest, sealedShare)
 	}
-	firstShare, secondShare := require.Value(openShare(0, sealed.SealedShares[0])), require.Value(openShare(1, sealed.SealedShares[1]))
+	firstShare, secondShare := lo.Must(openShare(0, sealed.SealedShares[0])), lo.Must(openShare(1, sealed.SealedShares[1]))
 	f.Add(fuzzing.NewMask(encodedPayload), fuzzing.NewMask(secondShare), fuzzing.NewMask(sealed.SealedShares[0]))
 	f.Fuzz(func(t *testing.T, payloadMask, shareMask, sealedMask []byte) {
 		if share, err := openShare(0, fuzzing.ApplyMask(sealed.SealedShares[0], sealedMask)); err == nil && !bytes.Equal(share, firstShare) {

@@ -9,8 +9,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/state/schema"
 )
 

@@ -16,8 +16,10 @@ import (
 	"testing"
 	"unicode"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/release"
 )
 
@@ -46,7 +48,7 @@ func runReplay(t *testing.T, executablePath string, steps []replayStep) []string
 func formatReplayLine(line string) string {
 	if columns := strings.Fields(line); len(columns) == 3 {
 		message := map[string]api.Message{"Result": &api.Result{}, "QueryResult": &api.QueryResult{}}[columns[1]]
-		if message != nil && message.UnmarshalVT(require.Value(hex.DecodeString(columns[2]))) == nil {
+		if message != nil && message.UnmarshalVT(lo.Must(hex.DecodeString(columns[2]))) == nil {
 			return fmt.Sprintf("%s %s %.4000s", columns[0], columns[1], message)
 		}
 	}

@@ -10,9 +10,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // replayStep is one block of the input of testdata/replay.
@@ -257,7 +258,7 @@ func (g *historyGenerator) drawQuery() []byte {
 func (g *historyGenerator) restoreCluster() []byte {
 	snapshot, genesis := encodeSnapshot(g.t, g.state), buildGenesis("restored", "root")
 	genesis.RestoredSnapshotDigest = new(sha256.Sum256(snapshot))[:]
-	g.state = require.Value(Restore(buildTrust(g.t, genesis), bytes.NewReader(snapshot)))
+	g.state = lo.Must(Restore(buildTrust(g.t, genesis), bytes.NewReader(snapshot)))
 	return api.Encode(genesis)
 }
 

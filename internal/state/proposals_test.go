@@ -7,8 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 )
 
 const codeApprovalRequired = api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED
@@ -222,7 +223,7 @@ func TestRestoreKeepsBoundsAndDropsProposals(t *testing.T) {
 	id := c.proposeAs("root", buildAddOperator("second", roleAdmin, ""))
 	snapshot, genesis := encodeSnapshot(t, c.state), buildGenesis("restored", "root")
 	genesis.RestoredSnapshotDigest = new(sha256.Sum256(snapshot))[:]
-	c.state = require.Value(Restore(buildTrust(t, genesis), bytes.NewReader(snapshot)))
+	c.state = lo.Must(Restore(buildTrust(t, genesis), bytes.NewReader(snapshot)))
 	c.advanceTime(500)
 	c.applyOperations(buildAddOperator("bob", roleAdmin, ""))
 	c.expectResult("bob", codeNotFound, "not open", buildApprove(id))

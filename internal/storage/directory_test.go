@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // A process can die after it has created a directory and before it has synced the parent.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func loadMark(t *testing.T, fs vfs.FS) []byte {

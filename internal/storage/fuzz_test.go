@@ -7,23 +7,24 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 )
 
 func FuzzOpenMarkAndSnapshot(f *testing.F) {
 	const value = "stored value"
 	memory := vfs.NewMem()
-	mark, writer := require.Value(OpenMark(memory, "mark")), require.Value(CreateSnapshot(memory, "snapshot"))
-	require.Value(writer.Write([]byte(value)))
+	mark, writer := lo.Must(OpenMark(memory, "mark")), lo.Must(CreateSnapshot(memory, "snapshot"))
+	lo.Must(writer.Write([]byte(value)))
 	require.NoError(f, errors.Join(mark.Store([]byte(value)), mark.Close(), writer.Commit()))
 	f.Add(mark.encodeSlot())
-	f.Add(require.Value(ReadFile(memory, "mark")))
-	f.Add(require.Value(ReadFile(memory, "snapshot")))
+	f.Add(lo.Must(ReadFile(memory, "mark")))
+	f.Add(lo.Must(ReadFile(memory, "snapshot")))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		memory := vfs.NewMem()
 		require.NoError(t, WriteFile(memory, "file", content))
 		if snapshot, err := OpenSnapshot(memory, "file"); err == nil {
-			if actual := require.Value(io.ReadAll(snapshot)); string(actual) != value {
+			if actual := lo.Must(io.ReadAll(snapshot)); string(actual) != value {
 				t.Fatalf("the snapshot holds %q, expected %q", actual, value)
 			}
 		} else if !errors.Is(err, ErrDamaged) {

@@ -13,7 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 )
 
 const journalPath = "journal"
@@ -29,7 +30,7 @@ func openJournalRecords(fs vfs.FS) (journal *Journal, records [][]byte, err erro
 // createTwoGenerations returns a closed journal whose second file holds the last two of records.
 func createTwoGenerations(t testing.TB) (fs *vfs.MemFS, records [][]byte) {
 	fs, records = vfs.NewCrashableMem(), [][]byte{newRecord(0, 8), newRecord(1, 8), newRecord(2, 8), newRecord(3, 8)}
-	journal := require.Value(ResetJournal(fs, journalPath, records[0]))
+	journal := lo.Must(ResetJournal(fs, journalPath, records[0]))
 	require.NoError(t, errors.Join(journal.Append(records[1]), journal.Rotate(records[2]), journal.Append(records[3]), journal.Close()))
 	return fs, records
 }
@@ -37,7 +38,7 @@ func createTwoGenerations(t testing.TB) (fs *vfs.MemFS, records [][]byte) {
 func TestJournalKeepsItsCurrentGenerationAcrossPowerLossAtEveryWrite(t *testing.T) {
 	random, memory := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
 	written, requiredStart, syncedCount := [][]byte{newRecord(0, 8)}, 0, 1
-	require.NoError(t, require.Value(ResetJournal(memory, journalPath, written[0])).Close())
+	require.NoError(t, lo.Must(ResetJournal(memory, journalPath, written[0])).Close())
 	cutPowerAtEveryWrite(memory, func(fs vfs.FS) {
 		journal, _, err := openJournalRecords(fs)
 		require.NoError(t, err)
@@ -72,7 +73,7 @@ func TestJournalKeepsItsCurrentGenerationAcrossPowerLossAtEveryWrite(t *testing.
 func TestInterruptedResetNeverExposesAnOlderGeneration(t *testing.T) {
 	memory, old := createTwoGenerations(t)
 	record := newRecord(9, 8)
-	cutPowerAtEveryWrite(memory, func(fs vfs.FS) { require.Value(ResetJournal(fs, journalPath, record)) }, func(fs *vfs.MemFS) {
+	cutPowerAtEveryWrite(memory, func(fs vfs.FS) { lo.Must(ResetJournal(fs, journalPath, record)) }, func(fs *vfs.MemFS) {
 		switch _, records, err := openJournalRecords(fs); {
 		case errors.Is(err, ErrDamaged):
 		case len(records) == 1:
@@ -94,7 +95,7 @@ func expectCurrentGenerationOrDamage(t *testing.T, fs vfs.FS, current [][]byte) 
 func TestDamagedJournalNeverLosesARecordSilently(t *testing.T) {
 	fs, records := createTwoGenerations(t)
 	for _, path := range ListJournalFiles(journalPath) {
-		forEachBitFlip(t, fs, path, 0, len(require.Value(ReadFile(fs, path))), func(damaged *vfs.MemFS, _ string) {
+		forEachBitFlip(t, fs, path, 0, len(lo.Must(ReadFile(fs, path))), func(damaged *vfs.MemFS, _ string) {
 			expectCurrentGenerationOrDamage(t, damaged, records[2:])
 		})
 		zeroed, removed := cloneFS(fs), cloneFS(fs)
@@ -123,7 +124,7 @@ func TestDamageAfterAPowerLossNeverLosesTheLastRecordSilently(t *testing.T) {
 				require.NoError(t, errors.Join(err, journal.Append(newRecord(5, 8)), finish(journal, fs, last)))
 				const sectorBytes = 512
 				for _, path := range ListJournalFiles(journalPath) {
-					for offset := 0; offset < len(require.Value(ReadFile(fs, path))); offset += sectorBytes {
+					for offset := 0; offset < len(lo.Must(ReadFile(fs, path))); offset += sectorBytes {
 						damaged := fs.CrashClone(vfs.CrashCloneCfg{})
 						editFile(t, damaged, path, func(content []byte) []byte {
 							clear(content[min(offset, len(content)):min(offset+sectorBytes, len(content))])
@@ -154,7 +155,7 @@ func TestRepairOfTheLastRecordIsDurable(t *testing.T) {
 
 func TestJournalWriteCostsOneSyncOrTwoIfLargeAndChangesNoMetadata(t *testing.T) {
 	path, counts := filepath.Join(t.TempDir(), journalPath), map[errorfs.OpKind]int{}
-	journal := require.Value(ResetJournal(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	journal := lo.Must(ResetJournal(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		counts[op.Kind]++
 		return nil
 	})), path, newRecord(0, 8)))
@@ -167,7 +168,7 @@ func TestJournalWriteCostsOneSyncOrTwoIfLargeAndChangesNoMetadata(t *testing.T) 
 		t.Errorf("3 small and 3 large records took the operations %v, expected only writes and 9 fdatasyncs", counts)
 	}
 	for _, file := range ListJournalFiles(path) {
-		if info := require.Value(os.Stat(file)); info.Size() != int64(getMinJournalFileBytes(vfs.Default)) || info.Mode().Perm() != 0o600 {
+		if info := lo.Must(os.Stat(file)); info.Size() != int64(getMinJournalFileBytes(vfs.Default)) || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has %d bytes and mode %v, expected its first size and mode 0600", file, info.Size(), info.Mode())
 		}
 	}
@@ -179,7 +180,7 @@ func TestJournalWriteCostsOneSyncOrTwoIfLargeAndChangesNoMetadata(t *testing.T) 
 func FuzzOpenJournal(f *testing.F) {
 	fs, written := createTwoGenerations(f)
 	paths := ListJournalFiles(journalPath)
-	f.Add(require.Value(ReadFile(fs, paths[0])), require.Value(ReadFile(fs, paths[1])))
+	f.Add(lo.Must(ReadFile(fs, paths[0])), lo.Must(ReadFile(fs, paths[1])))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		fs := vfs.NewMem()
 		require.NoError(t, errors.Join(WriteFile(fs, paths[0], first), WriteFile(fs, paths[1], second)))
@@ -196,7 +197,7 @@ func FuzzOpenJournal(f *testing.F) {
 
 func BenchmarkJournalAppend(b *testing.B) {
 	record := newRecord(0, 2<<10)
-	journal := require.Value(ResetJournal(vfs.Default, filepath.Join(b.TempDir(), journalPath), record))
+	journal := lo.Must(ResetJournal(vfs.Default, filepath.Join(b.TempDir(), journalPath), record))
 	defer journal.Close()
 	for b.Loop() {
 		write := journal.Append

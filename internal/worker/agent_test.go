@@ -12,16 +12,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // getMetric returns the sum of the samples of quorate_worker_<name>.
 func (c *fakeCluster) getMetric(name string) (sum int) {
 	registry := prometheus.NewPedanticRegistry()
 	registry.MustRegister(newCollector(c.agent))
-	for _, family := range require.Value(registry.Gather()) {
+	for _, family := range lo.Must(registry.Gather()) {
 		if family.GetName() == "quorate_worker_"+name {
 			for _, metric := range family.Metric {
 				sum += int(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())
@@ -155,7 +156,7 @@ func TestRestartedAgentAdoptsTasksAndRunsNoneTwice(t *testing.T) {
 
 		c.commit()
 		c.stopAgent()
-		if records := require.Value(c.driver.Attach(nil)); len(records) != 0 {
+		if records := lo.Must(c.driver.Attach(nil)); len(records) != 0 {
 			t.Errorf("the driver still holds %v", records)
 		}
 	})

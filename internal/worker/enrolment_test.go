@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 func TestOnlyACertifiedRemovalStopsTheTasksAndTheAgent(t *testing.T) {
@@ -78,8 +80,8 @@ func TestTaskThatTwoManagersKnowAsStartedIsNotStartedAgain(t *testing.T) {
 func TestInstanceIDDependsOnTheDirectoryAndNotOnItsSpelling(t *testing.T) {
 	directory, other := t.TempDir(), t.TempDir()
 	require.NoError(t, os.Symlink(directory, filepath.Join(other, "link")))
-	id := require.Value(GetInstanceID(directory))
-	if linked, copied := require.Value(GetInstanceID(filepath.Join(other, "link"))), require.Value(GetInstanceID(other)); linked != id || copied == id {
+	id := lo.Must(GetInstanceID(directory))
+	if linked, copied := lo.Must(GetInstanceID(filepath.Join(other, "link"))), lo.Must(GetInstanceID(other)); linked != id || copied == id {
 		t.Errorf("the instance ID is %x, that through a link %x, and that of another directory %x", id, linked, copied)
 	}
 }

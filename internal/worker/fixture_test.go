@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 )
 
@@ -46,7 +47,7 @@ func createManagerSet(cluster string, epoch uint64) *api.ManagerSet {
 			name += "-new"
 		}
 		key := getManagerKey(cluster, epoch, index).Public()
-		sealingKey := require.Value(secret.ParseSealingKey(getSealingKeyBytes(index))).PublicKey().Bytes()
+		sealingKey := lo.Must(secret.ParseSealingKey(getSealingKeyBytes(index))).PublicKey().Bytes()
 		set.Managers = append(set.Managers, &api.Manager{Name: name, Address: name + ":1", SigningKey: key[:], SealingKey: sealingKey})
 	}
 	return set
@@ -54,7 +55,7 @@ func createManagerSet(cluster string, epoch uint64) *api.ManagerSet {
 
 func newAuthority(name string) authority {
 	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: createManagerSet(name, 1)}
-	return authority{name, require.Value(certificate.NewTrust(api.Encode(genesis)))}
+	return authority{name, lo.Must(certificate.NewTrust(api.Encode(genesis)))}
 }
 
 func (a authority) createCheckpoint(height uint64) certificate.Checkpoint {
@@ -80,7 +81,7 @@ func (a authority) handOver(height uint64) authority {
 	checkpoint := a.createCheckpoint(height)
 	next := createManagerSet(a.name, checkpoint.Epoch+1)
 	checkpoint.NextManagersHash = certificate.HashManagerSet(next)
-	return authority{a.name, require.Value(a.trust.Extend(&api.Handover{Certificate: a.certify(checkpoint), NextManagers: next}))}
+	return authority{a.name, lo.Must(a.trust.Extend(&api.Handover{Certificate: a.certify(checkpoint), NextManagers: next}))}
 }
 
 // testTask is an assigned task with its encoded spec.

@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // listForgedOrders returns orders for task 666 that a worker of a must refuse, if it has verified height 5.
@@ -27,7 +28,7 @@ func listForgedOrders(a authority) map[string]*api.Order {
 	// The same keys sign for a cluster with another genesis.
 	genesis := a.trust.Genesis().CloneVT()
 	genesis.Nonce = []byte("another")
-	twin := authority{a.name, require.Value(certificate.NewTrust(api.Encode(genesis)))}
+	twin := authority{a.name, lo.Must(certificate.NewTrust(api.Encode(genesis)))}
 	for twin.trust.Current().Epoch() < a.trust.Current().Epoch() {
 		twin = twin.handOver(1)
 	}
@@ -312,7 +313,7 @@ func TestWorkerCatchesUpThroughThreeReplacements(t *testing.T) {
 		c.startAgent()
 		advanceClock(api.HeartbeatInterval)
 		c.expectStarts(1, 2)
-		if epoch := require.Value(LoadIdentity(c.directory)).Trust.Current().Epoch(); epoch != 4 {
+		if epoch := lo.Must(LoadIdentity(c.directory)).Trust.Current().Epoch(); epoch != 4 {
 			t.Fatalf("the stored epoch is %d, expected 4", epoch)
 		}
 	})
@@ -388,7 +389,7 @@ func FuzzAcceptOrder(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, answersRead bool) {
 		g := guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
-		first := require.Value(decodeOrder(current))
+		first := lo.Must(decodeOrder(current))
 		if err := g.acceptOrder(&first, false); err != nil {
 			t.Fatal(err)
 		}
@@ -421,8 +422,8 @@ func BenchmarkAcceptOrder(b *testing.B) {
 				if isFirst || g.managers == nil {
 					g = guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
 				}
-				decoded := require.Value(decodeOrder(order))
-				require.Value(collectSpecs(nil, &decoded))
+				decoded := lo.Must(decodeOrder(order))
+				lo.Must(collectSpecs(nil, &decoded))
 				if err := g.acceptOrder(&decoded, false); err != nil && !errors.Is(err, errStaleOrder) {
 					b.Fatal(err)
 				}

@@ -5,15 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 )
 
 func (a authority) createLogGrant(expiresAt time.Time) *api.Receipt {
-	readerKey := require.Value(secret.GenerateSealingKey()).PublicKey().Bytes()
+	readerKey := lo.Must(secret.GenerateSealingKey()).PublicKey().Bytes()
 	result := api.Encode(&api.Result{
 		Code:     api.ResultCode_RESULT_CODE_APPLIED,
 		LogGrant: &api.LogGrant{Service: "web", ReaderKey: readerKey, ExpiresAtMs: expiresAt.UnixMilli()},

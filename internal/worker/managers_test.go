@@ -9,9 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -101,8 +102,8 @@ func (c *fakeCluster) configure(change func()) {
 
 func (c *fakeCluster) startAgent() {
 	c.stopAgent()
-	identity := require.Value(LoadIdentity(c.directory))
-	agent := require.Value(New(Config{Key: identity.Key, Trust: identity.Trust, DataDirectory: c.directory, Driver: c.driver, Network: c}))
+	identity := lo.Must(LoadIdentity(c.directory))
+	agent := lo.Must(New(Config{Key: identity.Key, Trust: identity.Trust, DataDirectory: c.directory, Driver: c.driver, Network: c}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -215,7 +216,7 @@ func (m *fakeManager) handleRequest(request *api.WorkerRequest) {
 	if heartbeat := request.Heartbeat; heartbeat != nil && m.order != nil {
 		response := &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{
 			Number: heartbeat.Number, Epoch: m.trust.Current().Epoch(),
-			ChangeCounter: require.Value(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
+			ChangeCounter: lo.Must(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
 		}}
 		if heartbeat.Read {
 			response.Order, m.sentSpecs = m.order, nil

@@ -6,24 +6,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 )
 
 // createSecret returns a spec that uses a secret with value, and each manager's honest answer.
 func (c *fakeCluster) createSecret(value string) ([]byte, [certificate.ManagerCount]func(*api.SecretRequest) *api.SecretReply) {
 	managers := c.trust.Current()
-	payload, shares, err := secret.Seal("password", []byte(value), managers, require.Value(secret.GenerateSealingKey()).PublicKey().Bytes())
+	payload, shares, err := secret.Seal("password", []byte(value), managers, lo.Must(secret.GenerateSealingKey()).PublicKey().Bytes())
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	digest := secret.Digest(payload)
 	var answers [certificate.ManagerCount]func(*api.SecretRequest) *api.SecretReply
 	for index := range answers {
-		key := require.Value(secret.ParseSealingKey(getSealingKeyBytes(index)))
-		share := require.Value(secret.OpenShare(key, managers, index, "password", digest, shares.SealedShares[index]))
+		key := lo.Must(secret.ParseSealingKey(getSealingKeyBytes(index)))
+		share := lo.Must(secret.OpenShare(key, managers, index, "password", digest, shares.SealedShares[index]))
 		answers[index] = func(request *api.SecretRequest) *api.SecretReply {
 			return &api.SecretReply{Id: request.Id, Payload: payload, Share: share}
 		}

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/fuzzing"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
@@ -21,9 +23,9 @@ func FuzzLoadKeyFiles(f *testing.F) {
 	epoch, directory := linktest.NewEpoch(f), f.TempDir()
 	managerDirectory, workerDirectory, adminDirectory := filepath.Join(directory, "manager"), filepath.Join(directory, "worker"), filepath.Join(directory, "admin")
 	identityPath, trustPath, recoveryPath := filepath.Join(adminDirectory, "identity"), filepath.Join(adminDirectory, TrustFile), filepath.Join(adminDirectory, RecoveryKeyFile)
-	identity := require.Value(keystore.Create(managerDirectory, "north", "north.test:7400"))
+	identity := lo.Must(keystore.Create(managerDirectory, "north", "north.test:7400"))
 	require.NoError(f, errors.Join(
-		require.Value(keystore.Open(managerDirectory)).SaveTrust(epoch.Trust),
+		lo.Must(keystore.Open(managerDirectory)).SaveTrust(epoch.Trust),
 		worker.SaveIdentity(workerDirectory, worker.Identity{Name: "w1", Key: certificate.GenerateKey(), Trust: epoch.Trust}),
 		PrepareDirectory(adminDirectory), os.WriteFile(identityPath, EncodeIdentity(identity), 0o600),
 		SaveTrust(trustPath, epoch.Trust), SaveRecoveryKey(recoveryPath, epoch.RecoveryKey),
@@ -47,13 +49,13 @@ func FuzzLoadKeyFiles(f *testing.F) {
 			return errors.Join(identityErr, trustErr, recoveryErr)
 		},
 	}
-	paths := require.Value(filepath.Glob(filepath.Join(directory, "*", "*")))
+	paths := lo.Must(filepath.Glob(filepath.Join(directory, "*", "*")))
 	for index, path := range paths {
-		f.Add(uint8(index), fuzzing.NewMask(require.Value(os.ReadFile(path))))
+		f.Add(uint8(index), fuzzing.NewMask(lo.Must(os.ReadFile(path))))
 	}
 	f.Fuzz(func(t *testing.T, pathIndex uint8, mask []byte) {
 		path := paths[int(pathIndex)%len(paths)]
-		original := require.Value(os.ReadFile(path))
+		original := lo.Must(os.ReadFile(path))
 		content := fuzzing.ApplyMask(original, mask)
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		err := loaders[filepath.Dir(path)]()

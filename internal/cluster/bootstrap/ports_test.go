@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // Without reservations, 600 draws from 20,000 ports repeat one with a probability above 99.9%.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/tools/go/packages"
 	"golang.org/x/tools/go/types/typeutil"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
 )
 
 var (
@@ -97,7 +97,7 @@ func (c *determinismChecker) checkIdentifier(identifier *ast.Ident) {
 		c.addViolation(identifier, symbol+" can change with its library or with Unicode; see package stable")
 	}
 	if symbol == "slices.SortFunc" {
-		if lines := strings.Split(string(require.Value(os.ReadFile(position.Filename))), "\n"); !strings.Contains(lines[position.Line-2], "total order") {
+		if lines := strings.Split(string(lo.Must(os.ReadFile(position.Filename))), "\n"); !strings.Contains(lines[position.Line-2], "total order") {
 			c.addViolation(identifier, `the order of ties is unspecified: use SortStableFunc, or say in the line above why this is a "total order"`)
 		}
 	}
@@ -133,7 +133,7 @@ func findNondeterminism(t *testing.T, directory string) []string {
 		}
 	}
 	checker := determinismChecker{libraryErrors: map[types.Object]bool{}}
-	for _, checker.Package = range require.Value(packages.Load(&packages.Config{Mode: packages.LoadSyntax}, paths...)) {
+	for _, checker.Package = range lo.Must(packages.Load(&packages.Config{Mode: packages.LoadSyntax}, paths...)) {
 		if len(checker.Errors) > 0 {
 			t.Fatal(checker.Errors)
 		}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
@@ -40,7 +42,7 @@ func BenchmarkDataPath(b *testing.B) {
 
 // countLinkBytes returns the bytes that the machine's link has carried in both directions.
 func (m *machine) countLinkBytes() uint64 {
-	statistics := require.Value(netlink.LinkByName(filepath.Base(m.namespace))).Attrs().Statistics
+	statistics := lo.Must(netlink.LinkByName(filepath.Base(m.namespace))).Attrs().Statistics
 	return statistics.RxBytes + statistics.TxBytes
 }
 
@@ -54,12 +56,12 @@ func (m *machine) measurePath(b *testing.B, name, namespace, host string) {
 	}
 	exchangeByte := func(connection net.Conn) net.Conn {
 		buffer := make([]byte, 1)
-		require.Value(connection.Write(buffer))
-		require.Value(connection.Read(buffer))
+		lo.Must(connection.Write(buffer))
+		lo.Must(connection.Read(buffer))
 		return connection
 	}
 	runCase(name+"/round-trip", func(b *testing.B) {
-		connection := require.Value(dialInNamespace(namespace, host+":9001", time.Second))
+		connection := lo.Must(dialInNamespace(namespace, host+":9001", time.Second))
 		defer connection.Close()
 		for b.Loop() {
 			exchangeByte(connection)
@@ -68,17 +70,17 @@ func (m *machine) measurePath(b *testing.B, name, namespace, host string) {
 	runCase(name+"/connection", func(b *testing.B) {
 		require.NoError(b, dockertest.RunInNetworkNamespace(namespace, func() (err error) {
 			for index := 0; index < b.N && err == nil; index++ {
-				err = exchangeByte(require.Value(net.Dial("tcp4", host+":9001"))).Close()
+				err = exchangeByte(lo.Must(net.Dial("tcp4", host+":9001"))).Close()
 			}
 			return err
 		}))
 	})
 	runCase(name+"/stream", func(b *testing.B) {
-		connection, buffer := require.Value(dialInNamespace(namespace, host+":9002", time.Second)), make([]byte, 1<<20)
+		connection, buffer := lo.Must(dialInNamespace(namespace, host+":9002", time.Second)), make([]byte, 1<<20)
 		defer connection.Close()
 		b.SetBytes(int64(len(buffer)))
 		for b.Loop() {
-			require.Value(connection.Write(buffer))
+			lo.Must(connection.Write(buffer))
 		}
 	})
 }

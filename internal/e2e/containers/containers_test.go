@@ -14,7 +14,9 @@ import (
 
 	"github.com/google/go-containerregistry/pkg/authn"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
@@ -87,7 +89,7 @@ volumes: {data: {}}
 	response, err := http.Get("http://127.0.0.1:8080")
 	require.NoError(t, err)
 	defer response.Body.Close()
-	if body := string(require.Value(io.ReadAll(response.Body))); !strings.HasPrefix(body, "private") {
+	if body := string(lo.Must(io.ReadAll(response.Body))); !strings.HasPrefix(body, "private") {
 		t.Errorf("the published port responds with %q", body)
 	}
 
@@ -111,10 +113,10 @@ func TestKilledAgentAdoptsItsContainersAndCannotAbandonThem(t *testing.T) {
 	f.pushImage("web:1", "1")
 	f.expectSuccess("service create --name web --replicas 3 REGISTRY/web:1", "")
 	containers := f.listContainerIDs()
-	pid := require.Value(strconv.Atoi(strings.TrimSpace(string(require.Value(os.ReadFile(filepath.Join(f.directory, "worker1", "pid")))))))
+	pid := lo.Must(strconv.Atoi(strings.TrimSpace(string(lo.Must(os.ReadFile(filepath.Join(f.directory, "worker1", "pid")))))))
 	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	f.waitForOutput("worker --data-dir worker1 --driver process", `its tasks still run`)
-	f.waitUntil("the restart", func() bool { return len(require.Value(f.RestartExited())) > 0 })
+	f.waitUntil("the restart", func() bool { return len(lo.Must(f.RestartExited())) > 0 })
 	f.waitForOutput("service logs --raw web", `^1\n1\n1\n$`)
 	f.expectContainers(containers)
 	f.expectSuccess("service rm web", "")
@@ -144,7 +146,7 @@ func TestUpdatePullsBeforeItStopsTheOldContainer(t *testing.T) {
 	}))
 	f.expectSuccess("service update --detach --image REGISTRY/web@"+digest+" web", "")
 	f.waitUntil("the pull", isPulling.Load)
-	if endpoints := require.Value(f.Client.ListEndpoints(t.Context(), "web")); len(endpoints) != 1 {
+	if endpoints := lo.Must(f.Client.ListEndpoints(t.Context(), "web")); len(endpoints) != 1 {
 		t.Errorf("the endpoints during the pull are %v, expected the old container", endpoints)
 	}
 	f.expectContainers(containers)

@@ -21,10 +21,12 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/moby/client"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -34,15 +36,15 @@ import (
 const redisProgram = "redis-check-rdb"
 
 func (f *fixture) deployExample() {
-	executable := require.Value(dockertest.BuildExecutable("github.com/quorate/quorate/examples/counter"))
+	executable := lo.Must(dockertest.BuildExecutable("github.com/quorate/quorate/examples/counter"))
 	counter := fstest.MapFS{"counter": {Data: executable, Mode: 0o755}}
-	require.Value(f.registry.PushImage("counter:1", require.Value(dockertest.BuildImage(counter, v1.Config{Entrypoint: []string{"/counter"}}))))
-	path := require.Value(exec.LookPath(redisProgram))
-	redis := fstest.MapFS{"bin/redis-server": {Data: require.Value(os.ReadFile(path)), Mode: 0o755}, "data": {Mode: fs.ModeDir | 0o755}}
-	for _, library := range regexp.MustCompile(`/\S+`).FindAllString(string(require.Value(exec.Command("ldd", path).Output())), -1) {
-		redis[library[1:]] = &fstest.MapFile{Data: require.Value(os.ReadFile(library)), Mode: 0o755}
+	lo.Must(f.registry.PushImage("counter:1", lo.Must(dockertest.BuildImage(counter, v1.Config{Entrypoint: []string{"/counter"}}))))
+	path := lo.Must(exec.LookPath(redisProgram))
+	redis := fstest.MapFS{"bin/redis-server": {Data: lo.Must(os.ReadFile(path)), Mode: 0o755}, "data": {Mode: fs.ModeDir | 0o755}}
+	for _, library := range regexp.MustCompile(`/\S+`).FindAllString(string(lo.Must(exec.Command("ldd", path).Output())), -1) {
+		redis[library[1:]] = &fstest.MapFile{Data: lo.Must(os.ReadFile(library)), Mode: 0o755}
 	}
-	require.Value(f.registry.PushImage("redis:7", require.Value(dockertest.BuildImage(redis, v1.Config{}))))
+	lo.Must(f.registry.PushImage("redis:7", lo.Must(dockertest.BuildImage(redis, v1.Config{}))))
 	require.NoError(f.t, os.CopyFS(f.directory, os.DirFS("../../../examples/counter")))
 	f.writeFile("redis_auth", "requirepass example\n")
 	f.expectSuccess("secret create redis_auth redis_auth", "")
@@ -251,7 +253,7 @@ func TestExampleStackFailsNoRequestThroughUpdatesAndFaults(t *testing.T) {
 	runPhase("drain", func() {
 		f.expectSuccess("node update --availability drain worker3", "")
 		f.waitUntil("the drain", func() bool {
-			return len(require.Value(machines[2].engine.ContainerList(t.Context(), client.ContainerListOptions{})).Items) == 0
+			return len(lo.Must(machines[2].engine.ContainerList(t.Context(), client.ContainerListOptions{})).Items) == 0
 		})
 	})
 	runPhase("restarted agents", restartAgents)

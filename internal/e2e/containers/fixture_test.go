@@ -16,10 +16,12 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/moby/client"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/cluster/devcluster"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 )
 
@@ -34,10 +36,10 @@ func TestMain(m *testing.M) {
 		if !dockertest.IsIsolated() {
 			return m.Run()
 		}
-		executable := require.Value(dockertest.BuildExecutable("github.com/quorate/quorate/cmd/quorate"))
-		engine = require.Value(dockertest.NewEngine(dockertest.EngineOptions{}))
-		require.Value(0, errors.Join(os.WriteFile(executablePath, executable, 0o700), os.Setenv(client.EnvOverrideHost, engine.Host)))
-		return require.Value(m.Run(), engine.Close())
+		executable := lo.Must(dockertest.BuildExecutable("github.com/quorate/quorate/cmd/quorate"))
+		engine = lo.Must(dockertest.NewEngine(dockertest.EngineOptions{}))
+		lo.Must(0, errors.Join(os.WriteFile(executablePath, executable, 0o700), os.Setenv(client.EnvOverrideHost, engine.Host)))
+		return lo.Must(m.Run(), engine.Close())
 	}))
 }
 
@@ -130,7 +132,7 @@ func (f *fixture) waitForOutput(arguments, pattern string) {
 // listContainerIDs returns the sorted IDs of the running containers of this test's images.
 func (f *fixture) listContainerIDs() (ids []string) {
 	options := client.ContainerListOptions{Filters: client.Filters{}.Add("label", "test="+f.directory)}
-	for _, running := range require.Value(engine.ContainerList(f.t.Context(), options)).Items {
+	for _, running := range lo.Must(engine.ContainerList(f.t.Context(), options)).Items {
 		ids = append(ids, running.ID)
 	}
 	slices.Sort(ids)

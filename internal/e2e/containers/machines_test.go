@@ -17,7 +17,9 @@ import (
 	"github.com/miekg/dns"
 	"github.com/moby/moby/client"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
@@ -58,7 +60,7 @@ func startMachines(t testing.TB, workerCount int, options testcluster.Options) (
 			m.forwardPort(manager.Identity.Address)
 		}
 		m.engine = dockertest.StartEngine(t, dockertest.EngineOptions{NetworkNamespace: m.namespace})
-		token := require.Value(exec.Command(executablePath, "--config", f.configPath, "join-token", "create", m.name).Output())
+		token := lo.Must(exec.Command(executablePath, "--config", f.configPath, "join-token", "create", m.name).Output())
 		m.startAgent("--join", strings.TrimSpace(string(token)))
 		t.Cleanup(func() {
 			if m.killAgent(); t.Failed() {
@@ -107,10 +109,10 @@ func serveInNamespace(t testing.TB, namespace, address string, handle func(net.C
 }
 
 func (m *machine) getLogPath() string { return filepath.Join(m.directory, m.name+".log") }
-func (m *machine) readLog() string    { return string(require.Value(os.ReadFile(m.getLogPath()))) }
+func (m *machine) readLog() string    { return string(lo.Must(os.ReadFile(m.getLogPath()))) }
 
 func (m *machine) startAgent(arguments ...string) {
-	log := require.Value(os.OpenFile(m.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
+	log := lo.Must(os.OpenFile(m.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
 	defer log.Close()
 	m.agent = exec.Command("nsenter", append([]string{
 		"--net=" + m.namespace, executablePath, "worker", "--driver", "docker", "--name", m.name, "--address", m.address,
@@ -130,8 +132,8 @@ type containerNetwork struct{ namespace, address string }
 
 func listContainerNetworks(engine *dockertest.Engine, service string) (networks []containerNetwork) {
 	ctx, options := context.Background(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service="+service)}
-	for _, running := range require.Value(engine.ContainerList(ctx, options)).Items {
-		inspected := require.Value(engine.ContainerInspect(ctx, running.ID, client.ContainerInspectOptions{})).Container
+	for _, running := range lo.Must(engine.ContainerList(ctx, options)).Items {
+		inspected := lo.Must(engine.ContainerInspect(ctx, running.ID, client.ContainerInspectOptions{})).Container
 		for _, attachment := range inspected.NetworkSettings.Networks {
 			networks = append(networks, containerNetwork{fmt.Sprintf("/proc/%d/ns/net", inspected.State.Pid), attachment.IPAddress.String()})
 		}
@@ -154,7 +156,7 @@ func canConnect(namespace, address string) bool {
 
 // resolveName asks the DNS server in the container's resolv.conf.
 func (c containerNetwork) resolveName(name string) (addresses []string) {
-	require.Value(0, dockertest.RunInNetworkNamespace(c.namespace, func() error {
+	lo.Must(0, dockertest.RunInNetworkNamespace(c.namespace, func() error {
 		response, _, err := (&dns.Client{Timeout: 10 * time.Second}).Exchange(new(dns.Msg).SetQuestion(name+".", dns.TypeA), "127.0.0.11:53")
 		for index := 0; err == nil && index < len(response.Answer); index++ {
 			addresses = append(addresses, response.Answer[index].(*dns.A).A.String())

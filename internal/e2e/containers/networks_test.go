@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/overlay"
@@ -38,7 +40,7 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 
 	require.NoError(t, f.Stop())
 	name := overlay.GetSubnet(netip.MustParseAddr(server.address)).GetName()
-	if state := string(require.Value(exec.Command("sh", "-c", "nft list tables && iptables-save && ip link").Output())); strings.Contains(state, name) {
+	if state := string(lo.Must(exec.Command("sh", "-c", "nft list tables && iptables-save && ip link").Output())); strings.Contains(state, name) {
 		t.Errorf("%s remains in:\n%s", name, state)
 	}
 }
@@ -46,7 +48,7 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {
 	f := newFixture(t, 1)
 	f.pushImage("web:1", "1")
-	client, buffer := require.Value(net.ListenPacket("udp4", "127.0.0.1:0")), make([]byte, 1)
+	client, buffer := lo.Must(net.ListenPacket("udp4", "127.0.0.1:0")), make([]byte, 1)
 	defer client.Close()
 	for _, command := range []string{"service create --name udp --publish 8182:53/udp REGISTRY/web:1", "service update --update-monitor 1s --force udp"} {
 		f.expectSuccess(command, "")
@@ -56,7 +58,7 @@ func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {
 			return err
 		}))
 		f.waitUntil("a datagram after "+command, func() bool {
-			require.Value(client.WriteTo(buffer, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:8182"))))
+			lo.Must(client.WriteTo(buffer, net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:8182"))))
 			require.NoError(t, server.SetDeadline(time.Now().Add(100*time.Millisecond)))
 			_, _, err := server.ReadFrom(buffer)
 			return err == nil

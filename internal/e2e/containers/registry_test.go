@@ -12,7 +12,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/internal/verify/dockertest"
 )
 
@@ -21,11 +22,11 @@ func (f *fixture) pushIndex(nameAndTag string, architectures ...string) string {
 	var index v1.ImageIndex = empty.Index
 	for _, architecture := range architectures {
 		index = mutate.AppendManifests(index, mutate.IndexAddendum{
-			Add:        require.Value(dockertest.BuildProgramImage(v1.Config{Cmd: []string{"print=" + architecture, "wait"}})),
+			Add:        lo.Must(dockertest.BuildProgramImage(v1.Config{Cmd: []string{"print=" + architecture, "wait"}})),
 			Descriptor: v1.Descriptor{Platform: &v1.Platform{OS: "linux", Architecture: architecture}},
 		})
 	}
-	return require.Value(f.registry.PushImage(nameAndTag, index))
+	return lo.Must(f.registry.PushImage(nameAndTag, index))
 }
 
 func TestImageWithSeveralPlatformsRunsFromARegistryWithTLSAndTokens(t *testing.T) {
@@ -65,12 +66,12 @@ func TestGatewayResolvesATagBeforeItSigns(t *testing.T) {
 	}()
 	putService := func(tag string) (statusCode int, body string) {
 		spec := strings.NewReader(f.insertRegistry(`{"task": {"image": "REGISTRY/web:` + tag + `"}}`))
-		response, err := http.DefaultClient.Do(require.Value(http.NewRequest(http.MethodPut, "http://127.0.0.1:7490/v1/services/web", spec)))
+		response, err := http.DefaultClient.Do(lo.Must(http.NewRequest(http.MethodPut, "http://127.0.0.1:7490/v1/services/web", spec)))
 		if err != nil {
 			return 0, err.Error()
 		}
 		defer response.Body.Close()
-		return response.StatusCode, string(require.Value(io.ReadAll(response.Body)))
+		return response.StatusCode, string(lo.Must(io.ReadAll(response.Body)))
 	}
 	f.waitUntil("the refusal of a missing tag", func() bool {
 		statusCode, body := putService("missing")

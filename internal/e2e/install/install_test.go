@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // The two tests build with the same flags and run in sequence, so that the second finds the build cache filled.

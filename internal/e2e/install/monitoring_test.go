@@ -13,9 +13,10 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 

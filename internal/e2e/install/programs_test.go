@@ -13,9 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/frontend/cli"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 

@@ -9,9 +9,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker"
@@ -22,8 +24,8 @@ func TestRunningWorkerFollowsAnEndorsedRestore(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
 	stableTasks, member := startStableService(t, cluster), cluster.Workers[0]
 	member.Stop()
-	identity, registry := require.Value(worker.LoadIdentity(member.DataDirectory)), prometheus.NewRegistry()
-	service := require.Value(worker.NewService(worker.Config{
+	identity, registry := lo.Must(worker.LoadIdentity(member.DataDirectory)), prometheus.NewRegistry()
+	service := lo.Must(worker.NewService(worker.Config{
 		Key: identity.Key, Trust: identity.Trust, DataDirectory: member.DataDirectory, Driver: member.Driver, Network: transport.NewNetwork(nil), Metrics: registry,
 	}))
 	runInBackground(t, service.Run)
@@ -43,7 +45,7 @@ func TestRunningWorkerFollowsAnEndorsedRestore(t *testing.T) {
 		}
 	}
 	waitUntil(t, func() error {
-		if stored := require.Value(worker.LoadIdentity(member.DataDirectory)).Trust.ClusterID(); stored != successorID {
+		if stored := lo.Must(worker.LoadIdentity(member.DataDirectory)).Trust.ClusterID(); stored != successorID {
 			return fmt.Errorf("the worker trusts cluster %s, expected %s", stored, successorID)
 		}
 		return service.CheckReady()

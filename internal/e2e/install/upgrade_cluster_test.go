@@ -14,11 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/release"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
@@ -50,7 +52,7 @@ func startPreviousRelease(t *testing.T) *processCluster {
 		newBinary: release.BuildProgram(t, repositoryRoot, "./cmd/quorate"),
 		processes: map[string]*exec.Cmd{},
 	}
-	secretsDirectory := require.Value(os.MkdirTemp("/dev/shm", "quorate-test-"))
+	secretsDirectory := lo.Must(os.MkdirTemp("/dev/shm", "quorate-test-"))
 	t.Cleanup(func() {
 		c.stopAll()
 		require.NoError(t, os.RemoveAll(secretsDirectory))
@@ -80,7 +82,7 @@ func startPreviousRelease(t *testing.T) *processCluster {
 }
 
 func (c *processCluster) dialCluster(configPath string) *client.Client {
-	connected := require.Value(client.Dial(c.t.Context(), require.Value(client.LoadConfig(configPath)), client.WithReadyTimeout(testcluster.Timeout)))
+	connected := lo.Must(client.Dial(c.t.Context(), lo.Must(client.LoadConfig(configPath)), client.WithReadyTimeout(testcluster.Timeout)))
 	c.t.Cleanup(func() { _ = connected.Close() })
 	return connected
 }
@@ -88,7 +90,7 @@ func (c *processCluster) dialCluster(configPath string) *client.Client {
 // generateIdentities returns the value of --manager for new managers on loopback.
 func (c *processCluster) generateIdentities(binary string, names []string) string {
 	for _, name := range names {
-		listener := require.Value(bootstrap.ListenOnLoopback())
+		listener := lo.Must(bootstrap.ListenOnLoopback())
 		require.NoError(c.t, listener.Close())
 		c.writeFile(name+".identity", c.readOutput(binary, "manager", "keygen", "--name", name, "--address", listener.Addr().String(), "--key-dir", name+"/keys"))
 	}
@@ -106,7 +108,7 @@ func (c *processCluster) writeFile(name string, content []byte) {
 }
 
 func (c *processCluster) startProcess(name, binary string, arguments ...string) {
-	log := require.Value(os.OpenFile(filepath.Join(c.directory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	log := lo.Must(os.OpenFile(filepath.Join(c.directory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	command := c.newCommand(binary, arguments...)
 	command.Stdout, command.Stderr = log, log

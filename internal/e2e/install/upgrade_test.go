@@ -9,9 +9,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
-	"github.com/quorate/quorate/internal/require"
 )
 
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {

@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/devcluster"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -34,11 +36,11 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, directory: t.TempDir(), secretsDirectory: require.Value(os.MkdirTemp("/dev/shm", "invariants")), agents: map[string]*exec.Cmd{}}
+	c := &cluster{t: t, directory: t.TempDir(), secretsDirectory: lo.Must(os.MkdirTemp("/dev/shm", "invariants")), agents: map[string]*exec.Cmd{}}
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(c.secretsDirectory)) })
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Config{
-		Directory: c.directory, Executable: require.Value(os.Executable()), Notify: func(message string) { t.Error(message) },
+		Directory: c.directory, Executable: lo.Must(os.Executable()), Notify: func(message string) { t.Error(message) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -76,9 +78,9 @@ func (c *cluster) startAgent(name string, flags ...string) {
 }
 
 func (c *cluster) startProgram(name string, arguments ...string) {
-	output := require.Value(os.OpenFile(c.getPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	output := lo.Must(os.OpenFile(c.getPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer output.Close()
-	command := exec.Command(require.Value(os.Executable()), arguments...)
+	command := exec.Command(lo.Must(os.Executable()), arguments...)
 	command.Stdout, command.Stderr, c.agents[name] = output, output, command
 	require.NoError(c.t, command.Start())
 }

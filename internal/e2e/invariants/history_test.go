@@ -12,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -79,7 +81,7 @@ func (h *history) checkNewEvents(minReadyCount int) {
 		var stage, violation string
 		var id uint64
 		var task taskProcess
-		require.Value(fmt.Sscan(event, &stage, &id, &task.service, &task.worker, &task.pid))
+		lo.Must(fmt.Sscan(event, &stage, &id, &task.service, &task.worker, &task.pid))
 		switch {
 		case stage == "started" && h.hasStarted[id]:
 			violation = "the task has started twice"
@@ -109,14 +111,14 @@ func (h *history) checkSettledState(minReadyCount int) {
 	h.waitForService("unchanged")
 	h.checkNewEvents(minReadyCount)
 	unlisted := maps.Clone(h.running)
-	for _, info := range require.Value(h.Client.ListTasks(h.t.Context(), "")) {
+	for _, info := range lo.Must(h.Client.ListTasks(h.t.Context(), "")) {
 		if task := h.running[info.Id]; info.Assigned && (!task.isReady || task.worker != info.Worker || syscall.Kill(task.pid, 0) != nil) {
 			h.t.Fatalf("the cluster lists task %v, and its process is %+v", info, task)
 		} else if info.Assigned {
 			delete(unlisted, info.Id)
 		}
 	}
-	if secretCount := len(require.Value(os.ReadDir(h.secretsDirectory))); len(unlisted) > 0 || secretCount != len(h.running) {
+	if secretCount := len(lo.Must(os.ReadDir(h.secretsDirectory))); len(unlisted) > 0 || secretCount != len(h.running) {
 		h.t.Fatalf("tasks %+v run without an assignment, and %d tasks have %d secret directories", unlisted, len(h.running), secretCount)
 	}
 }
@@ -160,7 +162,7 @@ func (h *history) checkRemoval() {
 		}
 	}
 	h.checkNewEvents(0)
-	secrets, workers := require.Value(os.ReadDir(h.secretsDirectory)), require.Value(h.Client.ListWorkers(h.t.Context()))
+	secrets, workers := lo.Must(os.ReadDir(h.secretsDirectory)), lo.Must(h.Client.ListWorkers(h.t.Context()))
 	if len(h.running)+len(secrets)+len(workers) > 0 {
 		h.t.Errorf("after the removal, tasks %v, secrets %v and workers %v remain", h.running, secrets, workers)
 	}

@@ -9,10 +9,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/frontend/cli"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/driver/process"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 		panic(runServer(os.Args[2], os.Args[3]))
 	}
 	// A development cluster registers itself there.
-	stateDirectory := require.Value(os.MkdirTemp("", "invariants"))
+	stateDirectory := lo.Must(os.MkdirTemp("", "invariants"))
 	defer os.RemoveAll(stateDirectory)
 	if err := os.Setenv("XDG_STATE_HOME", stateDirectory); err != nil {
 		panic(err)
@@ -39,9 +40,9 @@ func TestMain(m *testing.M) {
 
 // runPartitionedWorker is the agent of directory, without a route to managers 2 and 3.
 func runPartitionedWorker(directory string) error {
-	identity := require.Value(bootstrap.LoadWorker(directory))
-	tasks := require.Value(process.Open(process.Config{Directory: bootstrap.GetTaskDirectory(directory), AllowCommands: true}))
-	return require.Value(worker.New(worker.Config{
+	identity := lo.Must(bootstrap.LoadWorker(directory))
+	tasks := lo.Must(process.Open(process.Config{Directory: bootstrap.GetTaskDirectory(directory), AllowCommands: true}))
+	return lo.Must(worker.New(worker.Config{
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: directory, Driver: tasks,
 		Network: transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
 			if slices.ContainsFunc(identity.Trust.Current().Set().Managers[2:], func(manager *api.Manager) bool { return manager.Address == address }) {
@@ -54,7 +55,7 @@ func runPartitionedWorker(directory string) error {
 
 // runServer is a task that serves port on its worker's address. SIGTERM ends it at once, with its open requests.
 func runServer(port, readyPrefix string) error {
-	listener := require.Value(net.Listen("tcp", net.JoinHostPort(getWorkerAddress(os.Getenv("WORKER")), port)))
+	listener := lo.Must(net.Listen("tcp", net.JoinHostPort(getWorkerAddress(os.Getenv("WORKER")), port)))
 	if err := os.WriteFile(readyPrefix+os.Getenv("QUORATE_TASK_ID"), nil, 0o600); err != nil {
 		return err
 	}

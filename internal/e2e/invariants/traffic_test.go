@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -42,11 +44,11 @@ func (c *cluster) sendRequests(ctx context.Context) (requestCount int, failures 
 
 // runReleasesAndDrains returns the requests that failed during ten start-first releases and ten drains.
 func runReleasesAndDrains(t *testing.T, stopDelayMs *uint32) (failures []error) {
-	c, reservation := startCluster(t), require.Value(bootstrap.ListenOnLoopback())
+	c, reservation := startCluster(t), lo.Must(bootstrap.ListenOnLoopback())
 	defer reservation.Close()
 	port := uint32(reservation.Addr().(*net.TCPAddr).Port)
 	deployRevision := func(revision int) {
-		task := c.createTaskSpec(revision, require.Value(os.Executable()), "server", fmt.Sprint(port), "ready-")
+		task := c.createTaskSpec(revision, lo.Must(os.Executable()), "server", fmt.Sprint(port), "ready-")
 		task.Ports, task.StopDelayMs = []*api.Port{{Target: port, Published: port}}, stopDelayMs
 		c.deployService(&api.ServiceSpec{
 			Name: "web", Replicas: new(uint32(2)), Task: task, Update: &api.UpdatePolicy{StartFirst: true, MonitorMs: new(uint32(100))},
@@ -66,7 +68,7 @@ func runReleasesAndDrains(t *testing.T, stopDelayMs *uint32) (failures []error) 
 	})
 	for round := range 10 {
 		deployRevision(round + 1)
-		c.drainAndActivate(require.Value(c.Client.ListEndpoints(ctx, "web"))[round%2].Worker)
+		c.drainAndActivate(lo.Must(c.Client.ListEndpoints(ctx, "web"))[round%2].Worker)
 	}
 	cancel()
 	group.Wait()

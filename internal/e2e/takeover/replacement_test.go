@@ -11,9 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/verify/testcluster"

@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"

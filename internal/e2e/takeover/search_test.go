@@ -14,10 +14,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/worker"
 )

@@ -14,8 +14,9 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 )
 
 var differentialCaseCount = flag.Int("docker-cases", 100, "number of generated stacks to compare with `docker stack config`")

@@ -8,8 +8,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // overrideCase gives the keys of the service web in a base file and an override, and the spec and notice that result.

@@ -12,7 +12,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 

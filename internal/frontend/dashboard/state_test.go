@@ -9,9 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/require"
 )
 
 func TestClassifyService(t *testing.T) {

@@ -15,8 +15,9 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/state/history"
 )
 

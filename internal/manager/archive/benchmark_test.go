@@ -8,8 +8,9 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/state/history"
 )
 

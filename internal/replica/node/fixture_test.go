@@ -8,10 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
 )
@@ -34,7 +36,7 @@ func newTestManager() *testManager {
 		key := manager.signers[index].Key.Public()
 		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
 	}
-	manager.trust = require.Value(certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set})))
+	manager.trust = lo.Must(certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set})))
 	for _, signer := range manager.signers {
 		signer.Managers = manager.trust.Current()
 	}
@@ -101,7 +103,7 @@ func (m *testManager) signFirstBlock(body string) (*api.Block, certificate.Check
 	block := m.signers[1].SignProposal(certificate.Header{View: 1, Height: 1, ParentHash: parentHash}, application.BuildPayload(&ledger.State{}), &api.Justification{View: 1})
 	return block, certificate.Checkpoint{
 		ClusterID: clusterID, Epoch: 1, View: 1, Height: 1, BlockHash: certificate.HashHeader(block.Header.Header), ParentHash: parentHash,
-		StateHash: require.Value(application.Execute(&ledger.State{}, managers, 1, block.Payload)).StateHash,
+		StateHash: lo.Must(application.Execute(&ledger.State{}, managers, 1, block.Payload)).StateHash,
 	}
 }
 

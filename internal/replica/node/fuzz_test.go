@@ -9,8 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage"
 )
 
@@ -22,7 +24,7 @@ func splitRecords(joined []byte) [][]byte {
 }
 
 func readLogRecords(t testing.TB, fs vfs.FS) (joined []byte) {
-	log := require.Value(storage.OpenLog(fs, GetLogDirectory(fs, dataDirectoryPath), func(_ storage.Position, record []byte) error {
+	log := lo.Must(storage.OpenLog(fs, GetLogDirectory(fs, dataDirectoryPath), func(_ storage.Position, record []byte) error {
 		joined = slices.Concat(joined, record, recordSeparator)
 		return nil
 	}))
@@ -42,18 +44,18 @@ func FuzzOpen(f *testing.F) {
 	require.NoError(f, manager.Close())
 	var journalRecords []byte
 	journalPath, snapshotPath := GetJournalPath(fs, keyDirectoryPath), manager.snapshots.getPath(1)
-	require.Value(storage.OpenJournal(fs, journalPath, func(record []byte) error {
+	lo.Must(storage.OpenJournal(fs, journalPath, func(record []byte) error {
 		journalRecords = slices.Concat(journalRecords, record, recordSeparator)
 		return nil
 	}))
 	f.Add(journalRecords, readLogRecords(f, fs), []byte{})
-	f.Add(journalRecords, []byte{}, require.Value(io.ReadAll(require.Value(storage.OpenSnapshot(fs, snapshotPath)))))
+	f.Add(journalRecords, []byte{}, lo.Must(io.ReadAll(lo.Must(storage.OpenSnapshot(fs, snapshotPath)))))
 
 	f.Fuzz(func(t *testing.T, journalRecords, logRecords, snapshot []byte) {
 		fs := newTestDisk(t)
 		writeLog(t, fs, splitRecords(logRecords)...)
 		if records := splitRecords(journalRecords); len(records) > 0 {
-			journal := require.Value(storage.ResetJournal(fs, journalPath, records[0]))
+			journal := lo.Must(storage.ResetJournal(fs, journalPath, records[0]))
 			for _, record := range records[1:] {
 				require.NoError(t, journal.Append(record))
 			}
@@ -61,8 +63,8 @@ func FuzzOpen(f *testing.F) {
 		}
 		if len(snapshot) > 0 {
 			require.NoError(t, storage.CreateDirectory(fs, fs.PathDir(snapshotPath)))
-			writer := require.Value(storage.CreateSnapshot(fs, snapshotPath))
-			require.Value(writer.Write(snapshot))
+			writer := lo.Must(storage.CreateSnapshot(fs, snapshotPath))
+			lo.Must(writer.Write(snapshot))
 			require.NoError(t, writer.Commit())
 		}
 		if manager.openNode(fs) != nil {

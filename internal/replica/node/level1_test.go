@@ -11,15 +11,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage"
 )
 
 func writeLog(t testing.TB, fs vfs.FS, records ...[]byte) {
-	log := require.Value(storage.ResetLog(fs, GetLogDirectory(fs, dataDirectoryPath)))
+	log := lo.Must(storage.ResetLog(fs, GetLogDirectory(fs, dataDirectoryPath)))
 	for _, record := range records {
-		require.Value(log.Append(record))
+		lo.Must(log.Append(record))
 	}
 	require.NoError(t, errors.Join(log.Sync(), log.Close()))
 }
@@ -33,8 +35,8 @@ func (m *testManager) writeVersion1Files(t testing.TB, fs vfs.FS, body string, m
 		api.Encode(&api.LogRecord{Version1Signing: &api.SigningRecord{FormatVersion: 1, Sequence: 1, ClusterId: checkpoint.ClusterID[:], History: &api.SigningHistory{Epoch: 1}}}),
 		api.Encode(&api.LogRecord{Block: block}),
 		api.Encode(&api.LogRecord{Version1Signing: &api.SigningRecord{FormatVersion: 1, Sequence: 2, Votes: []*api.Vote{vote}, History: &api.SigningHistory{Epoch: 1, LastBlockVoteView: 1}}}))
-	mark := require.Value(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
-	require.NoError(t, errors.Join(mark.Store(require.Value(binary.Append([]byte{1}, binary.BigEndian, [3]uint64{1, markSequence, 1}))), mark.Close()))
+	mark := lo.Must(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
+	require.NoError(t, errors.Join(mark.Store(lo.Must(binary.Append([]byte{1}, binary.BigEndian, [3]uint64{1, markSequence, 1}))), mark.Close()))
 	return vote
 }
 
@@ -50,7 +52,7 @@ func expectOnlyVote(t *testing.T, fs vfs.FS, vote *api.Vote) {
 		t.Fatalf("the manager is %s and has sent %d votes, expected it to send only its old one", manager.getPhase(), len(manager.votes))
 	}
 	// A release of format version 1 accepts only a mark that is empty or starts with 1.
-	mark := require.Value(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
+	mark := lo.Must(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
 	if !bytes.Equal(mark.Load(), []byte{2}) {
 		t.Fatalf("the mark is %x, expected 02", mark.Load())
 	}
@@ -63,7 +65,7 @@ func TestMigrationKeepsAVoteAcrossPowerLossAtEveryWrite(t *testing.T) {
 	require.NoError(t, manager.openNode(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for percent := 0; percent <= 100 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; percent += 50 {
 			crashed := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
-			if resumed := crashed.CrashClone(vfs.CrashCloneCfg{}); require.Value(readMark(resumed, keyDirectoryPath)).isVersion1 {
+			if resumed := crashed.CrashClone(vfs.CrashCloneCfg{}); lo.Must(readMark(resumed, keyDirectoryPath)).isVersion1 {
 				// The previous release starts again, and signs what an unfinished journal lacks.
 				expectOnlyVote(t, resumed, manager.writeVersion1Files(t, resumed, "later", 2))
 			}

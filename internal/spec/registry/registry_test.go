@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
 )
 
 func TestCredentialsAreFoundOnlyForTheirOwnRegistry(t *testing.T) {
@@ -16,12 +16,12 @@ func TestCredentialsAreFoundOnlyForTheirOwnRegistry(t *testing.T) {
 	for image, expected := range map[string]string{
 		"nginx": "a:b", "docker.io/team/web:1": "a:b", "registry.test:5000/web": "own", "registry.test/web": "", "helper.test/web": "",
 	} {
-		found, err := FindCredentials([]byte(config), require.Value(ParseImage(image)))
+		found, err := FindCredentials([]byte(config), lo.Must(ParseImage(image)))
 		if found.Password != expected || (err == nil) != (expected != "") {
 			t.Errorf("%s gets the password %q and the error %v, expected %q", image, found.Password, err, expected)
 		}
 	}
-	_, err := FindCredentials([]byte(`{"auths": {"docker.io": {"auth": "hunter2"}}}`), require.Value(ParseImage("nginx")))
+	_, err := FindCredentials([]byte(`{"auths": {"docker.io": {"auth": "hunter2"}}}`), lo.Must(ParseImage("nginx")))
 	if err == nil || strings.Contains(err.Error(), "hunter2") {
 		t.Errorf("invalid credentials give the error %v", err)
 	}
@@ -40,7 +40,7 @@ func FuzzFindCredentials(f *testing.F) {
 		if err != nil || strings.Contains(found.Username, ":") || strings.Contains(found.Password, "\x00") {
 			return
 		}
-		again, err := FindCredentials(require.Value(EncodeCredentials(image, found)), image)
+		again, err := FindCredentials(lo.Must(EncodeCredentials(image, found)), image)
 		if again.Auth = found.Auth; err != nil || again != found {
 			t.Fatalf("%+v is stored as %+v, with the error %v", found, again, err)
 		}

@@ -9,9 +9,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/history/historytest"
 	"github.com/quorate/quorate/internal/state/table"

@@ -13,8 +13,9 @@ import (
 
 	"github.com/moby/moby/client"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // engineTimeout bounds the start and the stop of an engine.

@@ -6,10 +6,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/manager"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 

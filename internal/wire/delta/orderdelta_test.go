@@ -9,9 +9,10 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 const maxFieldBytes = 1 << 20
@@ -19,7 +20,7 @@ const maxFieldBytes = 1 << 20
 // createOrder returns an order at height whose two top siblings and cluster ID do not depend on height.
 func createOrder(height uint64, taskIDs ...uint64) *api.Order {
 	createHash := func(numbers ...uint64) certificate.Hash {
-		return certificate.HashLeaf(require.Value(binary.Append(nil, binary.BigEndian, numbers)))
+		return certificate.HashLeaf(lo.Must(binary.Append(nil, binary.BigEndian, numbers)))
 	}
 	assignment := &api.Assignment{WorkerKey: bytes.Repeat([]byte{7}, 32), ChangeCounter: height}
 	for _, id := range taskIDs {

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // entry holds the keys of one endpoint at the four levels.
@@ -69,7 +71,7 @@ func TestCopiesMatchAModelThroughRandomChanges(t *testing.T) {
 		maps.DeleteFunc(expected, func(keys entry, _ bool) bool {
 			return keys[0] != query.Scope || query.Name != "" && keys[1] != query.Name
 		})
-		reloaded := require.Value(query.Verify(root.GetHash(), query.Prove(verified, 0), nil))
+		reloaded := lo.Must(query.Verify(root.GetHash(), query.Prove(verified, 0), nil))
 		if actual := listEntries(reloaded); !maps.Equal(actual, expected) {
 			t.Fatalf("%v at height %d has %q, expected %q", query.Selection, height, slices.Collect(maps.Keys(actual)), slices.Collect(maps.Keys(expected)))
 		}
@@ -117,7 +119,7 @@ func TestSubsetsOfALargeServiceAreBoundedAndCoverIt(t *testing.T) {
 	root, covered := buildDirectory(entries...), map[entry]bool{}
 	for number := range 256 {
 		query := Query{sampleQuery.Selection, certificate.PublicKey{byte(number)}}
-		subset := listEntries(require.Value(query.Verify(root.GetHash(), query.Prove(root, 0), nil)))
+		subset := listEntries(lo.Must(query.Verify(root.GetHash(), query.Prove(root, 0), nil)))
 		if maps.Copy(covered, subset); len(subset) < MaxSelectedEndpoints/4 || len(subset) > MaxSelectedEndpoints {
 			t.Fatalf("worker %d receives %d endpoints", number, len(subset))
 		}
@@ -135,7 +137,7 @@ func TestLargeNetworkIsSelectedByName(t *testing.T) {
 	root := buildDirectory(entries...)
 	for name, expectedCount := range map[string]int{"": 0, "7": 1} {
 		query := Query{Selection: Selection{"a", name}}
-		verified := require.Value(query.Verify(root.GetHash(), query.Prove(root, 0), nil))
+		verified := lo.Must(query.Verify(root.GetHash(), query.Prove(root, 0), nil))
 		if count := len(listEntries(verified)); count != expectedCount || query.IsTooLarge(query.FindContent(verified)) != (name == "") {
 			t.Errorf("name %q selects %d endpoints, expected %d", name, count, expectedCount)
 		}

@@ -3,15 +3,17 @@ package tasklog
 import (
 	"testing"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/fuzzing"
 )
 
 func FuzzLogRequestAndReply(f *testing.F) {
 	cluster := newFixture()
 	request := EncodeRequest(cluster.createGrant(func(*api.Result) {}), []*api.LogCursor{{TaskId: 1}, {TaskId: 1, Offset: -3}})
-	reply := require.Value(cluster.answerRequest(request))
+	reply := lo.Must(cluster.answerRequest(request))
 	f.Add(fuzzing.NewMask(request), fuzzing.NewMask(reply))
 	f.Fuzz(func(t *testing.T, requestMask, replyMask []byte) {
 		mutatedRequest := fuzzing.ApplyMask(request, requestMask)

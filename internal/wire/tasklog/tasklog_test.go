@@ -11,9 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/secret"
 )
 
@@ -69,7 +70,7 @@ func newFixture() *fixture {
 		key := createKey(index).Public()
 		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
 	}
-	return &fixture{require.Value(certificate.NewManagers(certificate.Hash{1}, set)), createKey(9), require.Value(secret.GenerateSealingKey())}
+	return &fixture{lo.Must(certificate.NewManagers(certificate.Hash{1}, set)), createKey(9), lo.Must(secret.GenerateSealingKey())}
 }
 
 // createGrant returns the certified receipt of a grant, after edit has changed the result.
@@ -101,20 +102,20 @@ func TestRelayCanNeitherReadForgeNorReplay(t *testing.T) {
 	f := newFixture()
 	grant, cursors := f.createGrant(func(*api.Result) {}), []*api.LogCursor{{TaskId: 1}, {TaskId: 2}}
 	request := EncodeRequest(grant, cursors)
-	reply := require.Value(f.answerRequest(request))
-	if chunks := require.Value(f.openReply(reply, request)); string(chunks[0].Data) != string(output) || !chunks[0].AtEnd || chunks[1].Error == "" {
+	reply := lo.Must(f.answerRequest(request))
+	if chunks := lo.Must(f.openReply(reply, request)); string(chunks[0].Data) != string(output) || !chunks[0].AtEnd || chunks[1].Error == "" {
 		t.Fatalf("the chunks are %v", chunks)
 	}
 	if bytes.Contains(reply, []byte("confidential")) {
 		t.Error("the reply holds plaintext")
 	}
 
-	rewritten := require.Value(decodeRequest(request))
+	rewritten := lo.Must(decodeRequest(request))
 	rewritten.Cursors[0].Offset = 5
 	forgeries := map[string][]byte{
-		"the reply to an equal request":    require.Value(f.answerRequest(EncodeRequest(grant, cursors))),
-		"the reply to a rewritten request": require.Value(f.answerRequest(api.Encode(rewritten))),
-		"a reply signed by a manager":      require.Value(AnswerRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
+		"the reply to an equal request":    lo.Must(f.answerRequest(EncodeRequest(grant, cursors))),
+		"the reply to a rewritten request": lo.Must(f.answerRequest(api.Encode(rewritten))),
+		"a reply signed by a manager":      lo.Must(AnswerRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
 		"an empty reply":                   nil,
 	}
 	for index := range reply {
@@ -158,7 +159,7 @@ func TestWorkerRefusesInvalidRequests(t *testing.T) {
 	}
 
 	request := encodeEdited(func(r *api.Result) { r.LogGrant.Service = "other" })
-	if chunks := require.Value(f.openReply(require.Value(f.answerRequest(request)), request)); len(chunks[0].Data) != 0 {
+	if chunks := lo.Must(f.openReply(lo.Must(f.answerRequest(request)), request)); len(chunks[0].Data) != 0 {
 		t.Errorf("the grant of another service gives %q", chunks[0].Data)
 	}
 }

@@ -14,8 +14,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // stallingConnection discards writes while isStalled is set, which a receiver cannot tell from a long stall. It also

@@ -10,9 +10,10 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 )
 
 // largeMessageBytes exceeds what the buffers of a loopback connection hold.

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 )
 
 func TestOnlyTheEndsOfOneConnectionShareAChannelBinding(t *testing.T) {

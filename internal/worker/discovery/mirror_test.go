@@ -6,9 +6,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
@@ -38,7 +40,7 @@ func expectName(t *testing.T, m *Mirror, expected string) {
 func createMirror(epoch *linktest.Epoch) *Mirror {
 	m := NewMirror(certificate.PublicKey{})
 	m.Subscribe(selections, Position{})
-	require.Value(m.AcceptUpdate(createUpdate(epoch, 10, "current", 0, 0, 1, 2), epoch.Trust.Current()))
+	lo.Must(m.AcceptUpdate(createUpdate(epoch, 10, "current", 0, 0, 1, 2), epoch.Trust.Current()))
 	return m
 }
 
@@ -62,7 +64,7 @@ func TestNoManagerCanChangeOrRollBackACopy(t *testing.T) {
 			for _, m := range []*Mirror{createMirror(epoch), restarted} {
 				_, _ = m.AcceptUpdate(update, epoch.Trust.Current())
 				expectName(t, m, "current")
-				require.Value(m.AcceptUpdate(genuine, epoch.Trust.Current()))
+				lo.Must(m.AcceptUpdate(genuine, epoch.Trust.Current()))
 				expectName(t, m, "next")
 			}
 		})
@@ -75,7 +77,7 @@ func TestNewSelectionAcceptsNothingOlderThanTheWorkerHasVerified(t *testing.T) {
 		m := createMirror(epoch)
 		m.Subscribe(nil, mark)
 		m.Subscribe(selections, mark)
-		if require.Value(m.AcceptUpdate(createUpdate(epoch, height, "older", 0, 0, 1, 2), epoch.Trust.Current())) {
+		if lo.Must(m.AcceptUpdate(createUpdate(epoch, height, "older", 0, 0, 1, 2), epoch.Trust.Current())) {
 			t.Errorf("height %d is accepted after a copy at 10 and the mark %v", height, mark)
 		}
 	}
@@ -97,6 +99,6 @@ func TestCopiesServeUntilTheFirstUpdateOfARestoredCluster(t *testing.T) {
 	m := NewMirror(certificate.PublicKey{})
 	require.NoError(t, errors.Join(createMirror(lost).Save(path, lost.Trust.ClusterID()), m.Load(path, restored.Trust.ClusterID())))
 	expectName(t, m, "current")
-	require.Value(m.AcceptUpdate(createUpdate(restored, 2, "restored", 0, 0, 1, 2), restored.Trust.Current()))
+	lo.Must(m.AcceptUpdate(createUpdate(restored, 2, "restored", 0, 0, 1, 2), restored.Trust.Current()))
 	expectName(t, m, "restored")
 }

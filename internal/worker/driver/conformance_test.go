@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
@@ -163,7 +165,7 @@ func TestAdoptedTaskGetsItsStopSignalAndThenIsKilled(t *testing.T) {
 }
 
 func findFreePort() uint32 {
-	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	listener := lo.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	return uint32(listener.Addr().(*net.TCPAddr).Port)
 }

@@ -20,8 +20,10 @@ import (
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/worker/driver/docker"
@@ -50,13 +52,13 @@ func (f *fixture) launchLabelledContainer(taskID uint64, settings *api.Container
 }
 
 func (f *fixture) inspectLabelledContainer(label string) container.InspectResponse {
-	listed := require.Value(shared.engine.ContainerList(f.t.Context(), client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", "test="+label)}))
-	return require.Value(shared.engine.ContainerInspect(f.t.Context(), listed.Items[0].ID, client.ContainerInspectOptions{})).Container
+	listed := lo.Must(shared.engine.ContainerList(f.t.Context(), client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", "test="+label)}))
+	return lo.Must(shared.engine.ContainerInspect(f.t.Context(), listed.Items[0].ID, client.ContainerInspectOptions{})).Container
 }
 
 func TestDockerEntrypointAndCommandCombineAsInDocker(t *testing.T) {
 	f := newParallelDockerFixture(t)
-	image := require.Value(shared.registry.PushProgram("entrypoint:1", v1.Config{Entrypoint: []string{"/program", "print=entrypoint"}, Cmd: []string{"print=command"}}))
+	image := lo.Must(shared.registry.PushProgram("entrypoint:1", v1.Config{Entrypoint: []string{"/program", "print=entrypoint"}, Cmd: []string{"print=command"}}))
 	f.launchTask(1, &api.TaskSpec{Image: image})
 	f.launchTask(2, &api.TaskSpec{Image: image, Command: []string{"print=own"}})
 	f.launchTask(3, &api.TaskSpec{Image: image, Command: []string{"/program", "print=own"}, EntrypointLength: new(uint32(2))})
@@ -128,7 +130,7 @@ func TestDockerSecretsAndConfigsAreReadOnlyFiles(t *testing.T) {
 	f.expectOutput(1, "value", "12:34 400", "a: b", "0:0 444", "open /run/secrets/login: no such file or directory")
 	f.launchContainer(2, &api.ContainerSpec{Configs: spec.Container.Configs}, "write=/settings")
 	f.expectOutput(2, "open /settings: read-only file system")
-	if entries := require.Value(os.ReadDir(f.secretsDirectory)); len(entries) > 0 {
+	if entries := lo.Must(os.ReadDir(f.secretsDirectory)); len(entries) > 0 {
 		t.Errorf("%v outlast the exits", entries)
 	}
 }
@@ -145,7 +147,7 @@ func TestDockerVolumeOutlastsItsTaskAndForeignVolumeIsRefused(t *testing.T) {
 	f.launchContainer(2, withVolume(&api.Mount{Source: name}), "read=/data/file")
 	f.expectOutput(2, "written")
 
-	require.Value(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: name + "foreign"}))
+	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: name + "foreign"}))
 	f.launchContainer(3, withVolume(&api.Mount{Source: name + "foreign"}))
 	f.expectExit(3, anyFailure, "not created by a worker")
 	f.launchContainer(4, withVolume(&api.Mount{Source: name + "foreign", External: true}))
@@ -172,7 +174,7 @@ func TestDockerPublishedPortAndProbeReachOnlyTheirOwnContainer(t *testing.T) {
 	response, err := http.Get(fmt.Sprint("http://127.0.0.1:", port))
 	require.NoError(t, err)
 	defer response.Body.Close()
-	if body := require.Value(io.ReadAll(response.Body)); string(body) != " 1" {
+	if body := lo.Must(io.ReadAll(response.Body)); string(body) != " 1" {
 		t.Errorf("the published port responds with %q", body)
 	}
 	broken.HealthCheck = &api.HealthCheck{TcpPort: port, IntervalMs: 100}
@@ -184,7 +186,7 @@ func TestDockerPublishedPortAndProbeReachOnlyTheirOwnContainer(t *testing.T) {
 
 func TestDockerImageSuppliesHealthCheckAndStopSignal(t *testing.T) {
 	f := newParallelDockerFixture(t)
-	image := require.Value(shared.registry.PushProgram("unhealthy:1", v1.Config{
+	image := lo.Must(shared.registry.PushProgram("unhealthy:1", v1.Config{
 		Cmd: []string{"print=ready", "wait"}, StopSignal: "SIGUSR1", Shell: []string{"/program", "print=no database"},
 		Healthcheck: &v1.HealthConfig{Test: []string{"CMD-SHELL", "exit=3"}, Interval: 100 * time.Millisecond, Retries: 2},
 	}))
@@ -203,8 +205,8 @@ func TestDockerImageSuppliesHealthCheckAndStopSignal(t *testing.T) {
 
 func TestDockerRunsTheDigestWhereverTheTagPoints(t *testing.T) {
 	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
-	pinned := require.Value(registry.PushProgram("web:1", v1.Config{Cmd: []string{"print=signed"}}))
-	require.Value(registry.PushProgram("web:1", v1.Config{Cmd: []string{"print=moved"}}))
+	pinned := lo.Must(registry.PushProgram("web:1", v1.Config{Cmd: []string{"print=signed"}}))
+	lo.Must(registry.PushProgram("web:1", v1.Config{Cmd: []string{"print=moved"}}))
 	tag, _, _ := strings.Cut(pinned, "@")
 	f.launchTask(1, &api.TaskSpec{Image: tag, UnresolvedImage: true})
 	f.expectOutput(1, "moved")
@@ -225,7 +227,7 @@ func TestDockerRunsTheDigestWhereverTheTagPoints(t *testing.T) {
 func TestDockerPullsWithCredentialsFromASecret(t *testing.T) {
 	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
 	registry.Credentials.Store(&authn.Basic{Username: "user", Password: "password"})
-	spec := &api.TaskSpec{Image: require.Value(registry.PushProgram("private:1", v1.Config{Cmd: []string{"print=private"}}))}
+	spec := &api.TaskSpec{Image: lo.Must(registry.PushProgram("private:1", v1.Config{Cmd: []string{"print=private"}}))}
 	f.launchTask(1, spec)
 	f.expectExit(1, anyFailure, "credentials")
 	spec.Secrets = []*api.SecretReference{{Name: "login", RegistryCredentials: true}}
@@ -240,7 +242,7 @@ func TestDockerPullsWithCredentialsFromASecret(t *testing.T) {
 
 func TestDockerPullIsCancellableAndShared(t *testing.T) {
 	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
-	spec := &api.TaskSpec{Image: require.Value(registry.PushProgram("slow:1", v1.Config{Cmd: []string{"print=slow"}}))}
+	spec := &api.TaskSpec{Image: lo.Must(registry.PushProgram("slow:1", v1.Config{Cmd: []string{"print=slow"}}))}
 	var manifestRequestCount atomic.Int32
 	release := make(chan struct{})
 	registry.BeforeRequest.Store(new(func(request *http.Request) {
@@ -282,7 +284,7 @@ func TestDockerTouchesNoOtherContainer(t *testing.T) {
 	otherWorker.launchContainer(1, nil, "wait")
 	own := f.launchLabelledContainer(1, &api.ContainerSpec{})
 	// A container of an image from `docker commit` has all the labels of the original.
-	copied := require.Value(shared.engine.ContainerCreate(t.Context(), client.ContainerCreateOptions{Config: own.Config}))
+	copied := lo.Must(shared.engine.ContainerCreate(t.Context(), client.ContainerCreateOptions{Config: own.Config}))
 	f.closeDriver()
 	require.NoError(t, os.RemoveAll(f.directory))
 	if records := f.restartAgent(); len(records) != 1 || records[1].Status.Exited {
@@ -303,10 +305,10 @@ func TestDockerTouchesNoOtherContainer(t *testing.T) {
 func TestDockerReportsWhatOthersDoToItsContainers(t *testing.T) {
 	f := newParallelDockerFixture(t)
 	removed, signalled := f.launchLabelledContainer(1, &api.ContainerSpec{}), f.launchLabelledContainer(2, &api.ContainerSpec{})
-	require.Value(shared.engine.ContainerRemove(t.Context(), removed.ID, client.ContainerRemoveOptions{Force: true}))
+	lo.Must(shared.engine.ContainerRemove(t.Context(), removed.ID, client.ContainerRemoveOptions{Force: true}))
 	f.expectExit(1, anyFailure, "")
 	f.closeDriver()
-	require.Value(shared.engine.ContainerStop(t.Context(), signalled.ID, client.ContainerStopOptions{}))
+	lo.Must(shared.engine.ContainerStop(t.Context(), signalled.ID, client.ContainerStopOptions{}))
 	f.restartAgent()
 	f.expectExit(2, 9, "")
 	f.expectOutput(2, "ready", "signal: terminated")
@@ -347,10 +349,10 @@ func TestDockerFollowsItsContainersAcrossEngineRestarts(t *testing.T) {
 func TestDockerReportsALostEngineAndTheExitsDuringItsAbsence(t *testing.T) {
 	f := newDockerFixture(t)
 	f.closeDriver()
-	f.Driver = require.Value(docker.Open(t.Context(), docker.Config{
+	f.Driver = lo.Must(docker.Open(t.Context(), docker.Config{
 		Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory, EngineTimeout: time.Second,
 	}))
-	require.Value(f.Attach(f.recordStatus))
+	lo.Must(f.Attach(f.recordStatus))
 	killed := f.launchLabelledContainer(1, &api.ContainerSpec{})
 	f.launchLabelledContainer(2, &api.ContainerSpec{})
 	require.NoError(t, shared.engine.Stop())

@@ -13,10 +13,12 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -37,7 +39,7 @@ func TestMain(m *testing.M) {
 	os.Exit(dockertest.RunIsolated(func() int {
 		exitCode := m.Run()
 		if shared.engine != nil {
-			return require.Value(exitCode, shared.engine.Close())
+			return lo.Must(exitCode, shared.engine.Close())
 		}
 		return exitCode
 	}))
@@ -60,7 +62,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, directory: t.TempDir(), secretsDirectory: require.Value(os.MkdirTemp("/dev/shm", "driver-test"))}
+	f := &fixture{t: t, directory: t.TempDir(), secretsDirectory: lo.Must(os.MkdirTemp("/dev/shm", "driver-test"))}
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
@@ -89,14 +91,14 @@ func newMemoryFixture(t *testing.T) *fixture {
 func newProcessFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.programPath, f.secretsPath = filepath.Join(f.directory, "program"), "$QUORATE_SECRETS_DIR"
-	executable := require.Value(dockertest.BuildProgram())
+	executable := lo.Must(dockertest.BuildProgram())
 	// A child that another test forks during the write would keep the file open, and thus not executable.
 	syscall.ForkLock.RLock()
 	err := os.WriteFile(f.programPath, executable, 0o700)
 	syscall.ForkLock.RUnlock()
 	require.NoError(t, err)
 	f.openDriver = func() driver.Driver {
-		return require.Value(process.Open(process.Config{Directory: f.directory, AllowCommands: true, SecretsDirectory: f.secretsDirectory}))
+		return lo.Must(process.Open(process.Config{Directory: f.directory, AllowCommands: true, SecretsDirectory: f.secretsDirectory}))
 	}
 	f.createSpec = func(steps ...string) *api.TaskSpec {
 		return &api.TaskSpec{Command: append([]string{f.programPath}, steps...)}
@@ -109,13 +111,13 @@ func newDockerFixture(t *testing.T) *fixture {
 	dockertest.RequireIsolation(t)
 	shared.once.Do(func() {
 		shared.registry = dockertest.NewRegistry()
-		shared.image = require.Value(shared.registry.PushProgram("program:1", v1.Config{}))
-		shared.engine = require.Value(dockertest.NewEngine(dockertest.EngineOptions{Arguments: []string{"--live-restore"}}))
+		shared.image = lo.Must(shared.registry.PushProgram("program:1", v1.Config{}))
+		shared.engine = lo.Must(dockertest.NewEngine(dockertest.EngineOptions{Arguments: []string{"--live-restore"}}))
 	})
 	f := newFixture(t)
 	f.programPath, f.secretsPath = dockertest.ProgramPath, api.SecretsDirectory
 	f.openDriver = func() driver.Driver {
-		return require.Value(docker.Open(t.Context(), docker.Config{Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory}))
+		return lo.Must(docker.Open(t.Context(), docker.Config{Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory}))
 	}
 	f.createSpec = func(steps ...string) *api.TaskSpec {
 		return &api.TaskSpec{Image: shared.image, Command: steps, Runtime: api.Runtime_RUNTIME_CONTAINER.Enum()}
@@ -140,7 +142,7 @@ func (f *fixture) restartAgent() map[uint64]driver.Record {
 	f.closeDriver()
 	f.Driver, f.statuses = f.openDriver(), map[uint64]driver.Status{}
 	records := map[uint64]driver.Record{}
-	for _, record := range require.Value(f.Attach(f.recordStatus)) {
+	for _, record := range lo.Must(f.Attach(f.recordStatus)) {
 		records[record.ID] = record
 		f.recordStatus(record.Status)
 	}

@@ -6,8 +6,9 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/discovery"
 )
@@ -38,10 +39,10 @@ func TestTrafficPrefersServingContainersAndNeverReachesStandIns(t *testing.T) {
 }
 
 func TestIngressLeavesAPortToItsListener(t *testing.T) {
-	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	listener := lo.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	plan := planEndpoints(&api.Port{Target: 80, Ingress: uint32(listener.Addr().(*net.TCPAddr).Port)}, &api.DirectoryEndpoint{Address: directory.TaskRange + 2})
-	if removed := require.Value(plan.removeOccupiedPorts()); len(removed) != 1 || len(plan.Ingress) != 0 {
+	if removed := lo.Must(plan.removeOccupiedPorts()); len(removed) != 1 || len(plan.Ingress) != 0 {
 		t.Errorf("the ports %v are removed, and %v remain", removed, plan.Ingress)
 	}
 }

@@ -6,8 +6,9 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 )
 
 func TestContainerFieldsAreValidated(t *testing.T) {

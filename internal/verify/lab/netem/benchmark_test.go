@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/lab/packetnet"
 )
 

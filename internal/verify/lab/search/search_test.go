@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/verify/lab/virtual"
 )
 

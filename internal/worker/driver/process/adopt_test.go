@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -192,7 +194,7 @@ func TestExitWithoutAnAgentKeepsItsCodeAndErasesItsSecrets(t *testing.T) {
 		spec := createScriptSpec(`trap "sleep 0.2; exit 0" TERM; trap "exit 3" USR1; echo $$; sleep 1000 & wait`)
 		spec.Secrets = []*api.SecretReference{{Name: "key"}}
 		f.startTask(1, spec, []byte("value"))
-		pid, stored := require.Value(strconv.Atoi(f.waitForLine(1))), f.getEntry(1)
+		pid, stored := lo.Must(strconv.Atoi(f.waitForLine(1))), f.getEntry(1)
 		require.NoError(t, f.Close())
 		if test.isShutdown {
 			require.NoError(t, syscall.Kill(stored.PID, syscall.SIGTERM))
@@ -217,16 +219,16 @@ func TestKilledSupervisorLeavesNoProcessOfItsTask(t *testing.T) {
 
 func TestTaskWithoutASupervisorIsAdoptedAndItsLogTrimmed(t *testing.T) {
 	f := openFixture(t, Config{AllowCommands: true})
-	output := require.Value(os.OpenFile(f.getLogPath("web", 1), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	output := lo.Must(os.OpenFile(f.getLogPath("web", 1), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer output.Close()
 	earlier := exec.CommandContext(t.Context(), "sh", "-c", "head -c $0 /dev/zero; exec sleep 1000", strconv.Itoa(2*maxLogBytes))
 	earlier.Stdout, earlier.SysProcAttr = output, &syscall.SysProcAttr{Setsid: true}
 	require.NoError(t, earlier.Start())
-	stat := require.Value(readProcessStat(earlier.Process.Pid))
+	stat := lo.Must(readProcessStat(earlier.Process.Pid))
 	f.saveEntry(&entry{ID: 1, Service: "web", RunsCommand: true, Token: "token", BootID: f.bootID, PID: stat.pid, StartTicks: stat.startTicks})
 	f = f.reopen()
 	waitUntil(t, "the log is trimmed", func() bool {
-		info := require.Value(output.Stat())
+		info := lo.Must(output.Stat())
 		return info.Size() == 2*maxLogBytes && info.Sys().(*syscall.Stat_t).Blocks*512 < maxLogBytes*3/2
 	})
 	f.Stop(1)

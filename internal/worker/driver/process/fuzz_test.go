@@ -8,17 +8,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/storage"
 )
 
 // FuzzOpenLedger stops short of opening a driver, which would signal the process IDs in the input.
 func FuzzOpenLedger(f *testing.F) {
-	f.Add(require.Value(json.Marshal(entry{FormatVersion: entryVersion, ID: 1, Service: "web", Spec: []byte{1}, SpecHash: certificate.Hash{1}, Started: true})))
+	f.Add(lo.Must(json.Marshal(entry{FormatVersion: entryVersion, ID: 1, Service: "web", Spec: []byte{1}, SpecHash: certificate.Hash{1}, Started: true})))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		directory := t.TempDir()
-		log := require.Value(storage.ResetLog(vfs.Default, directory))
+		log := lo.Must(storage.ResetLog(vfs.Default, directory))
 		_, err := log.Append(record)
 		if errors.Join(err, log.Sync(), log.Close()) != nil {
 			return
@@ -37,15 +39,15 @@ func FuzzOpenLedger(f *testing.F) {
 }
 
 func FuzzDecodeRecordedEntry(f *testing.F) {
-	f.Add(require.Value(json.Marshal(processRecord{Entry: entry{FormatVersion: entryVersion, ID: 1, Service: "web", Spec: []byte{1}}})))
+	f.Add(lo.Must(json.Marshal(processRecord{Entry: entry{FormatVersion: entryVersion, ID: 1, Service: "web", Spec: []byte{1}}})))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		decoded, isValid := decodeRecordedEntry(bytes.NewReader(record))
 		if !isValid {
 			return
 		}
-		encoded := require.Value(json.Marshal(processRecord{Entry: decoded}))
+		encoded := lo.Must(json.Marshal(processRecord{Entry: decoded}))
 		again, isValid := decodeRecordedEntry(bytes.NewReader(encoded))
-		if !isValid || !bytes.Equal(require.Value(json.Marshal(processRecord{Entry: again})), encoded) {
+		if !isValid || !bytes.Equal(lo.Must(json.Marshal(processRecord{Entry: again})), encoded) {
 			t.Fatalf("%s decodes to %+v", encoded, again)
 		}
 	})

@@ -15,8 +15,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -29,7 +31,7 @@ func serveProbes(port string) {
 		return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 	}}
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	listener := require.Value(config.Listen(ctx, "tcp", "127.0.0.1:"+port))
+	listener := lo.Must(config.Listen(ctx, "tcp", "127.0.0.1:"+port))
 	go http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { //nolint:errcheck // It ends with the listener.
 		if _, err := os.Stat("failing"); err == nil || request.RequestURI != "/health?full=1" {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -48,17 +50,17 @@ func serveProbes(port string) {
 
 // reservePort returns a loopback port on which only sockets with SO_REUSEPORT can listen until the test ends.
 func reservePort(t *testing.T) uint32 {
-	socket := require.Value(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	socket := lo.Must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
 	t.Cleanup(func() { require.NoError(t, unix.Close(socket)) })
 	require.NoError(t, unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1))
 	require.NoError(t, unix.Bind(socket, &unix.SockaddrInet4{Addr: probeAddress.As4()}))
-	return uint32(require.Value(unix.Getsockname(socket)).(*unix.SockaddrInet4).Port)
+	return uint32(lo.Must(unix.Getsockname(socket)).(*unix.SockaddrInet4).Port)
 }
 
 func createServerSpec(t *testing.T, port uint32, probe *api.HealthCheck) *api.TaskSpec {
 	probe.HttpPath, probe.IntervalMs, probe.Retries, probe.StartPeriodMs = "health?full=1", 20, 2, uint32(testTimeout.Milliseconds())
 	return &api.TaskSpec{
-		Command: []string{require.Value(os.Executable())}, WorkingDirectory: t.TempDir(), HealthCheck: probe,
+		Command: []string{lo.Must(os.Executable())}, WorkingDirectory: t.TempDir(), HealthCheck: probe,
 		Env: []string{"MODE=test", serverPortVariable + "=" + strconv.Itoa(int(port))},
 	}
 }

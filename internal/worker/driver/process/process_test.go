@@ -15,8 +15,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/require"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
@@ -149,7 +151,7 @@ func TestTaskEndsWithTheProcessesThatLeftItsGroup(t *testing.T) {
 			for _, pid := range pids {
 				if isRunning(pid) {
 					t.Errorf("process %s runs after the exit of its task", pid)
-					require.NoError(t, syscall.Kill(require.Value(strconv.Atoi(pid)), syscall.SIGKILL))
+					require.NoError(t, syscall.Kill(lo.Must(strconv.Atoi(pid)), syscall.SIGKILL))
 				}
 			}
 		})
@@ -225,7 +227,7 @@ func TestCrashLoopDisplacesOnlyItsOwnRetiredLogs(t *testing.T) {
 		require.NoError(t, os.WriteFile(f.getLogPath("crashing", 2+index), []byte("crashed\n"), 0o600))
 	}
 	f = f.reopen()
-	logs := require.Value(os.ReadDir(filepath.Dir(f.getLogPath("", 0))))
+	logs := lo.Must(os.ReadDir(filepath.Dir(f.getLogPath("", 0))))
 	if _, err := os.Stat(f.getLogPath("crashing", 2*maxRetiredLogs+1)); err != nil || len(logs) != maxRetiredLogs || f.readLog(1) != "replaced\n" {
 		t.Errorf("there are %d logs, expected %d with the oldest and the newest (error %v)", len(logs), maxRetiredLogs, err)
 	}

@@ -7,12 +7,13 @@ import (
 
 	"github.com/miekg/dns"
 
-	"github.com/quorate/quorate/internal/require"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 )
 
 // startServer serves table to a client on loopback, and returns the server's address.
 func startServer(t *testing.T, client Client, names map[string]Addresses, upstreams ...string) string {
-	files, packets := Files(t.TempDir()), require.Value(net.ListenPacket("udp4", "127.0.0.1:0"))
+	files, packets := Files(t.TempDir()), lo.Must(net.ListenPacket("udp4", "127.0.0.1:0"))
 	require.NoError(t, files.WriteTable(Table{
 		Clients:  map[netip.Addr]Client{netip.MustParseAddr("127.0.0.1"): client},
 		Networks: map[string]*Network{"a": {Names: names, IsComplete: true}, "pending": {}},
