@@ -1,4 +1,4 @@
-// Package api holds the protobuf schema of everything that Quorate sends, signs or stores.
+// Package api holds the protobuf messages that a client sends or verifies. The others are in internal/wire.
 //
 // The schema has no map fields, and all encoding goes through the committed generated code, which writes
 // fields in a fixed order. Equal messages therefore have equal encodings. Regenerate with scripts/generate.

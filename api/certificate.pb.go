@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: certificate.proto
+// source: api/certificate.proto
 
 package api
 
@@ -37,7 +37,7 @@ type Manager struct {
 
 func (x *Manager) Reset() {
 	*x = Manager{}
-	mi := &file_certificate_proto_msgTypes[0]
+	mi := &file_api_certificate_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +49,7 @@ func (x *Manager) String() string {
 func (*Manager) ProtoMessage() {}
 
 func (x *Manager) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[0]
+	mi := &file_api_certificate_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +62,7 @@ func (x *Manager) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manager.ProtoReflect.Descriptor instead.
 func (*Manager) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{0}
+	return file_api_certificate_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Manager) GetName() string {
@@ -104,7 +104,7 @@ type ManagerSet struct {
 
 func (x *ManagerSet) Reset() {
 	*x = ManagerSet{}
-	mi := &file_certificate_proto_msgTypes[1]
+	mi := &file_api_certificate_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +116,7 @@ func (x *ManagerSet) String() string {
 func (*ManagerSet) ProtoMessage() {}
 
 func (x *ManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[1]
+	mi := &file_api_certificate_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +129,7 @@ func (x *ManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerSet.ProtoReflect.Descriptor instead.
 func (*ManagerSet) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{1}
+	return file_api_certificate_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ManagerSet) GetEpoch() uint64 {
@@ -157,7 +157,7 @@ type Administrator struct {
 
 func (x *Administrator) Reset() {
 	*x = Administrator{}
-	mi := &file_certificate_proto_msgTypes[2]
+	mi := &file_api_certificate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +169,7 @@ func (x *Administrator) String() string {
 func (*Administrator) ProtoMessage() {}
 
 func (x *Administrator) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[2]
+	mi := &file_api_certificate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +182,7 @@ func (x *Administrator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Administrator.ProtoReflect.Descriptor instead.
 func (*Administrator) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{2}
+	return file_api_certificate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Administrator) GetName() string {
@@ -218,7 +218,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_certificate_proto_msgTypes[3]
+	mi := &file_api_certificate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +230,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[3]
+	mi := &file_api_certificate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +243,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{3}
+	return file_api_certificate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Genesis) GetFormatVersion() uint32 {
@@ -306,7 +306,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_certificate_proto_msgTypes[4]
+	mi := &file_api_certificate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +318,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[4]
+	mi := &file_api_certificate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +331,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{4}
+	return file_api_certificate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Signature) GetSigner() uint32 {
@@ -359,7 +359,7 @@ type CommitCertificate struct {
 
 func (x *CommitCertificate) Reset() {
 	*x = CommitCertificate{}
-	mi := &file_certificate_proto_msgTypes[5]
+	mi := &file_api_certificate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +371,7 @@ func (x *CommitCertificate) String() string {
 func (*CommitCertificate) ProtoMessage() {}
 
 func (x *CommitCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[5]
+	mi := &file_api_certificate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +384,7 @@ func (x *CommitCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCertificate.ProtoReflect.Descriptor instead.
 func (*CommitCertificate) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{5}
+	return file_api_certificate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitCertificate) GetCheckpoint() []byte {
@@ -401,8 +401,8 @@ func (x *CommitCertificate) GetSignatures() []*Signature {
 	return nil
 }
 
-// Handover is the commit certificate that ends an epoch, with the manager set that it names.
-type Handover struct {
+// Reconfiguration is the commit certificate that ends an epoch, with the manager set that it names.
+type Reconfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificate   *CommitCertificate     `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	NextManagers  *ManagerSet            `protobuf:"bytes,2,opt,name=next_managers,json=nextManagers,proto3" json:"next_managers,omitempty"`
@@ -410,21 +410,21 @@ type Handover struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Handover) Reset() {
-	*x = Handover{}
-	mi := &file_certificate_proto_msgTypes[6]
+func (x *Reconfiguration) Reset() {
+	*x = Reconfiguration{}
+	mi := &file_api_certificate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Handover) String() string {
+func (x *Reconfiguration) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Handover) ProtoMessage() {}
+func (*Reconfiguration) ProtoMessage() {}
 
-func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[6]
+func (x *Reconfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_certificate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,19 +435,19 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
-func (*Handover) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use Reconfiguration.ProtoReflect.Descriptor instead.
+func (*Reconfiguration) Descriptor() ([]byte, []int) {
+	return file_api_certificate_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Handover) GetCertificate() *CommitCertificate {
+func (x *Reconfiguration) GetCertificate() *CommitCertificate {
 	if x != nil {
 		return x.Certificate
 	}
 	return nil
 }
 
-func (x *Handover) GetNextManagers() *ManagerSet {
+func (x *Reconfiguration) GetNextManagers() *ManagerSet {
 	if x != nil {
 		return x.NextManagers
 	}
@@ -459,15 +459,15 @@ type TrustChain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// An encoded Genesis.
-	Genesis       []byte      `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	Handovers     []*Handover `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Genesis          []byte             `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Reconfigurations []*Reconfiguration `protobuf:"bytes,3,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TrustChain) Reset() {
 	*x = TrustChain{}
-	mi := &file_certificate_proto_msgTypes[7]
+	mi := &file_api_certificate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +479,7 @@ func (x *TrustChain) String() string {
 func (*TrustChain) ProtoMessage() {}
 
 func (x *TrustChain) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[7]
+	mi := &file_api_certificate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +492,7 @@ func (x *TrustChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustChain.ProtoReflect.Descriptor instead.
 func (*TrustChain) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{7}
+	return file_api_certificate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrustChain) GetFormatVersion() uint32 {
@@ -509,9 +509,9 @@ func (x *TrustChain) GetGenesis() []byte {
 	return nil
 }
 
-func (x *TrustChain) GetHandovers() []*Handover {
+func (x *TrustChain) GetReconfigurations() []*Reconfiguration {
 	if x != nil {
-		return x.Handovers
+		return x.Reconfigurations
 	}
 	return nil
 }
@@ -529,7 +529,7 @@ type CheckpointProof struct {
 
 func (x *CheckpointProof) Reset() {
 	*x = CheckpointProof{}
-	mi := &file_certificate_proto_msgTypes[8]
+	mi := &file_api_certificate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +541,7 @@ func (x *CheckpointProof) String() string {
 func (*CheckpointProof) ProtoMessage() {}
 
 func (x *CheckpointProof) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[8]
+	mi := &file_api_certificate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +554,7 @@ func (x *CheckpointProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointProof.ProtoReflect.Descriptor instead.
 func (*CheckpointProof) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{8}
+	return file_api_certificate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointProof) GetAncestors() [][]byte {
@@ -583,7 +583,7 @@ type MerkleProof struct {
 
 func (x *MerkleProof) Reset() {
 	*x = MerkleProof{}
-	mi := &file_certificate_proto_msgTypes[9]
+	mi := &file_api_certificate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +595,7 @@ func (x *MerkleProof) String() string {
 func (*MerkleProof) ProtoMessage() {}
 
 func (x *MerkleProof) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[9]
+	mi := &file_api_certificate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +608,7 @@ func (x *MerkleProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerkleProof.ProtoReflect.Descriptor instead.
 func (*MerkleProof) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{9}
+	return file_api_certificate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MerkleProof) GetIndex() uint64 {
@@ -638,7 +638,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_certificate_proto_msgTypes[10]
+	mi := &file_api_certificate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +650,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[10]
+	mi := &file_api_certificate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +663,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{10}
+	return file_api_certificate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetResult() []byte {
@@ -699,7 +699,7 @@ type KeyOffer struct {
 
 func (x *KeyOffer) Reset() {
 	*x = KeyOffer{}
-	mi := &file_certificate_proto_msgTypes[11]
+	mi := &file_api_certificate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +711,7 @@ func (x *KeyOffer) String() string {
 func (*KeyOffer) ProtoMessage() {}
 
 func (x *KeyOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[11]
+	mi := &file_api_certificate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +724,7 @@ func (x *KeyOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOffer.ProtoReflect.Descriptor instead.
 func (*KeyOffer) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{11}
+	return file_api_certificate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyOffer) GetManager() *Manager {
@@ -748,7 +748,7 @@ type Hello struct {
 	ClusterId       []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The newest epoch that the dialer has verified.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The dialer understands EpochEnd, and can keep the connection across a handover.
+	// The dialer understands EpochEnd, and can keep the connection across a reconfiguration.
 	SupportsRebinding bool `protobuf:"varint,4,opt,name=supports_rebinding,json=supportsRebinding,proto3" json:"supports_rebinding,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -756,7 +756,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_certificate_proto_msgTypes[12]
+	mi := &file_api_certificate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +768,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[12]
+	mi := &file_api_certificate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +781,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{12}
+	return file_api_certificate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -815,8 +815,8 @@ func (x *Hello) GetSupportsRebinding() bool {
 // Welcome answers Hello.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The handovers that end Hello.epoch and every later epoch, in order.
-	Handovers []*Handover `protobuf:"bytes,1,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// The reconfigurations that end Hello.epoch and every later epoch, in order.
+	Reconfigurations []*Reconfiguration `protobuf:"bytes,1,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
 	// Why the manager refuses the stream. Empty if it accepts.
 	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// After an EpochEnd: the signature of the manager's current key over the TLS connection's exporter value.
@@ -827,7 +827,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_certificate_proto_msgTypes[13]
+	mi := &file_api_certificate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +839,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[13]
+	mi := &file_api_certificate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,12 +852,12 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{13}
+	return file_api_certificate_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Welcome) GetHandovers() []*Handover {
+func (x *Welcome) GetReconfigurations() []*Reconfiguration {
 	if x != nil {
-		return x.Handovers
+		return x.Reconfigurations
 	}
 	return nil
 }
@@ -883,14 +883,14 @@ type EpochEnd struct {
 	// The sender's new epoch.
 	NextEpoch uint64 `protobuf:"varint,1000,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	// From the manager: as in Welcome.
-	Handovers     []*Handover `protobuf:"bytes,1001,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reconfigurations []*Reconfiguration `protobuf:"bytes,1001,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_certificate_proto_msgTypes[14]
+	mi := &file_api_certificate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +902,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_certificate_proto_msgTypes[14]
+	mi := &file_api_certificate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +915,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_certificate_proto_rawDescGZIP(), []int{14}
+	return file_api_certificate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochEnd) GetNextEpoch() uint64 {
@@ -925,18 +925,157 @@ func (x *EpochEnd) GetNextEpoch() uint64 {
 	return 0
 }
 
-func (x *EpochEnd) GetHandovers() []*Handover {
+func (x *EpochEnd) GetReconfigurations() []*Reconfiguration {
 	if x != nil {
-		return x.Handovers
+		return x.Reconfigurations
 	}
 	return nil
 }
 
-var File_certificate_proto protoreflect.FileDescriptor
+// SignedStatement is one message that a manager signed.
+type SignedStatement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signing domain of a proposal, a block vote or a skip vote.
+	Domain        string `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
+	Message       []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
 
-const file_certificate_proto_rawDesc = "" +
+func (x *SignedStatement) Reset() {
+	*x = SignedStatement{}
+	mi := &file_api_certificate_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedStatement) ProtoMessage() {}
+
+func (x *SignedStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_api_certificate_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedStatement.ProtoReflect.Descriptor instead.
+func (*SignedStatement) Descriptor() ([]byte, []int) {
+	return file_api_certificate_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SignedStatement) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
+func (x *SignedStatement) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *SignedStatement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Evidence holds two statements that no honest manager signs together.
+type Evidence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Signer        uint32                 `protobuf:"varint,3,opt,name=signer,proto3" json:"signer,omitempty"`
+	First         *SignedStatement       `protobuf:"bytes,4,opt,name=first,proto3" json:"first,omitempty"`
+	Second        *SignedStatement       `protobuf:"bytes,5,opt,name=second,proto3" json:"second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_api_certificate_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_certificate_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_api_certificate_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Evidence) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Evidence) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Evidence) GetSigner() uint32 {
+	if x != nil {
+		return x.Signer
+	}
+	return 0
+}
+
+func (x *Evidence) GetFirst() *SignedStatement {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Evidence) GetSecond() *SignedStatement {
+	if x != nil {
+		return x.Second
+	}
+	return nil
+}
+
+var File_api_certificate_proto protoreflect.FileDescriptor
+
+const file_api_certificate_proto_rawDesc = "" +
 	"\n" +
-	"\x11certificate.proto\x12\n" +
+	"\x15api/certificate.proto\x12\n" +
 	"quorate.v1\"y\n" +
 	"\aManager\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -969,15 +1108,15 @@ const file_certificate_proto_rawDesc = "" +
 	"checkpoint\x125\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x15.quorate.v1.SignatureR\n" +
-	"signatures\"\x88\x01\n" +
-	"\bHandover\x12?\n" +
+	"signatures\"\x8f\x01\n" +
+	"\x0fReconfiguration\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12;\n" +
-	"\rnext_managers\x18\x02 \x01(\v2\x16.quorate.v1.ManagerSetR\fnextManagers\"\x81\x01\n" +
+	"\rnext_managers\x18\x02 \x01(\v2\x16.quorate.v1.ManagerSetR\fnextManagers\"\x96\x01\n" +
 	"\n" +
 	"TrustChain\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
-	"\agenesis\x18\x02 \x01(\fR\agenesis\x122\n" +
-	"\thandovers\x18\x03 \x03(\v2\x14.quorate.v1.HandoverR\thandovers\"p\n" +
+	"\agenesis\x18\x02 \x01(\fR\agenesis\x12G\n" +
+	"\x10reconfigurations\x18\x03 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\"p\n" +
 	"\x0fCheckpointProof\x12\x1c\n" +
 	"\tancestors\x18\x01 \x03(\fR\tancestors\x12?\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\"?\n" +
@@ -998,38 +1137,48 @@ const file_certificate_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\"x\n" +
-	"\aWelcome\x122\n" +
-	"\thandovers\x18\x01 \x03(\v2\x14.quorate.v1.HandoverR\thandovers\x12\x18\n" +
+	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\"\x8d\x01\n" +
+	"\aWelcome\x12G\n" +
+	"\x10reconfigurations\x18\x01 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vkey_binding\x18\x03 \x01(\fR\n" +
-	"keyBinding\"_\n" +
+	"keyBinding\"t\n" +
 	"\bEpochEnd\x12\x1e\n" +
 	"\n" +
-	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x123\n" +
-	"\thandovers\x18\xe9\a \x03(\v2\x14.quorate.v1.HandoverR\thandoversB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x12H\n" +
+	"\x10reconfigurations\x18\xe9\a \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\"a\n" +
+	"\x0fSignedStatement\x12\x16\n" +
+	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xc7\x01\n" +
+	"\bEvidence\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06signer\x18\x03 \x01(\rR\x06signer\x121\n" +
+	"\x05first\x18\x04 \x01(\v2\x1b.quorate.v1.SignedStatementR\x05first\x123\n" +
+	"\x06second\x18\x05 \x01(\v2\x1b.quorate.v1.SignedStatementR\x06secondB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_certificate_proto_rawDescOnce sync.Once
-	file_certificate_proto_rawDescData []byte
+	file_api_certificate_proto_rawDescOnce sync.Once
+	file_api_certificate_proto_rawDescData []byte
 )
 
-func file_certificate_proto_rawDescGZIP() []byte {
-	file_certificate_proto_rawDescOnce.Do(func() {
-		file_certificate_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_certificate_proto_rawDesc), len(file_certificate_proto_rawDesc)))
+func file_api_certificate_proto_rawDescGZIP() []byte {
+	file_api_certificate_proto_rawDescOnce.Do(func() {
+		file_api_certificate_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_certificate_proto_rawDesc), len(file_api_certificate_proto_rawDesc)))
 	})
-	return file_certificate_proto_rawDescData
+	return file_api_certificate_proto_rawDescData
 }
 
-var file_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
-var file_certificate_proto_goTypes = []any{
+var file_api_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_certificate_proto_goTypes = []any{
 	(*Manager)(nil),           // 0: quorate.v1.Manager
 	(*ManagerSet)(nil),        // 1: quorate.v1.ManagerSet
 	(*Administrator)(nil),     // 2: quorate.v1.Administrator
 	(*Genesis)(nil),           // 3: quorate.v1.Genesis
 	(*Signature)(nil),         // 4: quorate.v1.Signature
 	(*CommitCertificate)(nil), // 5: quorate.v1.CommitCertificate
-	(*Handover)(nil),          // 6: quorate.v1.Handover
+	(*Reconfiguration)(nil),   // 6: quorate.v1.Reconfiguration
 	(*TrustChain)(nil),        // 7: quorate.v1.TrustChain
 	(*CheckpointProof)(nil),   // 8: quorate.v1.CheckpointProof
 	(*MerkleProof)(nil),       // 9: quorate.v1.MerkleProof
@@ -1038,48 +1187,52 @@ var file_certificate_proto_goTypes = []any{
 	(*Hello)(nil),             // 12: quorate.v1.Hello
 	(*Welcome)(nil),           // 13: quorate.v1.Welcome
 	(*EpochEnd)(nil),          // 14: quorate.v1.EpochEnd
+	(*SignedStatement)(nil),   // 15: quorate.v1.SignedStatement
+	(*Evidence)(nil),          // 16: quorate.v1.Evidence
 }
-var file_certificate_proto_depIdxs = []int32{
+var file_api_certificate_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ManagerSet.managers:type_name -> quorate.v1.Manager
 	1,  // 1: quorate.v1.Genesis.managers:type_name -> quorate.v1.ManagerSet
 	2,  // 2: quorate.v1.Genesis.administrators:type_name -> quorate.v1.Administrator
 	4,  // 3: quorate.v1.CommitCertificate.signatures:type_name -> quorate.v1.Signature
-	5,  // 4: quorate.v1.Handover.certificate:type_name -> quorate.v1.CommitCertificate
-	1,  // 5: quorate.v1.Handover.next_managers:type_name -> quorate.v1.ManagerSet
-	6,  // 6: quorate.v1.TrustChain.handovers:type_name -> quorate.v1.Handover
+	5,  // 4: quorate.v1.Reconfiguration.certificate:type_name -> quorate.v1.CommitCertificate
+	1,  // 5: quorate.v1.Reconfiguration.next_managers:type_name -> quorate.v1.ManagerSet
+	6,  // 6: quorate.v1.TrustChain.reconfigurations:type_name -> quorate.v1.Reconfiguration
 	5,  // 7: quorate.v1.CheckpointProof.certificate:type_name -> quorate.v1.CommitCertificate
 	9,  // 8: quorate.v1.Receipt.path:type_name -> quorate.v1.MerkleProof
 	8,  // 9: quorate.v1.Receipt.checkpoint:type_name -> quorate.v1.CheckpointProof
 	0,  // 10: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
-	6,  // 11: quorate.v1.Welcome.handovers:type_name -> quorate.v1.Handover
-	6,  // 12: quorate.v1.EpochEnd.handovers:type_name -> quorate.v1.Handover
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 11: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	6,  // 12: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	15, // 13: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
+	15, // 14: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
-func init() { file_certificate_proto_init() }
-func file_certificate_proto_init() {
-	if File_certificate_proto != nil {
+func init() { file_api_certificate_proto_init() }
+func file_api_certificate_proto_init() {
+	if File_api_certificate_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_certificate_proto_rawDesc), len(file_certificate_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_certificate_proto_rawDesc), len(file_api_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_certificate_proto_goTypes,
-		DependencyIndexes: file_certificate_proto_depIdxs,
-		MessageInfos:      file_certificate_proto_msgTypes,
+		GoTypes:           file_api_certificate_proto_goTypes,
+		DependencyIndexes: file_api_certificate_proto_depIdxs,
+		MessageInfos:      file_api_certificate_proto_msgTypes,
 	}.Build()
-	File_certificate_proto = out.File
-	file_certificate_proto_goTypes = nil
-	file_certificate_proto_depIdxs = nil
+	File_api_certificate_proto = out.File
+	file_api_certificate_proto_goTypes = nil
+	file_api_certificate_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: command.proto
+// source: api/command.proto
 
 package api
 
@@ -55,11 +55,11 @@ func (x WriteMode) String() string {
 }
 
 func (WriteMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_command_proto_enumTypes[0].Descriptor()
+	return file_api_command_proto_enumTypes[0].Descriptor()
 }
 
 func (WriteMode) Type() protoreflect.EnumType {
-	return &file_command_proto_enumTypes[0]
+	return &file_api_command_proto_enumTypes[0]
 }
 
 func (x WriteMode) Number() protoreflect.EnumNumber {
@@ -68,7 +68,7 @@ func (x WriteMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteMode.Descriptor instead.
 func (WriteMode) EnumDescriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{0}
+	return file_api_command_proto_rawDescGZIP(), []int{0}
 }
 
 // ResultCode classifies a result. Every code but APPLIED is a rejection that changed nothing.
@@ -130,11 +130,11 @@ func (x ResultCode) String() string {
 }
 
 func (ResultCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_command_proto_enumTypes[1].Descriptor()
+	return file_api_command_proto_enumTypes[1].Descriptor()
 }
 
 func (ResultCode) Type() protoreflect.EnumType {
-	return &file_command_proto_enumTypes[1]
+	return &file_api_command_proto_enumTypes[1]
 }
 
 func (x ResultCode) Number() protoreflect.EnumNumber {
@@ -143,7 +143,7 @@ func (x ResultCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResultCode.Descriptor instead.
 func (ResultCode) EnumDescriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_api_command_proto_rawDescGZIP(), []int{1}
 }
 
 // SignedCommand is a command as it travels and is stored.
@@ -158,7 +158,7 @@ type SignedCommand struct {
 
 func (x *SignedCommand) Reset() {
 	*x = SignedCommand{}
-	mi := &file_command_proto_msgTypes[0]
+	mi := &file_api_command_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +170,7 @@ func (x *SignedCommand) String() string {
 func (*SignedCommand) ProtoMessage() {}
 
 func (x *SignedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[0]
+	mi := &file_api_command_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +183,7 @@ func (x *SignedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedCommand.ProtoReflect.Descriptor instead.
 func (*SignedCommand) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{0}
+	return file_api_command_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SignedCommand) GetCommand() []byte {
@@ -221,7 +221,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_api_command_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +233,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_api_command_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +246,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_api_command_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Command) GetClusterId() []byte {
@@ -347,7 +347,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_api_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +359,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_api_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +372,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_api_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -849,7 +849,7 @@ type DeployService struct {
 
 func (x *DeployService) Reset() {
 	*x = DeployService{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_api_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +861,7 @@ func (x *DeployService) String() string {
 func (*DeployService) ProtoMessage() {}
 
 func (x *DeployService) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_api_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +874,7 @@ func (x *DeployService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployService.ProtoReflect.Descriptor instead.
 func (*DeployService) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_api_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeployService) GetSpec() *ServiceSpec {
@@ -909,7 +909,7 @@ type ScaleService struct {
 
 func (x *ScaleService) Reset() {
 	*x = ScaleService{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_api_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +921,7 @@ func (x *ScaleService) String() string {
 func (*ScaleService) ProtoMessage() {}
 
 func (x *ScaleService) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_api_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +934,7 @@ func (x *ScaleService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleService.ProtoReflect.Descriptor instead.
 func (*ScaleService) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_api_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScaleService) GetName() string {
@@ -961,7 +961,7 @@ type RemoveService struct {
 
 func (x *RemoveService) Reset() {
 	*x = RemoveService{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_api_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +973,7 @@ func (x *RemoveService) String() string {
 func (*RemoveService) ProtoMessage() {}
 
 func (x *RemoveService) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_api_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +986,7 @@ func (x *RemoveService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveService.ProtoReflect.Descriptor instead.
 func (*RemoveService) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_api_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemoveService) GetName() string {
@@ -1008,7 +1008,7 @@ type RollbackService struct {
 
 func (x *RollbackService) Reset() {
 	*x = RollbackService{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_api_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1020,7 @@ func (x *RollbackService) String() string {
 func (*RollbackService) ProtoMessage() {}
 
 func (x *RollbackService) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_api_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1033,7 @@ func (x *RollbackService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackService.ProtoReflect.Descriptor instead.
 func (*RollbackService) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_api_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RollbackService) GetName() string {
@@ -1060,7 +1060,7 @@ type RebalanceService struct {
 
 func (x *RebalanceService) Reset() {
 	*x = RebalanceService{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1072,7 @@ func (x *RebalanceService) String() string {
 func (*RebalanceService) ProtoMessage() {}
 
 func (x *RebalanceService) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1085,7 @@ func (x *RebalanceService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceService.ProtoReflect.Descriptor instead.
 func (*RebalanceService) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_api_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RebalanceService) GetName() string {
@@ -1105,7 +1105,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1117,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1130,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_api_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -1150,7 +1150,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1162,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1175,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_api_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -1198,7 +1198,7 @@ type UpdateWorker struct {
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1210,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1223,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -1266,7 +1266,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1278,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1291,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_api_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -1318,7 +1318,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1330,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1343,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_api_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -1368,7 +1368,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1380,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1393,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_api_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -1434,7 +1434,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1446,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1459,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_api_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -1479,7 +1479,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1491,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1504,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_api_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -1536,7 +1536,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1548,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1561,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_api_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -1720,7 +1720,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1732,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1745,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_api_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -1765,7 +1765,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1777,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1790,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_api_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -1810,7 +1810,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1822,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1835,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -1860,7 +1860,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1872,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1885,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -1926,7 +1926,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1938,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +1951,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -1975,7 +1975,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +1987,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2000,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutSecret) GetName() string {
@@ -2048,7 +2048,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2060,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2073,7 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveSecret) GetName() string {
@@ -2097,7 +2097,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2109,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2122,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -2153,7 +2153,7 @@ func (x *ReshareSecret) GetDigest() []byte {
 	return nil
 }
 
-// BeginReplacement lets newcomer copy the state, and asks the survivors for fresh keys.
+// BeginReplacement lets learner copy the state, and asks the survivors for fresh keys.
 type BeginReplacement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2164,7 +2164,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2176,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2189,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -2217,7 +2217,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2229,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2242,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -2262,7 +2262,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2274,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2287,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -2306,7 +2306,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2318,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2331,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{28}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -2346,7 +2346,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2358,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2371,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -2398,7 +2398,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2410,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2423,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -2445,7 +2445,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2457,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2470,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -2505,7 +2505,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2517,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2530,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -2552,7 +2552,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2564,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2577,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogGrant) GetService() string {
@@ -2622,7 +2622,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2634,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2647,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -2706,505 +2706,12 @@ func (x *Result) GetProposalApplied() bool {
 	return false
 }
 
-// Payload is the content of a block. Reports execute first.
-type Payload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*SignedReport        `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	Commands      []*SignedCommand       `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
+var File_api_command_proto protoreflect.FileDescriptor
 
-func (x *Payload) Reset() {
-	*x = Payload{}
-	mi := &file_command_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Payload) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Payload) ProtoMessage() {}
-
-func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Payload.ProtoReflect.Descriptor instead.
-func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Payload) GetReports() []*SignedReport {
-	if x != nil {
-		return x.Reports
-	}
-	return nil
-}
-
-func (x *Payload) GetCommands() []*SignedCommand {
-	if x != nil {
-		return x.Commands
-	}
-	return nil
-}
-
-// SignedReport is a report as it travels and is stored.
-type SignedReport struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Signer uint32                 `protobuf:"varint,1,opt,name=signer,proto3" json:"signer,omitempty"`
-	// An encoded Report.
-	Report        []byte `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SignedReport) Reset() {
-	*x = SignedReport{}
-	mi := &file_command_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SignedReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SignedReport) ProtoMessage() {}
-
-func (x *SignedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SignedReport.ProtoReflect.Descriptor instead.
-func (*SignedReport) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *SignedReport) GetSigner() uint32 {
-	if x != nil {
-		return x.Signer
-	}
-	return 0
-}
-
-func (x *SignedReport) GetReport() []byte {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-func (x *SignedReport) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-// Report holds one manager's observations that the committed state lacks. It supersedes the manager's earlier reports.
-type Report struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ClockMs  int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	Facts    []*TaskFact            `protobuf:"bytes,3,rep,name=facts,proto3" json:"facts,omitempty"`
-	// Indexes of all workers that the manager finds silent and the state has up. Omitting one retracts the claim.
-	SilentWorkers []uint32 `protobuf:"varint,4,rep,packed,name=silent_workers,json=silentWorkers,proto3" json:"silent_workers,omitempty"`
-	// Indexes of all workers that the manager hears and the state has down.
-	HeardWorkers []uint32 `protobuf:"varint,5,rep,packed,name=heard_workers,json=heardWorkers,proto3" json:"heard_workers,omitempty"`
-	// The highest feature level that the manager's release supports.
-	FeatureLevel uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	// The manager's committed height when it signed the report.
-	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
-	// The conditions of workers that differ from the state. Since feature level 2.
-	WorkerConditions []*WorkerCondition `protobuf:"bytes,20,rep,name=worker_conditions,json=workerConditions,proto3" json:"worker_conditions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *Report) Reset() {
-	*x = Report{}
-	mi := &file_command_proto_msgTypes[37]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Report) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Report) ProtoMessage() {}
-
-func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[37]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Report.ProtoReflect.Descriptor instead.
-func (*Report) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{37}
-}
-
-func (x *Report) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *Report) GetClockMs() int64 {
-	if x != nil {
-		return x.ClockMs
-	}
-	return 0
-}
-
-func (x *Report) GetFacts() []*TaskFact {
-	if x != nil {
-		return x.Facts
-	}
-	return nil
-}
-
-func (x *Report) GetSilentWorkers() []uint32 {
-	if x != nil {
-		return x.SilentWorkers
-	}
-	return nil
-}
-
-func (x *Report) GetHeardWorkers() []uint32 {
-	if x != nil {
-		return x.HeardWorkers
-	}
-	return nil
-}
-
-func (x *Report) GetFeatureLevel() uint32 {
-	if x != nil {
-		return x.FeatureLevel
-	}
-	return 0
-}
-
-func (x *Report) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *Report) GetWorkerConditions() []*WorkerCondition {
-	if x != nil {
-		return x.WorkerConditions
-	}
-	return nil
-}
-
-// WorkerCondition is what a manager has recently observed of a connected worker.
-type WorkerCondition struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	WorkerKey  []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
-	LacksLease bool                   `protobuf:"varint,2,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
-	// The manager has refused a second agent with the worker's key.
-	HasDuplicateAgent bool `protobuf:"varint,3,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
-	// What the agent states. A zero or absent value keeps what the state has.
-	CpuMillis     uint32   `protobuf:"varint,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     uint32   `protobuf:"varint,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Address       string   `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	Runtime       *Runtime `protobuf:"varint,7,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
-	LacksEngine   bool     `protobuf:"varint,8,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WorkerCondition) Reset() {
-	*x = WorkerCondition{}
-	mi := &file_command_proto_msgTypes[38]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WorkerCondition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WorkerCondition) ProtoMessage() {}
-
-func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[38]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WorkerCondition.ProtoReflect.Descriptor instead.
-func (*WorkerCondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{38}
-}
-
-func (x *WorkerCondition) GetWorkerKey() []byte {
-	if x != nil {
-		return x.WorkerKey
-	}
-	return nil
-}
-
-func (x *WorkerCondition) GetLacksLease() bool {
-	if x != nil {
-		return x.LacksLease
-	}
-	return false
-}
-
-func (x *WorkerCondition) GetHasDuplicateAgent() bool {
-	if x != nil {
-		return x.HasDuplicateAgent
-	}
-	return false
-}
-
-func (x *WorkerCondition) GetCpuMillis() uint32 {
-	if x != nil {
-		return x.CpuMillis
-	}
-	return 0
-}
-
-func (x *WorkerCondition) GetMemoryMib() uint32 {
-	if x != nil {
-		return x.MemoryMib
-	}
-	return 0
-}
-
-func (x *WorkerCondition) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *WorkerCondition) GetRuntime() Runtime {
-	if x != nil && x.Runtime != nil {
-		return *x.Runtime
-	}
-	return Runtime_RUNTIME_STAND_IN
-}
-
-func (x *WorkerCondition) GetLacksEngine() bool {
-	if x != nil {
-		return x.LacksEngine
-	}
-	return false
-}
-
-// TaskFact is everything that has happened to a task. Each flag, once set, stays set.
-type TaskFact struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	TaskId  uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
-	Started bool                   `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
-	Healthy bool                   `protobuf:"varint,3,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	Exited  bool                   `protobuf:"varint,4,opt,name=exited,proto3" json:"exited,omitempty"`
-	// Not 0 for every failure, a failed start and a failed health check included.
-	ExitCode int32 `protobuf:"varint,5,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	// The cause of the exit, at most 256 bytes.
-	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
-	// A held task is ready to start. From feature level 2.
-	Prepared      bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TaskFact) Reset() {
-	*x = TaskFact{}
-	mi := &file_command_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TaskFact) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TaskFact) ProtoMessage() {}
-
-func (x *TaskFact) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TaskFact.ProtoReflect.Descriptor instead.
-func (*TaskFact) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{39}
-}
-
-func (x *TaskFact) GetTaskId() uint64 {
-	if x != nil {
-		return x.TaskId
-	}
-	return 0
-}
-
-func (x *TaskFact) GetStarted() bool {
-	if x != nil {
-		return x.Started
-	}
-	return false
-}
-
-func (x *TaskFact) GetHealthy() bool {
-	if x != nil {
-		return x.Healthy
-	}
-	return false
-}
-
-func (x *TaskFact) GetExited() bool {
-	if x != nil {
-		return x.Exited
-	}
-	return false
-}
-
-func (x *TaskFact) GetExitCode() int32 {
-	if x != nil {
-		return x.ExitCode
-	}
-	return 0
-}
-
-func (x *TaskFact) GetMessage() string {
-	if x != nil {
-		return x.Message
-	}
-	return ""
-}
-
-func (x *TaskFact) GetPrepared() bool {
-	if x != nil {
-		return x.Prepared
-	}
-	return false
-}
-
-// Gossip is what managers send to each other outside consensus.
-type Gossip struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Report *SignedReport          `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	// Commands that have stayed pending.
-	Commands []*SignedCommand `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	// The IDs of large commands that the sender holds, so that blocks need not carry them.
-	HeldCommands [][]byte `protobuf:"bytes,3,rep,name=held_commands,json=heldCommands,proto3" json:"held_commands,omitempty"`
-	// The IDs of commands that a block has omitted and the sender lacks.
-	MissingCommands [][]byte `protobuf:"bytes,4,rep,name=missing_commands,json=missingCommands,proto3" json:"missing_commands,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Gossip) Reset() {
-	*x = Gossip{}
-	mi := &file_command_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gossip) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gossip) ProtoMessage() {}
-
-func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
-func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{40}
-}
-
-func (x *Gossip) GetReport() *SignedReport {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-func (x *Gossip) GetCommands() []*SignedCommand {
-	if x != nil {
-		return x.Commands
-	}
-	return nil
-}
-
-func (x *Gossip) GetHeldCommands() [][]byte {
-	if x != nil {
-		return x.HeldCommands
-	}
-	return nil
-}
-
-func (x *Gossip) GetMissingCommands() [][]byte {
-	if x != nil {
-		return x.MissingCommands
-	}
-	return nil
-}
-
-var File_command_proto protoreflect.FileDescriptor
-
-const file_command_proto_rawDesc = "" +
+const file_api_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\n" +
-	"spec.proto\"G\n" +
+	"\x11api/command.proto\x12\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/spec.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc7\x02\n" +
@@ -3372,51 +2879,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12)\n" +
 	"\x10service_versions\x18\x06 \x03(\x04R\x0fserviceVersions\x121\n" +
 	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\x12)\n" +
-	"\x10proposal_applied\x18\b \x01(\bR\x0fproposalApplied\"t\n" +
-	"\aPayload\x122\n" +
-	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x125\n" +
-	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"\\\n" +
-	"\fSignedReport\x12\x16\n" +
-	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
-	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xbe\x02\n" +
-	"\x06Report\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12*\n" +
-	"\x05facts\x18\x03 \x03(\v2\x14.quorate.v1.TaskFactR\x05facts\x12%\n" +
-	"\x0esilent_workers\x18\x04 \x03(\rR\rsilentWorkers\x12#\n" +
-	"\rheard_workers\x18\x05 \x03(\rR\fheardWorkers\x12#\n" +
-	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
-	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
-	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\xbc\x02\n" +
-	"\x0fWorkerCondition\x12\x1d\n" +
-	"\n" +
-	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
-	"\vlacks_lease\x18\x02 \x01(\bR\n" +
-	"lacksLease\x12.\n" +
-	"\x13has_duplicate_agent\x18\x03 \x01(\bR\x11hasDuplicateAgent\x12\x1d\n" +
-	"\n" +
-	"cpu_millis\x18\x04 \x01(\rR\tcpuMillis\x12\x1d\n" +
-	"\n" +
-	"memory_mib\x18\x05 \x01(\rR\tmemoryMib\x12\x18\n" +
-	"\aaddress\x18\x06 \x01(\tR\aaddress\x122\n" +
-	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x12!\n" +
-	"\flacks_engine\x18\b \x01(\bR\vlacksEngineB\n" +
-	"\n" +
-	"\b_runtime\"\xc2\x01\n" +
-	"\bTaskFact\x12\x17\n" +
-	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\bR\astarted\x12\x18\n" +
-	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12\x16\n" +
-	"\x06exited\x18\x04 \x01(\bR\x06exited\x12\x1b\n" +
-	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
-	"\bprepared\x18\a \x01(\bR\bprepared\"\xc1\x01\n" +
-	"\x06Gossip\x120\n" +
-	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
-	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +
-	"\rheld_commands\x18\x03 \x03(\fR\fheldCommands\x12)\n" +
-	"\x10missing_commands\x18\x04 \x03(\fR\x0fmissingCommands*P\n" +
+	"\x10proposal_applied\x18\b \x01(\bR\x0fproposalApplied*P\n" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
@@ -3437,20 +2900,20 @@ const file_command_proto_rawDesc = "" +
 	"B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_command_proto_rawDescOnce sync.Once
-	file_command_proto_rawDescData []byte
+	file_api_command_proto_rawDescOnce sync.Once
+	file_api_command_proto_rawDescData []byte
 )
 
-func file_command_proto_rawDescGZIP() []byte {
-	file_command_proto_rawDescOnce.Do(func() {
-		file_command_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)))
+func file_api_command_proto_rawDescGZIP() []byte {
+	file_api_command_proto_rawDescOnce.Do(func() {
+		file_api_command_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)))
 	})
-	return file_command_proto_rawDescData
+	return file_api_command_proto_rawDescData
 }
 
-var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
-var file_command_proto_goTypes = []any{
+var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
 	(*SignedCommand)(nil),        // 2: quorate.v1.SignedCommand
@@ -3488,26 +2951,19 @@ var file_command_proto_goTypes = []any{
 	(*CancelCommand)(nil),        // 34: quorate.v1.CancelCommand
 	(*LogGrant)(nil),             // 35: quorate.v1.LogGrant
 	(*Result)(nil),               // 36: quorate.v1.Result
-	(*Payload)(nil),              // 37: quorate.v1.Payload
-	(*SignedReport)(nil),         // 38: quorate.v1.SignedReport
-	(*Report)(nil),               // 39: quorate.v1.Report
-	(*WorkerCondition)(nil),      // 40: quorate.v1.WorkerCondition
-	(*TaskFact)(nil),             // 41: quorate.v1.TaskFact
-	(*Gossip)(nil),               // 42: quorate.v1.Gossip
-	(*Operator)(nil),             // 43: quorate.v1.Operator
-	(*JoinToken)(nil),            // 44: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),          // 45: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 46: quorate.v1.WorkerSpec
-	(Availability)(0),            // 47: quorate.v1.Availability
-	(*Label)(nil),                // 48: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 49: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 50: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 51: quorate.v1.SecretShares
-	(*Manager)(nil),              // 52: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 53: quorate.v1.KeyOffer
-	(Runtime)(0),                 // 54: quorate.v1.Runtime
+	(*Operator)(nil),             // 37: quorate.v1.Operator
+	(*JoinToken)(nil),            // 38: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),          // 39: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 40: quorate.v1.WorkerSpec
+	(Availability)(0),            // 41: quorate.v1.Availability
+	(*Label)(nil),                // 42: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 43: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 44: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 45: quorate.v1.SecretShares
+	(*Manager)(nil),              // 46: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 47: quorate.v1.KeyOffer
 }
-var file_command_proto_depIdxs = []int32{
+var file_api_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
 	5,  // 1: quorate.v1.Operation.deploy_service:type_name -> quorate.v1.DeployService
 	6,  // 2: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
@@ -3518,9 +2974,9 @@ var file_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	43, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	37, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	44, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	38, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	23, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	24, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	25, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -3539,14 +2995,14 @@ var file_command_proto_depIdxs = []int32{
 	19, // 28: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
 	20, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
 	21, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	45, // 31: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	39, // 31: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
 	0,  // 32: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	46, // 33: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	46, // 34: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	47, // 35: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	48, // 36: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	49, // 37: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	43, // 38: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	40, // 33: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	40, // 34: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	41, // 35: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	42, // 36: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	43, // 37: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	37, // 38: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
 	14, // 39: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
 	27, // 40: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
 	30, // 41: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
@@ -3558,36 +3014,29 @@ var file_command_proto_depIdxs = []int32{
 	18, // 47: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
 	18, // 48: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
 	0,  // 49: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	50, // 50: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	51, // 51: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	48, // 52: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	51, // 53: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	52, // 54: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	53, // 55: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	44, // 50: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	45, // 51: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	42, // 52: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	45, // 53: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	46, // 54: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	47, // 55: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
 	1,  // 56: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
 	35, // 57: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	38, // 58: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	2,  // 59: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	41, // 60: quorate.v1.Report.facts:type_name -> quorate.v1.TaskFact
-	40, // 61: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	54, // 62: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	38, // 63: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	2,  // 64: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
-func init() { file_command_proto_init() }
-func file_command_proto_init() {
-	if File_command_proto != nil {
+func init() { file_api_command_proto_init() }
+func file_api_command_proto_init() {
+	if File_api_command_proto != nil {
 		return
 	}
-	file_certificate_proto_init()
-	file_spec_proto_init()
-	file_command_proto_msgTypes[2].OneofWrappers = []any{
+	file_api_certificate_proto_init()
+	file_api_spec_proto_init()
+	file_api_command_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_DeployService)(nil),
 		(*Operation_ScaleService)(nil),
 		(*Operation_RemoveService)(nil),
@@ -3619,9 +3068,9 @@ func file_command_proto_init() {
 		(*Operation_ApproveProposal)(nil),
 		(*Operation_WithdrawProposal)(nil),
 	}
-	file_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_command_proto_msgTypes[13].OneofWrappers = []any{}
-	file_command_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[16].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -3632,23 +3081,22 @@ func file_command_proto_init() {
 		(*AccessChange_SuspendOperator)(nil),
 		(*AccessChange_SetApprovalThreshold)(nil),
 	}
-	file_command_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_command_proto_goTypes,
-		DependencyIndexes: file_command_proto_depIdxs,
-		EnumInfos:         file_command_proto_enumTypes,
-		MessageInfos:      file_command_proto_msgTypes,
+		GoTypes:           file_api_command_proto_goTypes,
+		DependencyIndexes: file_api_command_proto_depIdxs,
+		EnumInfos:         file_api_command_proto_enumTypes,
+		MessageInfos:      file_api_command_proto_msgTypes,
 	}.Build()
-	File_command_proto = out.File
-	file_command_proto_goTypes = nil
-	file_command_proto_depIdxs = nil
+	File_api_command_proto = out.File
+	file_api_command_proto_goTypes = nil
+	file_api_command_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: history.proto
+// source: api/history.proto
 
 package api
 
@@ -21,237 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SegmentRecord describes consecutive events of a stream, which the managers' archives hold.
-type SegmentRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Last          *StreamPosition        `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
-	FirstNumber   uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
-	FirstTimeMs   int64                  `protobuf:"varint,3,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
-	EventCount    uint32                 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
-	SizeBytes     uint32                 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Stream        EventStream            `protobuf:"varint,6,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SegmentRecord) Reset() {
-	*x = SegmentRecord{}
-	mi := &file_history_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SegmentRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SegmentRecord) ProtoMessage() {}
-
-func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
-func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *SegmentRecord) GetLast() *StreamPosition {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
-func (x *SegmentRecord) GetFirstNumber() uint64 {
-	if x != nil {
-		return x.FirstNumber
-	}
-	return 0
-}
-
-func (x *SegmentRecord) GetFirstTimeMs() int64 {
-	if x != nil {
-		return x.FirstTimeMs
-	}
-	return 0
-}
-
-func (x *SegmentRecord) GetEventCount() uint32 {
-	if x != nil {
-		return x.EventCount
-	}
-	return 0
-}
-
-func (x *SegmentRecord) GetSizeBytes() uint32 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
-func (x *SegmentRecord) GetStream() EventStream {
-	if x != nil {
-		return x.Stream
-	}
-	return EventStream_EVENT_STREAM_UNSPECIFIED
-}
-
-// EventBudget is the token bucket of one key in one stream.
-type EventBudget struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster time, in microseconds, at which the bucket is full again.
-	FullAtUs int64 `protobuf:"varint,1,opt,name=full_at_us,json=fullAtUs,proto3" json:"full_at_us,omitempty"`
-	// The cluster time of the last event about the exhausted budget.
-	ReportedAtMs  int64 `protobuf:"varint,2,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EventBudget) Reset() {
-	*x = EventBudget{}
-	mi := &file_history_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EventBudget) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EventBudget) ProtoMessage() {}
-
-func (x *EventBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EventBudget.ProtoReflect.Descriptor instead.
-func (*EventBudget) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *EventBudget) GetFullAtUs() int64 {
-	if x != nil {
-		return x.FullAtUs
-	}
-	return 0
-}
-
-func (x *EventBudget) GetReportedAtMs() int64 {
-	if x != nil {
-		return x.ReportedAtMs
-	}
-	return 0
-}
-
-// SegmentRequest asks a manager for a segment of its archive.
-type SegmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segment       *SegmentRecord         `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SegmentRequest) Reset() {
-	*x = SegmentRequest{}
-	mi := &file_history_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SegmentRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SegmentRequest) ProtoMessage() {}
-
-func (x *SegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SegmentRequest.ProtoReflect.Descriptor instead.
-func (*SegmentRequest) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *SegmentRequest) GetSegment() *SegmentRecord {
-	if x != nil {
-		return x.Segment
-	}
-	return nil
-}
-
-// SegmentResponse answers SegmentRequest.
-type SegmentResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The segment in the block format of S2. Empty if the manager lacks it.
-	CompressedSegment []byte `protobuf:"bytes,1,opt,name=compressed_segment,json=compressedSegment,proto3" json:"compressed_segment,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *SegmentResponse) Reset() {
-	*x = SegmentResponse{}
-	mi := &file_history_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SegmentResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SegmentResponse) ProtoMessage() {}
-
-func (x *SegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SegmentResponse.ProtoReflect.Descriptor instead.
-func (*SegmentResponse) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *SegmentResponse) GetCompressedSegment() []byte {
-	if x != nil {
-		return x.CompressedSegment
-	}
-	return nil
-}
-
 // ExportRecord is one line of an event export. Exactly one field is set.
 type ExportRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +34,7 @@ type ExportRecord struct {
 
 func (x *ExportRecord) Reset() {
 	*x = ExportRecord{}
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_api_history_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +46,7 @@ func (x *ExportRecord) String() string {
 func (*ExportRecord) ProtoMessage() {}
 
 func (x *ExportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[4]
+	mi := &file_api_history_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +59,7 @@ func (x *ExportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRecord.ProtoReflect.Descriptor instead.
 func (*ExportRecord) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{4}
+	return file_api_history_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ExportRecord) GetHeader() *ExportHeader {
@@ -334,7 +103,7 @@ type ExportHeader struct {
 
 func (x *ExportHeader) Reset() {
 	*x = ExportHeader{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_api_history_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +115,7 @@ func (x *ExportHeader) String() string {
 func (*ExportHeader) ProtoMessage() {}
 
 func (x *ExportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_api_history_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +128,7 @@ func (x *ExportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHeader.ProtoReflect.Descriptor instead.
 func (*ExportHeader) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_api_history_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ExportHeader) GetFormatVersion() uint32 {
@@ -395,7 +164,7 @@ type ExportGap struct {
 
 func (x *ExportGap) Reset() {
 	*x = ExportGap{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_api_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +176,7 @@ func (x *ExportGap) String() string {
 func (*ExportGap) ProtoMessage() {}
 
 func (x *ExportGap) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_api_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +189,7 @@ func (x *ExportGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportGap.ProtoReflect.Descriptor instead.
 func (*ExportGap) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_api_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExportGap) GetStream() EventStream {
@@ -442,15 +211,15 @@ type ExportCheckpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	History *EventHistory          `protobuf:"bytes,1,opt,name=history,proto3" json:"history,omitempty"`
 	Proof   *CheckpointProof       `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The handovers from the genesis to the epoch of proof.
-	Handovers     []*Handover `protobuf:"bytes,3,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The reconfigurations from the genesis to the epoch of proof.
+	Reconfigurations []*Reconfiguration `protobuf:"bytes,3,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExportCheckpoint) Reset() {
 	*x = ExportCheckpoint{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_api_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +231,7 @@ func (x *ExportCheckpoint) String() string {
 func (*ExportCheckpoint) ProtoMessage() {}
 
 func (x *ExportCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_api_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +244,7 @@ func (x *ExportCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCheckpoint.ProtoReflect.Descriptor instead.
 func (*ExportCheckpoint) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{7}
+	return file_api_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExportCheckpoint) GetHistory() *EventHistory {
@@ -492,36 +261,19 @@ func (x *ExportCheckpoint) GetProof() *CheckpointProof {
 	return nil
 }
 
-func (x *ExportCheckpoint) GetHandovers() []*Handover {
+func (x *ExportCheckpoint) GetReconfigurations() []*Reconfiguration {
 	if x != nil {
-		return x.Handovers
+		return x.Reconfigurations
 	}
 	return nil
 }
 
-var File_history_proto protoreflect.FileDescriptor
+var File_api_history_proto protoreflect.FileDescriptor
 
-const file_history_proto_rawDesc = "" +
+const file_api_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\vquery.proto\"\xf7\x01\n" +
-	"\rSegmentRecord\x12.\n" +
-	"\x04last\x18\x01 \x01(\v2\x1a.quorate.v1.StreamPositionR\x04last\x12!\n" +
-	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\"\n" +
-	"\rfirst_time_ms\x18\x03 \x01(\x03R\vfirstTimeMs\x12\x1f\n" +
-	"\vevent_count\x18\x04 \x01(\rR\n" +
-	"eventCount\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x05 \x01(\rR\tsizeBytes\x12/\n" +
-	"\x06stream\x18\x06 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\"Q\n" +
-	"\vEventBudget\x12\x1c\n" +
-	"\n" +
-	"full_at_us\x18\x01 \x01(\x03R\bfullAtUs\x12$\n" +
-	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\"E\n" +
-	"\x0eSegmentRequest\x123\n" +
-	"\asegment\x18\x01 \x01(\v2\x19.quorate.v1.SegmentRecordR\asegment\"@\n" +
-	"\x0fSegmentResponse\x12-\n" +
-	"\x12compressed_segment\x18\x01 \x01(\fR\x11compressedSegment\"\xd0\x01\n" +
+	"\x11api/history.proto\x12\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0fapi/query.proto\"\xd0\x01\n" +
 	"\fExportRecord\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.ExportHeaderR\x06header\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.quorate.v1.EventR\x05event\x12'\n" +
@@ -536,84 +288,77 @@ const file_history_proto_rawDesc = "" +
 	"\astreams\x18\x03 \x03(\x0e2\x17.quorate.v1.EventStreamR\astreams\"l\n" +
 	"\tExportGap\x12/\n" +
 	"\x06stream\x18\x01 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12.\n" +
-	"\x04last\x18\x02 \x01(\v2\x1a.quorate.v1.StreamPositionR\x04last\"\xad\x01\n" +
+	"\x04last\x18\x02 \x01(\v2\x1a.quorate.v1.StreamPositionR\x04last\"\xc2\x01\n" +
 	"\x10ExportCheckpoint\x122\n" +
 	"\ahistory\x18\x01 \x01(\v2\x18.quorate.v1.EventHistoryR\ahistory\x121\n" +
-	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\x122\n" +
-	"\thandovers\x18\x03 \x03(\v2\x14.quorate.v1.HandoverR\thandoversB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\x12G\n" +
+	"\x10reconfigurations\x18\x03 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurationsB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_history_proto_rawDescOnce sync.Once
-	file_history_proto_rawDescData []byte
+	file_api_history_proto_rawDescOnce sync.Once
+	file_api_history_proto_rawDescData []byte
 )
 
-func file_history_proto_rawDescGZIP() []byte {
-	file_history_proto_rawDescOnce.Do(func() {
-		file_history_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)))
+func file_api_history_proto_rawDescGZIP() []byte {
+	file_api_history_proto_rawDescOnce.Do(func() {
+		file_api_history_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_history_proto_rawDesc), len(file_api_history_proto_rawDesc)))
 	})
-	return file_history_proto_rawDescData
+	return file_api_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
-var file_history_proto_goTypes = []any{
-	(*SegmentRecord)(nil),    // 0: quorate.v1.SegmentRecord
-	(*EventBudget)(nil),      // 1: quorate.v1.EventBudget
-	(*SegmentRequest)(nil),   // 2: quorate.v1.SegmentRequest
-	(*SegmentResponse)(nil),  // 3: quorate.v1.SegmentResponse
-	(*ExportRecord)(nil),     // 4: quorate.v1.ExportRecord
-	(*ExportHeader)(nil),     // 5: quorate.v1.ExportHeader
-	(*ExportGap)(nil),        // 6: quorate.v1.ExportGap
-	(*ExportCheckpoint)(nil), // 7: quorate.v1.ExportCheckpoint
-	(*StreamPosition)(nil),   // 8: quorate.v1.StreamPosition
-	(EventStream)(0),         // 9: quorate.v1.EventStream
-	(*Event)(nil),            // 10: quorate.v1.Event
-	(*EventHistory)(nil),     // 11: quorate.v1.EventHistory
-	(*CheckpointProof)(nil),  // 12: quorate.v1.CheckpointProof
-	(*Handover)(nil),         // 13: quorate.v1.Handover
+var file_api_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_history_proto_goTypes = []any{
+	(*ExportRecord)(nil),     // 0: quorate.v1.ExportRecord
+	(*ExportHeader)(nil),     // 1: quorate.v1.ExportHeader
+	(*ExportGap)(nil),        // 2: quorate.v1.ExportGap
+	(*ExportCheckpoint)(nil), // 3: quorate.v1.ExportCheckpoint
+	(*Event)(nil),            // 4: quorate.v1.Event
+	(EventStream)(0),         // 5: quorate.v1.EventStream
+	(*StreamPosition)(nil),   // 6: quorate.v1.StreamPosition
+	(*EventHistory)(nil),     // 7: quorate.v1.EventHistory
+	(*CheckpointProof)(nil),  // 8: quorate.v1.CheckpointProof
+	(*Reconfiguration)(nil),  // 9: quorate.v1.Reconfiguration
 }
-var file_history_proto_depIdxs = []int32{
-	8,  // 0: quorate.v1.SegmentRecord.last:type_name -> quorate.v1.StreamPosition
-	9,  // 1: quorate.v1.SegmentRecord.stream:type_name -> quorate.v1.EventStream
-	0,  // 2: quorate.v1.SegmentRequest.segment:type_name -> quorate.v1.SegmentRecord
-	5,  // 3: quorate.v1.ExportRecord.header:type_name -> quorate.v1.ExportHeader
-	10, // 4: quorate.v1.ExportRecord.event:type_name -> quorate.v1.Event
-	6,  // 5: quorate.v1.ExportRecord.gap:type_name -> quorate.v1.ExportGap
-	7,  // 6: quorate.v1.ExportRecord.checkpoint:type_name -> quorate.v1.ExportCheckpoint
-	9,  // 7: quorate.v1.ExportHeader.streams:type_name -> quorate.v1.EventStream
-	9,  // 8: quorate.v1.ExportGap.stream:type_name -> quorate.v1.EventStream
-	8,  // 9: quorate.v1.ExportGap.last:type_name -> quorate.v1.StreamPosition
-	11, // 10: quorate.v1.ExportCheckpoint.history:type_name -> quorate.v1.EventHistory
-	12, // 11: quorate.v1.ExportCheckpoint.proof:type_name -> quorate.v1.CheckpointProof
-	13, // 12: quorate.v1.ExportCheckpoint.handovers:type_name -> quorate.v1.Handover
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+var file_api_history_proto_depIdxs = []int32{
+	1,  // 0: quorate.v1.ExportRecord.header:type_name -> quorate.v1.ExportHeader
+	4,  // 1: quorate.v1.ExportRecord.event:type_name -> quorate.v1.Event
+	2,  // 2: quorate.v1.ExportRecord.gap:type_name -> quorate.v1.ExportGap
+	3,  // 3: quorate.v1.ExportRecord.checkpoint:type_name -> quorate.v1.ExportCheckpoint
+	5,  // 4: quorate.v1.ExportHeader.streams:type_name -> quorate.v1.EventStream
+	5,  // 5: quorate.v1.ExportGap.stream:type_name -> quorate.v1.EventStream
+	6,  // 6: quorate.v1.ExportGap.last:type_name -> quorate.v1.StreamPosition
+	7,  // 7: quorate.v1.ExportCheckpoint.history:type_name -> quorate.v1.EventHistory
+	8,  // 8: quorate.v1.ExportCheckpoint.proof:type_name -> quorate.v1.CheckpointProof
+	9,  // 9: quorate.v1.ExportCheckpoint.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
-func init() { file_history_proto_init() }
-func file_history_proto_init() {
-	if File_history_proto != nil {
+func init() { file_api_history_proto_init() }
+func file_api_history_proto_init() {
+	if File_api_history_proto != nil {
 		return
 	}
-	file_certificate_proto_init()
-	file_query_proto_init()
+	file_api_certificate_proto_init()
+	file_api_query_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_history_proto_rawDesc), len(file_api_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_history_proto_goTypes,
-		DependencyIndexes: file_history_proto_depIdxs,
-		MessageInfos:      file_history_proto_msgTypes,
+		GoTypes:           file_api_history_proto_goTypes,
+		DependencyIndexes: file_api_history_proto_depIdxs,
+		MessageInfos:      file_api_history_proto_msgTypes,
 	}.Build()
-	File_history_proto = out.File
-	file_history_proto_goTypes = nil
-	file_history_proto_depIdxs = nil
+	File_api_history_proto = out.File
+	file_api_history_proto_goTypes = nil
+	file_api_history_proto_depIdxs = nil
 }

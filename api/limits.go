@@ -21,8 +21,8 @@ const (
 	MaxMessageBytes = 16 << 20
 	// MaxSecretBytes is the largest secret value.
 	MaxSecretBytes = 500 << 10
-	// MaxFactMessageBytes is the longest TaskFact.Message.
-	MaxFactMessageBytes = 256
+	// MaxStatusUpdateMessageBytes is the longest TaskStatusUpdate.Message.
+	MaxStatusUpdateMessageBytes = 256
 	// MaxUnacknowledgedCommands is the largest Command.Sequence minus Command.AcknowledgedSequence.
 	MaxUnacknowledgedCommands = 8192
 	// MaxProofAncestors is the most ancestors in the proof of a receipt. A command that committed through a more distant
@@ -35,8 +35,8 @@ const (
 	HeartbeatInterval = 2 * time.Second
 	// LeaseDuration is how long after sending a heartbeat a worker may rely on its replies.
 	LeaseDuration = 6 * time.Second
-	// SilenceTimeout is the time without a heartbeat after which a manager reports a worker as silent.
-	SilenceTimeout = 10 * time.Second
+	// HeartbeatTimeout is the time without a heartbeat after which a manager reports a worker as silent.
+	HeartbeatTimeout = 10 * time.Second
 	// ChangeWaitTimeout is how long a manager holds a read that waits for a change.
 	ChangeWaitTimeout = 5 * time.Second
 	// ReadinessInterval is the time between Readiness messages.

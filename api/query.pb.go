@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: query.proto
+// source: api/query.proto
 
 package api
 
@@ -109,11 +109,11 @@ func (x QueryKind) String() string {
 }
 
 func (QueryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[0].Descriptor()
+	return file_api_query_proto_enumTypes[0].Descriptor()
 }
 
 func (QueryKind) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[0]
+	return &file_api_query_proto_enumTypes[0]
 }
 
 func (x QueryKind) Number() protoreflect.EnumNumber {
@@ -122,7 +122,7 @@ func (x QueryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use QueryKind.Descriptor instead.
 func (QueryKind) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{0}
+	return file_api_query_proto_rawDescGZIP(), []int{0}
 }
 
 // RolloutState is the stage of the newest rolling update.
@@ -171,11 +171,11 @@ func (x RolloutState) String() string {
 }
 
 func (RolloutState) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[1].Descriptor()
+	return file_api_query_proto_enumTypes[1].Descriptor()
 }
 
 func (RolloutState) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[1]
+	return &file_api_query_proto_enumTypes[1]
 }
 
 func (x RolloutState) Number() protoreflect.EnumNumber {
@@ -184,7 +184,7 @@ func (x RolloutState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RolloutState.Descriptor instead.
 func (RolloutState) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{1}
+	return file_api_query_proto_rawDescGZIP(), []int{1}
 }
 
 // RevisionOutcome says whether the tasks of a revision worked.
@@ -221,11 +221,11 @@ func (x RevisionOutcome) String() string {
 }
 
 func (RevisionOutcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[2].Descriptor()
+	return file_api_query_proto_enumTypes[2].Descriptor()
 }
 
 func (RevisionOutcome) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[2]
+	return &file_api_query_proto_enumTypes[2]
 }
 
 func (x RevisionOutcome) Number() protoreflect.EnumNumber {
@@ -234,7 +234,7 @@ func (x RevisionOutcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RevisionOutcome.Descriptor instead.
 func (RevisionOutcome) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_api_query_proto_rawDescGZIP(), []int{2}
 }
 
 // TaskState is the observed stage of a task.
@@ -294,11 +294,11 @@ func (x TaskState) String() string {
 }
 
 func (TaskState) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[3].Descriptor()
+	return file_api_query_proto_enumTypes[3].Descriptor()
 }
 
 func (TaskState) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[3]
+	return &file_api_query_proto_enumTypes[3]
 }
 
 func (x TaskState) Number() protoreflect.EnumNumber {
@@ -307,7 +307,7 @@ func (x TaskState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TaskState.Descriptor instead.
 func (TaskState) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_api_query_proto_rawDescGZIP(), []int{3}
 }
 
 // CauseKind classifies why a task was started or stopped.
@@ -355,11 +355,11 @@ func (x CauseKind) String() string {
 }
 
 func (CauseKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[4].Descriptor()
+	return file_api_query_proto_enumTypes[4].Descriptor()
 }
 
 func (CauseKind) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[4]
+	return &file_api_query_proto_enumTypes[4]
 }
 
 func (x CauseKind) Number() protoreflect.EnumNumber {
@@ -368,7 +368,7 @@ func (x CauseKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CauseKind.Descriptor instead.
 func (CauseKind) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_api_query_proto_rawDescGZIP(), []int{4}
 }
 
 // EndReason says why a task left its assignment.
@@ -439,11 +439,11 @@ func (x EndReason) String() string {
 }
 
 func (EndReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[5].Descriptor()
+	return file_api_query_proto_enumTypes[5].Descriptor()
 }
 
 func (EndReason) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[5]
+	return &file_api_query_proto_enumTypes[5]
 }
 
 func (x EndReason) Number() protoreflect.EnumNumber {
@@ -452,7 +452,7 @@ func (x EndReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndReason.Descriptor instead.
 func (EndReason) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_api_query_proto_rawDescGZIP(), []int{5}
 }
 
 // EventStream is a hash chain of events with its own retention.
@@ -506,11 +506,11 @@ func (x EventStream) String() string {
 }
 
 func (EventStream) Descriptor() protoreflect.EnumDescriptor {
-	return file_query_proto_enumTypes[6].Descriptor()
+	return file_api_query_proto_enumTypes[6].Descriptor()
 }
 
 func (EventStream) Type() protoreflect.EnumType {
-	return &file_query_proto_enumTypes[6]
+	return &file_api_query_proto_enumTypes[6]
 }
 
 func (x EventStream) Number() protoreflect.EnumNumber {
@@ -519,7 +519,7 @@ func (x EventStream) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EventStream.Descriptor instead.
 func (EventStream) EnumDescriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_api_query_proto_rawDescGZIP(), []int{6}
 }
 
 // Query is a read of the committed state.
@@ -566,7 +566,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_api_query_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +578,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[0]
+	mi := &file_api_query_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +591,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{0}
+	return file_api_query_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Query) GetKind() QueryKind {
@@ -789,7 +789,7 @@ type QueryResult struct {
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_api_query_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +801,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[1]
+	mi := &file_api_query_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +814,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{1}
+	return file_api_query_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *QueryResult) GetCode() ResultCode {
@@ -951,7 +951,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_api_query_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +963,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[2]
+	mi := &file_api_query_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +976,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{2}
+	return file_api_query_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClusterInfo) GetManagers() *ManagerSet {
@@ -1061,7 +1061,7 @@ type ReporterInfo struct {
 
 func (x *ReporterInfo) Reset() {
 	*x = ReporterInfo{}
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_api_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1073,7 @@ func (x *ReporterInfo) String() string {
 func (*ReporterInfo) ProtoMessage() {}
 
 func (x *ReporterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[3]
+	mi := &file_api_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1086,7 @@ func (x *ReporterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReporterInfo.ProtoReflect.Descriptor instead.
 func (*ReporterInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{3}
+	return file_api_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReporterInfo) GetReportedAtMs() int64 {
@@ -1140,7 +1140,7 @@ type FleetSummary struct {
 
 func (x *FleetSummary) Reset() {
 	*x = FleetSummary{}
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_api_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1152,7 @@ func (x *FleetSummary) String() string {
 func (*FleetSummary) ProtoMessage() {}
 
 func (x *FleetSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[4]
+	mi := &file_api_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1165,7 @@ func (x *FleetSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSummary.ProtoReflect.Descriptor instead.
 func (*FleetSummary) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{4}
+	return file_api_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FleetSummary) GetServices() uint64 {
@@ -1286,7 +1286,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_api_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1298,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[5]
+	mi := &file_api_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1311,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{5}
+	return file_api_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Replacement) GetIndex() uint32 {
@@ -1379,7 +1379,7 @@ type ServiceInfo struct {
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_api_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1391,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[6]
+	mi := &file_api_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1404,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{6}
+	return file_api_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ServiceInfo) GetSpec() *ServiceSpec {
@@ -1568,7 +1568,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_api_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1580,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_api_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1593,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_api_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revision) GetRevision() uint64 {
@@ -1639,7 +1639,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_api_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1651,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_api_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1664,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_api_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cause) GetKind() CauseKind {
@@ -1722,7 +1722,7 @@ type TaskInfo struct {
 
 func (x *TaskInfo) Reset() {
 	*x = TaskInfo{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_api_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1734,7 @@ func (x *TaskInfo) String() string {
 func (*TaskInfo) ProtoMessage() {}
 
 func (x *TaskInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_api_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1747,7 @@ func (x *TaskInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskInfo.ProtoReflect.Descriptor instead.
 func (*TaskInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_api_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaskInfo) GetId() uint64 {
@@ -1872,7 +1872,7 @@ type TaskEvent struct {
 
 func (x *TaskEvent) Reset() {
 	*x = TaskEvent{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_api_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1884,7 @@ func (x *TaskEvent) String() string {
 func (*TaskEvent) ProtoMessage() {}
 
 func (x *TaskEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_api_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1897,7 @@ func (x *TaskEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEvent.ProtoReflect.Descriptor instead.
 func (*TaskEvent) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_api_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskEvent) GetId() uint64 {
@@ -1997,7 +1997,7 @@ type TaskHistoryPosition struct {
 
 func (x *TaskHistoryPosition) Reset() {
 	*x = TaskHistoryPosition{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_api_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2009,7 @@ func (x *TaskHistoryPosition) String() string {
 func (*TaskHistoryPosition) ProtoMessage() {}
 
 func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_api_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2022,7 @@ func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryPosition.ProtoReflect.Descriptor instead.
 func (*TaskHistoryPosition) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_api_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskHistoryPosition) GetBeforeEvent() uint64 {
@@ -2061,7 +2061,7 @@ type TaskEnd struct {
 
 func (x *TaskEnd) Reset() {
 	*x = TaskEnd{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_api_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2073,7 @@ func (x *TaskEnd) String() string {
 func (*TaskEnd) ProtoMessage() {}
 
 func (x *TaskEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_api_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2086,7 @@ func (x *TaskEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnd.ProtoReflect.Descriptor instead.
 func (*TaskEnd) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_api_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskEnd) GetReason() EndReason {
@@ -2145,7 +2145,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_api_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2157,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_api_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2170,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_api_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkerInfo) GetSpec() *WorkerSpec {
@@ -2279,7 +2279,7 @@ type SecretInfo struct {
 
 func (x *SecretInfo) Reset() {
 	*x = SecretInfo{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_api_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2291,7 @@ func (x *SecretInfo) String() string {
 func (*SecretInfo) ProtoMessage() {}
 
 func (x *SecretInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_api_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2304,7 @@ func (x *SecretInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretInfo.ProtoReflect.Descriptor instead.
 func (*SecretInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_api_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SecretInfo) GetName() string {
@@ -2358,7 +2358,7 @@ type SecretVersionInfo struct {
 
 func (x *SecretVersionInfo) Reset() {
 	*x = SecretVersionInfo{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_api_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2370,7 @@ func (x *SecretVersionInfo) String() string {
 func (*SecretVersionInfo) ProtoMessage() {}
 
 func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_api_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2383,7 @@ func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersionInfo.ProtoReflect.Descriptor instead.
 func (*SecretVersionInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_api_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SecretVersionInfo) GetVersion() uint64 {
@@ -2457,7 +2457,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2469,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2482,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_api_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -2595,7 +2595,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2607,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2620,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_api_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetField() string {
@@ -2658,7 +2658,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2670,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2683,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_api_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -2728,7 +2728,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2740,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2753,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{19}
+	return file_api_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -2797,7 +2797,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2809,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2822,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{20}
+	return file_api_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -2861,7 +2861,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2873,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2886,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{21}
+	return file_api_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Endpoint) GetService() string {
@@ -2931,13 +2931,12 @@ func (x *Endpoint) GetPorts() []*Port {
 	return nil
 }
 
-var File_query_proto protoreflect.FileDescriptor
+var File_api_query_proto protoreflect.FileDescriptor
 
-const file_query_proto_rawDesc = "" +
+const file_api_query_proto_rawDesc = "" +
 	"\n" +
-	"\vquery.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\x1a\rcommand.proto\x1a\n" +
-	"spec.proto\"\xef\x05\n" +
+	"\x0fapi/query.proto\x12\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x0eapi/spec.proto\"\xef\x05\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3249,20 +3248,20 @@ const file_query_proto_rawDesc = "" +
 	"\x18EVENT_STREAM_SCALE_DOWNS\x10\x06B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_query_proto_rawDescOnce sync.Once
-	file_query_proto_rawDescData []byte
+	file_api_query_proto_rawDescOnce sync.Once
+	file_api_query_proto_rawDescData []byte
 )
 
-func file_query_proto_rawDescGZIP() []byte {
-	file_query_proto_rawDescOnce.Do(func() {
-		file_query_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)))
+func file_api_query_proto_rawDescGZIP() []byte {
+	file_api_query_proto_rawDescOnce.Do(func() {
+		file_api_query_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_query_proto_rawDesc), len(file_api_query_proto_rawDesc)))
 	})
-	return file_query_proto_rawDescData
+	return file_api_query_proto_rawDescData
 }
 
-var file_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
-var file_query_proto_goTypes = []any{
+var file_api_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_query_proto_goTypes = []any{
 	(QueryKind)(0),              // 0: quorate.v1.QueryKind
 	(RolloutState)(0),           // 1: quorate.v1.RolloutState
 	(RevisionOutcome)(0),        // 2: quorate.v1.RevisionOutcome
@@ -3307,7 +3306,7 @@ var file_query_proto_goTypes = []any{
 	(*Label)(nil),               // 41: quorate.v1.Label
 	(*Port)(nil),                // 42: quorate.v1.Port
 }
-var file_query_proto_depIdxs = []int32{
+var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
 	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
 	29, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
@@ -3366,31 +3365,31 @@ var file_query_proto_depIdxs = []int32{
 	0,  // [0:51] is the sub-list for field type_name
 }
 
-func init() { file_query_proto_init() }
-func file_query_proto_init() {
-	if File_query_proto != nil {
+func init() { file_api_query_proto_init() }
+func file_api_query_proto_init() {
+	if File_api_query_proto != nil {
 		return
 	}
-	file_certificate_proto_init()
-	file_command_proto_init()
-	file_spec_proto_init()
-	file_query_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_certificate_proto_init()
+	file_api_command_proto_init()
+	file_api_spec_proto_init()
+	file_api_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_query_proto_rawDesc), len(file_api_query_proto_rawDesc)),
 			NumEnums:      7,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_query_proto_goTypes,
-		DependencyIndexes: file_query_proto_depIdxs,
-		EnumInfos:         file_query_proto_enumTypes,
-		MessageInfos:      file_query_proto_msgTypes,
+		GoTypes:           file_api_query_proto_goTypes,
+		DependencyIndexes: file_api_query_proto_depIdxs,
+		EnumInfos:         file_api_query_proto_enumTypes,
+		MessageInfos:      file_api_query_proto_msgTypes,
 	}.Build()
-	File_query_proto = out.File
-	file_query_proto_goTypes = nil
-	file_query_proto_depIdxs = nil
+	File_api_query_proto = out.File
+	file_api_query_proto_goTypes = nil
+	file_api_query_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: spec.proto
+// source: api/spec.proto
 
 package api
 
@@ -53,11 +53,11 @@ func (x Runtime) String() string {
 }
 
 func (Runtime) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[0].Descriptor()
+	return file_api_spec_proto_enumTypes[0].Descriptor()
 }
 
 func (Runtime) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[0]
+	return &file_api_spec_proto_enumTypes[0]
 }
 
 func (x Runtime) Number() protoreflect.EnumNumber {
@@ -66,7 +66,7 @@ func (x Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Runtime.Descriptor instead.
 func (Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{0}
+	return file_api_spec_proto_rawDescGZIP(), []int{0}
 }
 
 // MountType says where the content of a Mount comes from.
@@ -104,11 +104,11 @@ func (x MountType) String() string {
 }
 
 func (MountType) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[1].Descriptor()
+	return file_api_spec_proto_enumTypes[1].Descriptor()
 }
 
 func (MountType) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[1]
+	return &file_api_spec_proto_enumTypes[1]
 }
 
 func (x MountType) Number() protoreflect.EnumNumber {
@@ -117,7 +117,7 @@ func (x MountType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MountType.Descriptor instead.
 func (MountType) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{1}
+	return file_api_spec_proto_rawDescGZIP(), []int{1}
 }
 
 // FailureAction is what a failed rollout does.
@@ -154,11 +154,11 @@ func (x FailureAction) String() string {
 }
 
 func (FailureAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[2].Descriptor()
+	return file_api_spec_proto_enumTypes[2].Descriptor()
 }
 
 func (FailureAction) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[2]
+	return &file_api_spec_proto_enumTypes[2]
 }
 
 func (x FailureAction) Number() protoreflect.EnumNumber {
@@ -167,7 +167,7 @@ func (x FailureAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureAction.Descriptor instead.
 func (FailureAction) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{2}
+	return file_api_spec_proto_rawDescGZIP(), []int{2}
 }
 
 // RestartCondition selects the exits after which a task is replaced.
@@ -204,11 +204,11 @@ func (x RestartCondition) String() string {
 }
 
 func (RestartCondition) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[3].Descriptor()
+	return file_api_spec_proto_enumTypes[3].Descriptor()
 }
 
 func (RestartCondition) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[3]
+	return &file_api_spec_proto_enumTypes[3]
 }
 
 func (x RestartCondition) Number() protoreflect.EnumNumber {
@@ -217,7 +217,7 @@ func (x RestartCondition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestartCondition.Descriptor instead.
 func (RestartCondition) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{3}
+	return file_api_spec_proto_rawDescGZIP(), []int{3}
 }
 
 // Availability says whether a worker accepts and keeps tasks.
@@ -254,11 +254,11 @@ func (x Availability) String() string {
 }
 
 func (Availability) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[4].Descriptor()
+	return file_api_spec_proto_enumTypes[4].Descriptor()
 }
 
 func (Availability) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[4]
+	return &file_api_spec_proto_enumTypes[4]
 }
 
 func (x Availability) Number() protoreflect.EnumNumber {
@@ -267,7 +267,7 @@ func (x Availability) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Availability.Descriptor instead.
 func (Availability) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
 }
 
 // Role is the set of operations that an operator may run. Each role includes the ones before it.
@@ -310,11 +310,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_spec_proto_enumTypes[5].Descriptor()
+	return file_api_spec_proto_enumTypes[5].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_spec_proto_enumTypes[5]
+	return &file_api_spec_proto_enumTypes[5]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -323,7 +323,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 // Label is a key and a value. Lists of labels are sorted by key, because map fields have no canonical encoding.
@@ -337,7 +337,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_spec_proto_msgTypes[0]
+	mi := &file_api_spec_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +349,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[0]
+	mi := &file_api_spec_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +362,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{0}
+	return file_api_spec_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Label) GetKey() string {
@@ -403,7 +403,7 @@ type ServiceSpec struct {
 
 func (x *ServiceSpec) Reset() {
 	*x = ServiceSpec{}
-	mi := &file_spec_proto_msgTypes[1]
+	mi := &file_api_spec_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +415,7 @@ func (x *ServiceSpec) String() string {
 func (*ServiceSpec) ProtoMessage() {}
 
 func (x *ServiceSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[1]
+	mi := &file_api_spec_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +428,7 @@ func (x *ServiceSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceSpec.ProtoReflect.Descriptor instead.
 func (*ServiceSpec) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{1}
+	return file_api_spec_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ServiceSpec) GetName() string {
@@ -549,7 +549,7 @@ type TaskSpec struct {
 
 func (x *TaskSpec) Reset() {
 	*x = TaskSpec{}
-	mi := &file_spec_proto_msgTypes[2]
+	mi := &file_api_spec_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +561,7 @@ func (x *TaskSpec) String() string {
 func (*TaskSpec) ProtoMessage() {}
 
 func (x *TaskSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[2]
+	mi := &file_api_spec_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +574,7 @@ func (x *TaskSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskSpec.ProtoReflect.Descriptor instead.
 func (*TaskSpec) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{2}
+	return file_api_spec_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TaskSpec) GetImage() string {
@@ -749,7 +749,7 @@ type ContainerSpec struct {
 
 func (x *ContainerSpec) Reset() {
 	*x = ContainerSpec{}
-	mi := &file_spec_proto_msgTypes[3]
+	mi := &file_api_spec_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +761,7 @@ func (x *ContainerSpec) String() string {
 func (*ContainerSpec) ProtoMessage() {}
 
 func (x *ContainerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[3]
+	mi := &file_api_spec_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +774,7 @@ func (x *ContainerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContainerSpec.ProtoReflect.Descriptor instead.
 func (*ContainerSpec) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{3}
+	return file_api_spec_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ContainerSpec) GetUser() string {
@@ -978,7 +978,7 @@ type Ulimit struct {
 
 func (x *Ulimit) Reset() {
 	*x = Ulimit{}
-	mi := &file_spec_proto_msgTypes[4]
+	mi := &file_api_spec_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +990,7 @@ func (x *Ulimit) String() string {
 func (*Ulimit) ProtoMessage() {}
 
 func (x *Ulimit) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[4]
+	mi := &file_api_spec_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1003,7 @@ func (x *Ulimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ulimit.ProtoReflect.Descriptor instead.
 func (*Ulimit) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ulimit) GetName() string {
@@ -1055,7 +1055,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_spec_proto_msgTypes[5]
+	mi := &file_api_spec_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1067,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[5]
+	mi := &file_api_spec_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1080,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mount) GetType() MountType {
@@ -1177,7 +1177,7 @@ type ConfigFile struct {
 
 func (x *ConfigFile) Reset() {
 	*x = ConfigFile{}
-	mi := &file_spec_proto_msgTypes[6]
+	mi := &file_api_spec_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1189,7 @@ func (x *ConfigFile) String() string {
 func (*ConfigFile) ProtoMessage() {}
 
 func (x *ConfigFile) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[6]
+	mi := &file_api_spec_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1202,7 @@ func (x *ConfigFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigFile.ProtoReflect.Descriptor instead.
 func (*ConfigFile) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{6}
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfigFile) GetName() string {
@@ -1261,7 +1261,7 @@ type NetworkAttachment struct {
 
 func (x *NetworkAttachment) Reset() {
 	*x = NetworkAttachment{}
-	mi := &file_spec_proto_msgTypes[7]
+	mi := &file_api_spec_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1273,7 @@ func (x *NetworkAttachment) String() string {
 func (*NetworkAttachment) ProtoMessage() {}
 
 func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[7]
+	mi := &file_api_spec_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1286,7 @@ func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkAttachment.ProtoReflect.Descriptor instead.
 func (*NetworkAttachment) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{7}
+	return file_api_spec_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NetworkAttachment) GetName() string {
@@ -1323,7 +1323,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_spec_proto_msgTypes[8]
+	mi := &file_api_spec_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1335,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[8]
+	mi := &file_api_spec_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1348,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{8}
+	return file_api_spec_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetService() string {
@@ -1388,7 +1388,7 @@ type SecretReference struct {
 
 func (x *SecretReference) Reset() {
 	*x = SecretReference{}
-	mi := &file_spec_proto_msgTypes[9]
+	mi := &file_api_spec_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1400,7 @@ func (x *SecretReference) String() string {
 func (*SecretReference) ProtoMessage() {}
 
 func (x *SecretReference) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[9]
+	mi := &file_api_spec_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1413,7 @@ func (x *SecretReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReference.ProtoReflect.Descriptor instead.
 func (*SecretReference) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{9}
+	return file_api_spec_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SecretReference) GetName() string {
@@ -1495,7 +1495,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_spec_proto_msgTypes[10]
+	mi := &file_api_spec_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1507,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[10]
+	mi := &file_api_spec_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1520,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{10}
+	return file_api_spec_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Port) GetTarget() uint32 {
@@ -1576,7 +1576,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_spec_proto_msgTypes[11]
+	mi := &file_api_spec_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1588,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[11]
+	mi := &file_api_spec_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1601,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{11}
+	return file_api_spec_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HealthCheck) GetCommand() []string {
@@ -1696,7 +1696,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_spec_proto_msgTypes[12]
+	mi := &file_api_spec_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1708,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[12]
+	mi := &file_api_spec_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1721,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{12}
+	return file_api_spec_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Placement) GetConstraints() []string {
@@ -1765,7 +1765,7 @@ type UpdatePolicy struct {
 
 func (x *UpdatePolicy) Reset() {
 	*x = UpdatePolicy{}
-	mi := &file_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1777,7 @@ func (x *UpdatePolicy) String() string {
 func (*UpdatePolicy) ProtoMessage() {}
 
 func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1790,7 @@ func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
 func (*UpdatePolicy) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{13}
+	return file_api_spec_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdatePolicy) GetParallelism() uint32 {
@@ -1857,7 +1857,7 @@ type RestartPolicy struct {
 
 func (x *RestartPolicy) Reset() {
 	*x = RestartPolicy{}
-	mi := &file_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1869,7 @@ func (x *RestartPolicy) String() string {
 func (*RestartPolicy) ProtoMessage() {}
 
 func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1882,7 @@ func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartPolicy.ProtoReflect.Descriptor instead.
 func (*RestartPolicy) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{14}
+	return file_api_spec_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestartPolicy) GetCondition() RestartCondition {
@@ -1932,7 +1932,7 @@ type WorkerSpec struct {
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +1944,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +1957,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{15}
+	return file_api_spec_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkerSpec) GetName() string {
@@ -2038,7 +2038,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2050,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2063,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{16}
+	return file_api_spec_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Operator) GetName() string {
@@ -2144,7 +2144,7 @@ type OperatorBounds struct {
 
 func (x *OperatorBounds) Reset() {
 	*x = OperatorBounds{}
-	mi := &file_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2156,7 @@ func (x *OperatorBounds) String() string {
 func (*OperatorBounds) ProtoMessage() {}
 
 func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2169,7 @@ func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorBounds.ProtoReflect.Descriptor instead.
 func (*OperatorBounds) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{17}
+	return file_api_spec_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OperatorBounds) GetReplicaQuota() uint64 {
@@ -2246,7 +2246,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2258,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2271,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{18}
+	return file_api_spec_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinToken) GetName() string {
@@ -2331,7 +2331,7 @@ type SecretPayload struct {
 
 func (x *SecretPayload) Reset() {
 	*x = SecretPayload{}
-	mi := &file_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2343,7 @@ func (x *SecretPayload) String() string {
 func (*SecretPayload) ProtoMessage() {}
 
 func (x *SecretPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2356,7 @@ func (x *SecretPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretPayload.ProtoReflect.Descriptor instead.
 func (*SecretPayload) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{19}
+	return file_api_spec_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SecretPayload) GetFormatVersion() uint32 {
@@ -2400,7 +2400,7 @@ type SecretShares struct {
 
 func (x *SecretShares) Reset() {
 	*x = SecretShares{}
-	mi := &file_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2412,7 @@ func (x *SecretShares) String() string {
 func (*SecretShares) ProtoMessage() {}
 
 func (x *SecretShares) ProtoReflect() protoreflect.Message {
-	mi := &file_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2425,7 @@ func (x *SecretShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretShares.ProtoReflect.Descriptor instead.
 func (*SecretShares) Descriptor() ([]byte, []int) {
-	return file_spec_proto_rawDescGZIP(), []int{20}
+	return file_api_spec_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SecretShares) GetEpoch() uint64 {
@@ -2449,12 +2449,11 @@ func (x *SecretShares) GetSealedShares() [][]byte {
 	return nil
 }
 
-var File_spec_proto protoreflect.FileDescriptor
+var File_api_spec_proto protoreflect.FileDescriptor
 
-const file_spec_proto_rawDesc = "" +
+const file_api_spec_proto_rawDesc = "" +
 	"\n" +
-	"\n" +
-	"spec.proto\x12\n" +
+	"\x0eapi/spec.proto\x12\n" +
 	"quorate.v1\"/\n" +
 	"\x05Label\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2700,20 +2699,20 @@ const file_spec_proto_rawDesc = "" +
 	"ROLE_ADMIN\x10\x04B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_spec_proto_rawDescOnce sync.Once
-	file_spec_proto_rawDescData []byte
+	file_api_spec_proto_rawDescOnce sync.Once
+	file_api_spec_proto_rawDescData []byte
 )
 
-func file_spec_proto_rawDescGZIP() []byte {
-	file_spec_proto_rawDescOnce.Do(func() {
-		file_spec_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_spec_proto_rawDesc), len(file_spec_proto_rawDesc)))
+func file_api_spec_proto_rawDescGZIP() []byte {
+	file_api_spec_proto_rawDescOnce.Do(func() {
+		file_api_spec_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)))
 	})
-	return file_spec_proto_rawDescData
+	return file_api_spec_proto_rawDescData
 }
 
-var file_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
-var file_spec_proto_goTypes = []any{
+var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_spec_proto_goTypes = []any{
 	(Runtime)(0),              // 0: quorate.v1.Runtime
 	(MountType)(0),            // 1: quorate.v1.MountType
 	(FailureAction)(0),        // 2: quorate.v1.FailureAction
@@ -2742,7 +2741,7 @@ var file_spec_proto_goTypes = []any{
 	(*SecretPayload)(nil),     // 25: quorate.v1.SecretPayload
 	(*SecretShares)(nil),      // 26: quorate.v1.SecretShares
 }
-var file_spec_proto_depIdxs = []int32{
+var file_api_spec_proto_depIdxs = []int32{
 	6,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
 	8,  // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
 	18, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
@@ -2776,31 +2775,31 @@ var file_spec_proto_depIdxs = []int32{
 	0,  // [0:26] is the sub-list for field type_name
 }
 
-func init() { file_spec_proto_init() }
-func file_spec_proto_init() {
-	if File_spec_proto != nil {
+func init() { file_api_spec_proto_init() }
+func file_api_spec_proto_init() {
+	if File_api_spec_proto != nil {
 		return
 	}
-	file_spec_proto_msgTypes[1].OneofWrappers = []any{}
-	file_spec_proto_msgTypes[2].OneofWrappers = []any{}
-	file_spec_proto_msgTypes[13].OneofWrappers = []any{}
-	file_spec_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[2].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spec_proto_rawDesc), len(file_spec_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
 			NumEnums:      6,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_spec_proto_goTypes,
-		DependencyIndexes: file_spec_proto_depIdxs,
-		EnumInfos:         file_spec_proto_enumTypes,
-		MessageInfos:      file_spec_proto_msgTypes,
+		GoTypes:           file_api_spec_proto_goTypes,
+		DependencyIndexes: file_api_spec_proto_depIdxs,
+		EnumInfos:         file_api_spec_proto_enumTypes,
+		MessageInfos:      file_api_spec_proto_msgTypes,
 	}.Build()
-	File_spec_proto = out.File
-	file_spec_proto_goTypes = nil
-	file_spec_proto_depIdxs = nil
+	File_api_spec_proto = out.File
+	file_api_spec_proto_goTypes = nil
+	file_api_spec_proto_depIdxs = nil
 }

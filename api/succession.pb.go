@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: succession.proto
+// source: api/succession.proto
 
 package api
 
@@ -39,7 +39,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_succession_proto_msgTypes[0]
+	mi := &file_api_succession_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +51,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_succession_proto_msgTypes[0]
+	mi := &file_api_succession_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +64,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_succession_proto_rawDescGZIP(), []int{0}
+	return file_api_succession_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Succession) GetFormatVersion() uint32 {
@@ -102,12 +102,12 @@ func (x *Succession) GetAdministratorSignature() []byte {
 	return nil
 }
 
-var File_succession_proto protoreflect.FileDescriptor
+var File_api_succession_proto protoreflect.FileDescriptor
 
-const file_succession_proto_rawDesc = "" +
+const file_api_succession_proto_rawDesc = "" +
 	"\n" +
-	"\x10succession.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\"\xf5\x01\n" +
+	"\x14api/succession.proto\x12\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\"\xf5\x01\n" +
 	"\n" +
 	"Succession\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
@@ -117,23 +117,23 @@ const file_succession_proto_rawDesc = "" +
 	"\x17administrator_signature\x18\x05 \x01(\fR\x16administratorSignatureB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_succession_proto_rawDescOnce sync.Once
-	file_succession_proto_rawDescData []byte
+	file_api_succession_proto_rawDescOnce sync.Once
+	file_api_succession_proto_rawDescData []byte
 )
 
-func file_succession_proto_rawDescGZIP() []byte {
-	file_succession_proto_rawDescOnce.Do(func() {
-		file_succession_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_succession_proto_rawDesc), len(file_succession_proto_rawDesc)))
+func file_api_succession_proto_rawDescGZIP() []byte {
+	file_api_succession_proto_rawDescOnce.Do(func() {
+		file_api_succession_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_succession_proto_rawDesc), len(file_api_succession_proto_rawDesc)))
 	})
-	return file_succession_proto_rawDescData
+	return file_api_succession_proto_rawDescData
 }
 
-var file_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
-var file_succession_proto_goTypes = []any{
+var file_api_succession_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_api_succession_proto_goTypes = []any{
 	(*Succession)(nil), // 0: quorate.v1.Succession
 	(*Signature)(nil),  // 1: quorate.v1.Signature
 }
-var file_succession_proto_depIdxs = []int32{
+var file_api_succession_proto_depIdxs = []int32{
 	1, // 0: quorate.v1.Succession.manager_signatures:type_name -> quorate.v1.Signature
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
@@ -142,27 +142,27 @@ var file_succession_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_succession_proto_init() }
-func file_succession_proto_init() {
-	if File_succession_proto != nil {
+func init() { file_api_succession_proto_init() }
+func file_api_succession_proto_init() {
+	if File_api_succession_proto != nil {
 		return
 	}
-	file_certificate_proto_init()
+	file_api_certificate_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_succession_proto_rawDesc), len(file_succession_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_succession_proto_rawDesc), len(file_api_succession_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_succession_proto_goTypes,
-		DependencyIndexes: file_succession_proto_depIdxs,
-		MessageInfos:      file_succession_proto_msgTypes,
+		GoTypes:           file_api_succession_proto_goTypes,
+		DependencyIndexes: file_api_succession_proto_depIdxs,
+		MessageInfos:      file_api_succession_proto_msgTypes,
 	}.Build()
-	File_succession_proto = out.File
-	file_succession_proto_goTypes = nil
-	file_succession_proto_depIdxs = nil
+	File_api_succession_proto = out.File
+	file_api_succession_proto_goTypes = nil
+	file_api_succession_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: tasklog.proto
+// source: api/tasklog.proto
 
 package api
 
@@ -36,7 +36,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_tasklog_proto_msgTypes[0]
+	mi := &file_api_tasklog_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +48,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tasklog_proto_msgTypes[0]
+	mi := &file_api_tasklog_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +61,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_tasklog_proto_rawDescGZIP(), []int{0}
+	return file_api_tasklog_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *LogRequest) GetFormatVersion() uint32 {
@@ -104,7 +104,7 @@ type LogCursor struct {
 
 func (x *LogCursor) Reset() {
 	*x = LogCursor{}
-	mi := &file_tasklog_proto_msgTypes[1]
+	mi := &file_api_tasklog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +116,7 @@ func (x *LogCursor) String() string {
 func (*LogCursor) ProtoMessage() {}
 
 func (x *LogCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_tasklog_proto_msgTypes[1]
+	mi := &file_api_tasklog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +129,7 @@ func (x *LogCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogCursor.ProtoReflect.Descriptor instead.
 func (*LogCursor) Descriptor() ([]byte, []int) {
-	return file_tasklog_proto_rawDescGZIP(), []int{1}
+	return file_api_tasklog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *LogCursor) GetTaskId() uint64 {
@@ -159,7 +159,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_tasklog_proto_msgTypes[2]
+	mi := &file_api_tasklog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +171,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tasklog_proto_msgTypes[2]
+	mi := &file_api_tasklog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +184,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_tasklog_proto_rawDescGZIP(), []int{2}
+	return file_api_tasklog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogReply) GetSealedChunks() []byte {
@@ -211,7 +211,7 @@ type LogChunks struct {
 
 func (x *LogChunks) Reset() {
 	*x = LogChunks{}
-	mi := &file_tasklog_proto_msgTypes[3]
+	mi := &file_api_tasklog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +223,7 @@ func (x *LogChunks) String() string {
 func (*LogChunks) ProtoMessage() {}
 
 func (x *LogChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_tasklog_proto_msgTypes[3]
+	mi := &file_api_tasklog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +236,7 @@ func (x *LogChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunks.ProtoReflect.Descriptor instead.
 func (*LogChunks) Descriptor() ([]byte, []int) {
-	return file_tasklog_proto_rawDescGZIP(), []int{3}
+	return file_api_tasklog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogChunks) GetChunks() []*LogChunk {
@@ -263,7 +263,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_tasklog_proto_msgTypes[4]
+	mi := &file_api_tasklog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +275,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tasklog_proto_msgTypes[4]
+	mi := &file_api_tasklog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +288,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_tasklog_proto_rawDescGZIP(), []int{4}
+	return file_api_tasklog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogChunk) GetOffset() int64 {
@@ -326,12 +326,12 @@ func (x *LogChunk) GetIsPending() bool {
 	return false
 }
 
-var File_tasklog_proto protoreflect.FileDescriptor
+var File_api_tasklog_proto protoreflect.FileDescriptor
 
-const file_tasklog_proto_rawDesc = "" +
+const file_api_tasklog_proto_rawDesc = "" +
 	"\n" +
-	"\rtasklog.proto\x12\n" +
-	"quorate.v1\x1a\x11certificate.proto\"\xa5\x01\n" +
+	"\x11api/tasklog.proto\x12\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\"\xa5\x01\n" +
 	"\n" +
 	"LogRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
@@ -355,19 +355,19 @@ const file_tasklog_proto_rawDesc = "" +
 	"is_pending\x18\x05 \x01(\bR\tisPendingB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
-	file_tasklog_proto_rawDescOnce sync.Once
-	file_tasklog_proto_rawDescData []byte
+	file_api_tasklog_proto_rawDescOnce sync.Once
+	file_api_tasklog_proto_rawDescData []byte
 )
 
-func file_tasklog_proto_rawDescGZIP() []byte {
-	file_tasklog_proto_rawDescOnce.Do(func() {
-		file_tasklog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_tasklog_proto_rawDesc), len(file_tasklog_proto_rawDesc)))
+func file_api_tasklog_proto_rawDescGZIP() []byte {
+	file_api_tasklog_proto_rawDescOnce.Do(func() {
+		file_api_tasklog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_api_tasklog_proto_rawDesc), len(file_api_tasklog_proto_rawDesc)))
 	})
-	return file_tasklog_proto_rawDescData
+	return file_api_tasklog_proto_rawDescData
 }
 
-var file_tasklog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
-var file_tasklog_proto_goTypes = []any{
+var file_api_tasklog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_tasklog_proto_goTypes = []any{
 	(*LogRequest)(nil), // 0: quorate.v1.LogRequest
 	(*LogCursor)(nil),  // 1: quorate.v1.LogCursor
 	(*LogReply)(nil),   // 2: quorate.v1.LogReply
@@ -375,7 +375,7 @@ var file_tasklog_proto_goTypes = []any{
 	(*LogChunk)(nil),   // 4: quorate.v1.LogChunk
 	(*Receipt)(nil),    // 5: quorate.v1.Receipt
 }
-var file_tasklog_proto_depIdxs = []int32{
+var file_api_tasklog_proto_depIdxs = []int32{
 	5, // 0: quorate.v1.LogRequest.grant:type_name -> quorate.v1.Receipt
 	1, // 1: quorate.v1.LogRequest.cursors:type_name -> quorate.v1.LogCursor
 	4, // 2: quorate.v1.LogChunks.chunks:type_name -> quorate.v1.LogChunk
@@ -386,27 +386,27 @@ var file_tasklog_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_tasklog_proto_init() }
-func file_tasklog_proto_init() {
-	if File_tasklog_proto != nil {
+func init() { file_api_tasklog_proto_init() }
+func file_api_tasklog_proto_init() {
+	if File_api_tasklog_proto != nil {
 		return
 	}
-	file_certificate_proto_init()
+	file_api_certificate_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tasklog_proto_rawDesc), len(file_tasklog_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasklog_proto_rawDesc), len(file_api_tasklog_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_tasklog_proto_goTypes,
-		DependencyIndexes: file_tasklog_proto_depIdxs,
-		MessageInfos:      file_tasklog_proto_msgTypes,
+		GoTypes:           file_api_tasklog_proto_goTypes,
+		DependencyIndexes: file_api_tasklog_proto_depIdxs,
+		MessageInfos:      file_api_tasklog_proto_msgTypes,
 	}.Build()
-	File_tasklog_proto = out.File
-	file_tasklog_proto_goTypes = nil
-	file_tasklog_proto_depIdxs = nil
+	File_api_tasklog_proto = out.File
+	file_api_tasklog_proto_goTypes = nil
+	file_api_tasklog_proto_depIdxs = nil
 }

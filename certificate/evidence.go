@@ -13,11 +13,11 @@ const EvidenceVersion = 1
 
 // Misbehavior is what verified evidence proves.
 type Misbehavior struct {
-	// Culprit is an index in the manager set of Epoch.
-	Culprit     int
-	Epoch       uint64
-	View        uint64
-	Description string
+	// Faulty signer is an index in the manager set of Epoch.
+	FaultySigner int
+	Epoch        uint64
+	View         uint64
+	Description  string
 }
 
 // VerifyEvidence checks an encoded api.Evidence against the manager set of its epoch.
@@ -58,7 +58,7 @@ func CheckEvidence(
 		return Misbehavior{}, fmt.Errorf("evidence statements for view %d do not conflict", views[0])
 	}
 	return Misbehavior{
-		Culprit: int(evidence.Signer), Epoch: evidence.Epoch, View: views[0],
+		FaultySigner: int(evidence.Signer), Epoch: evidence.Epoch, View: views[0],
 		Description: fmt.Sprintf("signed %s in view %d", conflict, views[0]),
 	}, nil
 }

@@ -48,7 +48,7 @@ func TestEvidenceProvesOnlyRealConflicts(t *testing.T) {
 		misbehavior, err := trust.VerifyEvidence(api.Encode(&api.Evidence{
 			FormatVersion: certificate.EvidenceVersion, Epoch: 1, Signer: 1, First: test.first, Second: test.second,
 		}))
-		if misbehavior.Description != test.expected || (err == nil) != (test.expected != "") || err == nil && misbehavior.Culprit != 1 {
+		if misbehavior.Description != test.expected || (err == nil) != (test.expected != "") || err == nil && misbehavior.FaultySigner != 1 {
 			t.Errorf("%s gave %+v and error %v, expected %q", name, misbehavior, err, test.expected)
 		}
 	}

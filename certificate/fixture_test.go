@@ -56,18 +56,18 @@ func signCommit(managers *certificate.Managers, checkpoint certificate.Checkpoin
 	return commit
 }
 
-func signHandover(managers *certificate.Managers, next *api.ManagerSet) *api.Handover {
+func signReconfiguration(managers *certificate.Managers, next *api.ManagerSet) *api.Reconfiguration {
 	checkpoint := newCheckpoint(managers)
 	checkpoint.NextManagersHash = certificate.HashManagerSet(next)
-	return &api.Handover{Certificate: signCommit(managers, checkpoint, 0, 1, 3), NextManagers: next}
+	return &api.Reconfiguration{Certificate: signCommit(managers, checkpoint, 0, 1, 3), NextManagers: next}
 }
 
-// extendTrust returns trust after count handovers.
+// extendTrust returns trust after count reconfigurations.
 func extendTrust(t testing.TB, trust *certificate.Trust, count int) *certificate.Trust {
 	t.Helper()
 	for range count {
 		var err error
-		if trust, err = trust.Extend(signHandover(trust.Current(), newManagerSet(trust.Current().Epoch()+1))); err != nil {
+		if trust, err = trust.Extend(signReconfiguration(trust.Current(), newManagerSet(trust.Current().Epoch()+1))); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -65,7 +65,7 @@ func FuzzVerifyEvidence(f *testing.F) {
 		}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if proven, err := trust.VerifyEvidence(encoded); err == nil && (proven.Culprit != 2 || proven.View != checkpoint.View) {
+		if proven, err := trust.VerifyEvidence(encoded); err == nil && (proven.FaultySigner != 2 || proven.View != checkpoint.View) {
 			t.Errorf("forged evidence of %+v was accepted", proven)
 		}
 	})

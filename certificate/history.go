@@ -41,7 +41,7 @@ func HashState(history *api.EventHistory) Hash {
 // VerifyEventCheckpoint checks that three managers of trust's cluster have signed the time and the heads in
 // certified.History, and returns what they signed. The other fields of its streams are not certified.
 func VerifyEventCheckpoint(trust *Trust, certified *api.ExportCheckpoint) (Checkpoint, error) {
-	trust, err := trust.Extend(certified.GetHandovers()...)
+	trust, err := trust.Extend(certified.GetReconfigurations()...)
 	if err != nil {
 		return Checkpoint{}, err
 	}

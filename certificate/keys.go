@@ -1,5 +1,5 @@
 // Package certificate holds all that a verifier needs: keys, checkpoints, commit certificates, Merkle proofs,
-// receipts and handovers. It does no I/O.
+// receipts and reconfigurations. It does no I/O.
 package certificate
 
 import (

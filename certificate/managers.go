@@ -154,19 +154,19 @@ func (m *Managers) TrimCommit(commit *api.CommitCertificate) *api.CommitCertific
 	return trimmed
 }
 
-// VerifyHandover returns the set that succeeds m according to handover.
-func (m *Managers) VerifyHandover(handover *api.Handover) (*Managers, error) {
-	checkpoint, err := m.VerifyCommit(handover.GetCertificate())
+// VerifyReconfiguration returns the set that succeeds m according to reconfiguration.
+func (m *Managers) VerifyReconfiguration(reconfiguration *api.Reconfiguration) (*Managers, error) {
+	checkpoint, err := m.VerifyCommit(reconfiguration.GetCertificate())
 	if err != nil {
 		return nil, fmt.Errorf("handover: %w", err)
 	}
-	if hash := HashManagerSet(handover.NextManagers); hash != checkpoint.NextManagersHash {
+	if hash := HashManagerSet(reconfiguration.NextManagers); hash != checkpoint.NextManagersHash {
 		return nil, fmt.Errorf("handover holds manager set %s, but its checkpoint names %s", hash, checkpoint.NextManagersHash)
 	}
-	if epoch := handover.NextManagers.GetEpoch(); epoch != m.Epoch()+1 {
+	if epoch := reconfiguration.NextManagers.GetEpoch(); epoch != m.Epoch()+1 {
 		return nil, fmt.Errorf("handover names epoch %d, expected %d", epoch, m.Epoch()+1)
 	}
-	return NewManagers(m.clusterID, handover.NextManagers)
+	return NewManagers(m.clusterID, reconfiguration.NextManagers)
 }
 
 // VerifyKeyOffer checks that manager index endorsed the keys in offer.

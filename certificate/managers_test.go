@@ -91,31 +91,31 @@ func TestInvalidManagerSetIsRejectedEvenIfCertified(t *testing.T) {
 	} {
 		next := newManagerSet(2)
 		edit(next)
-		if _, err := managers.VerifyHandover(signHandover(managers, next)); err == nil {
+		if _, err := managers.VerifyReconfiguration(signReconfiguration(managers, next)); err == nil {
 			t.Errorf("%s: the handover was accepted", name)
 		}
 	}
-	ordinary := &api.Handover{Certificate: signCommit(managers, newCheckpoint(managers), 0, 1, 2), NextManagers: newManagerSet(2)}
-	if _, err := managers.VerifyHandover(ordinary); err == nil {
+	ordinary := &api.Reconfiguration{Certificate: signCommit(managers, newCheckpoint(managers), 0, 1, 2), NextManagers: newManagerSet(2)}
+	if _, err := managers.VerifyReconfiguration(ordinary); err == nil {
 		t.Error("a certificate that names no next set was accepted as a handover")
 	}
 }
 
-func TestTrustFollowsHandoversOneEpochAtATime(t *testing.T) {
+func TestTrustFollowsReconfigurationsOneEpochAtATime(t *testing.T) {
 	first := newTrust(t, "a")
 	fourth := extendTrust(t, first, 3)
-	handovers := fourth.ListHandoversSince(1)
-	if _, err := first.Extend(handovers[1:]...); err == nil {
+	reconfigurations := fourth.ListReconfigurationsSince(1)
+	if _, err := first.Extend(reconfigurations[1:]...); err == nil {
 		t.Error("Extend accepted a chain without its first handover")
 	}
-	if _, err := newTrust(t, "b").Extend(handovers...); err == nil {
+	if _, err := newTrust(t, "b").Extend(reconfigurations...); err == nil {
 		t.Error("Extend accepted the handovers of another cluster")
 	}
-	if same, err := fourth.Extend(handovers...); same != fourth || err != nil {
+	if same, err := fourth.Extend(reconfigurations...); same != fourth || err != nil {
 		t.Errorf("Extend with known handovers returned a new chain, or error %v", err)
 	}
 	for epoch, expected := range map[uint64]int{0: 3, 1: 3, 3: 1, 4: 0, 1 << 63: 0} {
-		if count := len(fourth.ListHandoversSince(epoch)); count != expected {
+		if count := len(fourth.ListReconfigurationsSince(epoch)); count != expected {
 			t.Errorf("ListHandoversSince(%d) has %d handovers, expected %d", epoch, count, expected)
 		}
 	}
@@ -134,27 +134,31 @@ func TestTrustFollowsHandoversOneEpochAtATime(t *testing.T) {
 	}
 }
 
-func TestTrustKeepsNoUnverifiedBytesOfAHandover(t *testing.T) {
+func TestTrustKeepsNoUnverifiedBytesOfAReconfiguration(t *testing.T) {
 	trust := newTrust(t, "a")
 	expected := len(extendTrust(t, trust, 1).Encode())
 	unknownField := append([]byte{0xfa, 0x07, 0x80, 0x08}, make([]byte, 1024)...)
-	for name, pad := range map[string]func(*api.Handover){
-		"fourth signature": func(handover *api.Handover) {
-			handover.Certificate.Signatures = append(handover.Certificate.Signatures, &api.Signature{Signature: make([]byte, 1024)})
+	for name, pad := range map[string]func(*api.Reconfiguration){
+		"fourth signature": func(reconfiguration *api.Reconfiguration) {
+			reconfiguration.Certificate.Signatures = append(reconfiguration.Certificate.Signatures, &api.Signature{Signature: make([]byte, 1024)})
 		},
-		"handover":    func(handover *api.Handover) { handover.ProtoReflect().SetUnknown(unknownField) },
-		"certificate": func(handover *api.Handover) { handover.Certificate.ProtoReflect().SetUnknown(unknownField) },
-		"signature": func(handover *api.Handover) {
-			handover.Certificate.Signatures[0].ProtoReflect().SetUnknown(unknownField)
+		"handover": func(reconfiguration *api.Reconfiguration) { reconfiguration.ProtoReflect().SetUnknown(unknownField) },
+		"certificate": func(reconfiguration *api.Reconfiguration) {
+			reconfiguration.Certificate.ProtoReflect().SetUnknown(unknownField)
 		},
-		"set": func(handover *api.Handover) { handover.NextManagers.ProtoReflect().SetUnknown(unknownField) },
-		"manager": func(handover *api.Handover) {
-			handover.NextManagers.Managers[0].ProtoReflect().SetUnknown(unknownField)
+		"signature": func(reconfiguration *api.Reconfiguration) {
+			reconfiguration.Certificate.Signatures[0].ProtoReflect().SetUnknown(unknownField)
+		},
+		"set": func(reconfiguration *api.Reconfiguration) {
+			reconfiguration.NextManagers.ProtoReflect().SetUnknown(unknownField)
+		},
+		"manager": func(reconfiguration *api.Reconfiguration) {
+			reconfiguration.NextManagers.Managers[0].ProtoReflect().SetUnknown(unknownField)
 		},
 	} {
-		handover := signHandover(trust.Current(), newManagerSet(2))
-		pad(handover)
-		extended, err := trust.Extend(handover)
+		reconfiguration := signReconfiguration(trust.Current(), newManagerSet(2))
+		pad(reconfiguration)
+		extended, err := trust.Extend(reconfiguration)
 		if err != nil {
 			t.Fatalf("padded %s: %v", name, err)
 		}

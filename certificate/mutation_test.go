@@ -114,8 +114,8 @@ func TestEveryMutationOfACertificateIsRejected(t *testing.T) {
 		})
 	})
 	t.Run("handover", func(t *testing.T) {
-		expectMutationsRejected(t, signHandover(managers, newManagerSet(2)), func(handover *api.Handover) error {
-			_, err := managers.VerifyHandover(handover)
+		expectMutationsRejected(t, signReconfiguration(managers, newManagerSet(2)), func(reconfiguration *api.Reconfiguration) error {
+			_, err := managers.VerifyReconfiguration(reconfiguration)
 			return err
 		})
 	})

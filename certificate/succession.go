@@ -29,7 +29,7 @@ func (t *Trust) CountSuccessionSignatures(succession *api.Succession) (successor
 	if predecessor.ClusterID() != t.ClusterID() {
 		return nil, 0, fmt.Errorf("succession is for cluster %s, expected %s", predecessor.ClusterID(), t.ClusterID())
 	}
-	if t, err = t.Extend(predecessor.handovers...); err != nil {
+	if t, err = t.Extend(predecessor.reconfigurations...); err != nil {
 		return nil, 0, fmt.Errorf("succession: %w", err)
 	}
 	if successor, err = NewTrust(succession.SuccessorGenesis); err != nil {

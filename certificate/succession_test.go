@@ -28,7 +28,7 @@ func newSuccessionFixture() *successionFixture {
 	f.first = lo.Must(certificate.NewTrust(api.Encode(genesis)))
 	checkpoint := certificate.Checkpoint{ClusterID: f.first.ClusterID(), Epoch: 1, NextManagersHash: certificate.HashManagerSet(sets[1])}
 	commit := &api.CommitCertificate{Checkpoint: checkpoint.Encode(), Signatures: f.signAs(certificate.DomainBlockVote, checkpoint.Encode(), 0, 1, 2)}
-	f.second = lo.Must(f.first.Extend(&api.Handover{Certificate: commit, NextManagers: sets[1]}))
+	f.second = lo.Must(f.first.Extend(&api.Reconfiguration{Certificate: commit, NextManagers: sets[1]}))
 	genesis.Nonce = []byte{1}
 	f.successor = api.Encode(genesis)
 	return f

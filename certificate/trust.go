@@ -14,13 +14,13 @@ const (
 	trustChainVersion = 1
 )
 
-// Trust is a genesis and the verified handovers that follow it. It is immutable.
+// Trust is a genesis and the verified reconfigurations that follow it. It is immutable.
 type Trust struct {
 	encodedGenesis []byte
 	genesis        *api.Genesis
-	// handovers[i] leads from sets[i], the set of epoch i+1, to sets[i+1].
-	handovers []*api.Handover
-	sets      []*Managers
+	// reconfigurations[i] leads from sets[i], the set of epoch i+1, to sets[i+1].
+	reconfigurations []*api.Reconfiguration
+	sets             []*Managers
 }
 
 // NewTrust starts a chain at an encoded api.Genesis.
@@ -42,7 +42,7 @@ func NewTrust(encodedGenesis []byte) (*Trust, error) {
 	return &Trust{encodedGenesis: encodedGenesis, genesis: genesis, sets: []*Managers{managers}}, nil
 }
 
-// DecodeTrust reverses Encode, and verifies every handover.
+// DecodeTrust reverses Encode, and verifies every reconfiguration.
 func DecodeTrust(encoded []byte) (*Trust, error) {
 	chain := &api.TrustChain{}
 	if err := chain.UnmarshalVT(encoded); err != nil {
@@ -55,12 +55,12 @@ func DecodeTrust(encoded []byte) (*Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trust.Extend(chain.Handovers...)
+	return trust.Extend(chain.Reconfigurations...)
 }
 
 // Encode returns t as an encoded api.TrustChain.
 func (t *Trust) Encode() []byte {
-	return api.Encode(&api.TrustChain{FormatVersion: trustChainVersion, Genesis: t.encodedGenesis, Handovers: t.handovers})
+	return api.Encode(&api.TrustChain{FormatVersion: trustChainVersion, Genesis: t.encodedGenesis, Reconfigurations: t.reconfigurations})
 }
 
 // MarshalText returns Encode in unpadded URL-safe base64.
@@ -82,23 +82,23 @@ func (t *Trust) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Extend follows handovers one epoch at a time, and skips those of epochs that t has already left.
+// Extend follows reconfigurations one epoch at a time, and skips those of epochs that t has already left.
 // It returns t itself if none is new.
-func (t *Trust) Extend(handovers ...*api.Handover) (*Trust, error) {
-	for _, handover := range handovers {
-		if handover.GetNextManagers().GetEpoch() <= t.Current().Epoch() {
+func (t *Trust) Extend(reconfigurations ...*api.Reconfiguration) (*Trust, error) {
+	for _, reconfiguration := range reconfigurations {
+		if reconfiguration.GetNextManagers().GetEpoch() <= t.Current().Epoch() {
 			continue
 		}
-		next, err := t.Current().VerifyHandover(handover)
+		next, err := t.Current().VerifyReconfiguration(reconfiguration)
 		if err != nil {
 			return nil, err
 		}
-		handover = &api.Handover{Certificate: t.Current().TrimCommit(handover.Certificate), NextManagers: next.Set()}
+		reconfiguration = &api.Reconfiguration{Certificate: t.Current().TrimCommit(reconfiguration.Certificate), NextManagers: next.Set()}
 		t = &Trust{
-			encodedGenesis: t.encodedGenesis,
-			genesis:        t.genesis,
-			handovers:      append(slices.Clip(t.handovers), handover),
-			sets:           append(slices.Clip(t.sets), next),
+			encodedGenesis:   t.encodedGenesis,
+			genesis:          t.genesis,
+			reconfigurations: append(slices.Clip(t.reconfigurations), reconfiguration),
+			sets:             append(slices.Clip(t.sets), next),
 		}
 	}
 	return t, nil
@@ -121,7 +121,7 @@ func (t *Trust) GetManagers(epoch uint64) (*Managers, error) {
 	return t.sets[epoch-1], nil
 }
 
-// ListHandoversSince returns the handovers that end epoch and every later epoch.
-func (t *Trust) ListHandoversSince(epoch uint64) []*api.Handover {
-	return t.handovers[min(max(epoch, 1)-1, uint64(len(t.handovers))):]
+// ListReconfigurationsSince returns the reconfigurations that end epoch and every later epoch.
+func (t *Trust) ListReconfigurationsSince(epoch uint64) []*api.Reconfiguration {
+	return t.reconfigurations[min(max(epoch, 1)-1, uint64(len(t.reconfigurations))):]
 }

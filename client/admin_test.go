@@ -16,7 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
-func TestOfflineClientCatchesUpAndSavesHandovers(t *testing.T) {
+func TestOfflineClientCatchesUpAndSavesReconfigurations(t *testing.T) {
 	directory := t.TempDir()
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		path, symlink := filepath.Join(directory, "admin.yaml"), filepath.Join(directory, "link.yaml")
@@ -75,7 +75,7 @@ func TestDecodeConfigAcceptsEditedFilesAndNamesErrors(t *testing.T) {
 	}
 }
 
-func TestSecretDelayedPastHandoverIsSealedAgain(t *testing.T) {
+func TestSecretDelayedPastReconfigurationIsSealedAgain(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.update(func() { f.held = true })
 		time.AfterFunc(time.Second, func() {
@@ -168,7 +168,7 @@ func TestBackupSurvivesLyingWitnessAndDetectsEveryChangedByte(t *testing.T) {
 			f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
 				return response.Backup == nil || lie(response.Backup)
 			}, 0)
-			// The liar is among the first two to answer.
+			// The faulty manager is among the first two to answer.
 			startedAt := time.Now()
 			f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
 				if request.Backup != nil && time.Since(startedAt) == 0 {

@@ -95,7 +95,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Trust returns the trust chain with every handover that the client has verified.
+// Trust returns the trust chain with every reconfiguration that the client has verified.
 func (c *Client) Trust() *certificate.Trust { return c.getEpoch().trust }
 
 func (c *Client) getEpoch() *epoch {
@@ -105,7 +105,7 @@ func (c *Client) getEpoch() *epoch {
 }
 
 // enterEpoch switches to the newest set of trust. A config file may be read-only, so a failed save is only logged:
-// the next process follows the handover again.
+// the next process follows the reconfiguration again.
 func (c *Client) enterEpoch(trust *certificate.Trust) error {
 	if c.configPath != "" {
 		if err := saveTrust(c.configPath, trust); err != nil {

@@ -44,7 +44,7 @@ func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 	otherKey, err := secret.GenerateSealingKey()
 	checkError(t, err)
 	cluster.Managers[3].Stop()
-	options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddNewcomer().Identity}
+	options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
 
 	for expected, change := range map[string]func(*client.ReplaceOptions){
 		"requires the recovery key": func(*client.ReplaceOptions) {},
@@ -97,7 +97,7 @@ func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 		t.Errorf("the last run ended after %s, in epoch %d", elapsed, epoch)
 	}
 
-	// The quorum now needs the newcomer, and the task needs the new shares.
+	// The quorum now needs the learner, and the task needs the new shares.
 	cluster.Managers[0].Stop()
 	checkError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
 	cluster.WaitForService("after", 1)
@@ -147,7 +147,7 @@ func TestReplacementPassesAMalformedSecret(t *testing.T) {
 	checkError(t, err)
 	var progress strings.Builder
 	checkError(t, c.ReplaceManager(ctx, client.ReplaceOptions{
-		OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddNewcomer().Identity, RecoveryKey: recoveryKey,
+		OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity, RecoveryKey: recoveryKey,
 		Progress: func(line string) { fmt.Fprintln(&progress, line) },
 	}))
 	if text := progress.String(); !strings.Contains(text, `secret "malformed"`) || strings.Contains(text, `"db"`) {

@@ -108,7 +108,7 @@ func TestCommandWithoutQuorumIsRefusedWithReasonsAndNeverSent(t *testing.T) {
 	})
 }
 
-func TestRestartAndHandoverRefuseNothing(t *testing.T) {
+func TestRestartAndReconfigurationRefuseNothing(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial()
 		go func() {
@@ -161,7 +161,7 @@ func TestSessionIsAbandonedOnlyAfterClusterTimePassesItsExpiry(t *testing.T) {
 	})
 }
 
-func TestOneLiarMovesNeitherClockNorCredits(t *testing.T) {
+func TestOneFaultyManagerMovesNeitherClockNorCredits(t *testing.T) {
 	lies := []*api.Readiness{
 		{Ready: true, ClockMs: math.MaxInt64, Credits: math.MaxUint32},
 		{Ready: true, ClockMs: math.MinInt64},

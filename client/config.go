@@ -22,7 +22,7 @@ type Config struct {
 	Name  string
 	Key   *certificate.PrivateKey
 	Trust *certificate.Trust
-	// Path is the file to which a client saves handovers. LoadConfig sets it. If empty, they are kept in memory.
+	// Path is the file to which a client saves reconfigurations. LoadConfig sets it. If empty, they are kept in memory.
 	Path string
 }
 

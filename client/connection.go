@@ -32,7 +32,7 @@ type connection struct {
 	failure error
 }
 
-// fail ends the stream. The link redials it with backoff, which bounds the rate of invalid proofs from a liar.
+// fail ends the stream. The link redials it with backoff, which bounds the rate of invalid proofs from a faulty manager.
 // It requires Client.mutex.
 func (c *connection) fail(reason error) {
 	if c.failure == nil {

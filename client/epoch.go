@@ -77,7 +77,7 @@ type grant struct {
 }
 
 // getGrant reports whether three managers are ready. Each value is the second highest of theirs, which lies between
-// two honest values: one liar can neither raise nor lower it beyond them.
+// two honest values: one faulty manager can neither raise nor lower it beyond them.
 func (e *epoch) getGrant(now time.Time) (grant, bool) {
 	clocks, credits := e.listReadyValues(now)
 	if len(clocks) < certificate.Quorum || e.ctx.Err() != nil {
@@ -168,7 +168,7 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 	return err
 }
 
-// GetTime returns the managers' current time, by which the client dates its commands. One liar cannot move it.
+// GetTime returns the managers' current time, by which the client dates its commands. One faulty manager cannot move it.
 func (c *Client) GetTime(ctx context.Context) (time.Time, error) {
 	_, granted, err := c.waitForGrant(ctx)
 	return time.UnixMilli(granted.clockMs), err

@@ -68,7 +68,7 @@ func (c *Client) GetEventCheckpoint(ctx context.Context) (checkpoint *api.Export
 		} else if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 			return &RejectedError{Code: result.Code, Message: result.Message}
 		}
-		checkpoint = &api.ExportCheckpoint{History: result.EventHistory, Proof: certified.proof, Handovers: current.trust.ListHandoversSince(1)}
+		checkpoint = &api.ExportCheckpoint{History: result.EventHistory, Proof: certified.proof, Reconfigurations: current.trust.ListReconfigurationsSince(1)}
 		_, err = certificate.VerifyEventCheckpoint(current.trust, checkpoint)
 		return err
 	})

@@ -9,7 +9,7 @@ import (
 // Defaults of the options.
 const (
 	// DefaultReadyTimeout is how long a command or a read waits for three managers before it is refused.
-	// It outlasts a handover and a restart.
+	// It outlasts a reconfiguration and a restart.
 	DefaultReadyTimeout = 5 * time.Second
 	// DefaultCommandLifetime is the time from sending a command to its deadline.
 	DefaultCommandLifetime = time.Minute
@@ -90,16 +90,16 @@ const (
 
 // Limits of the administrative flows.
 const (
-	// maxAttempts is how often a flow starts again after a concurrent change or a handover.
+	// maxAttempts is how often a flow starts again after a concurrent change or a reconfiguration.
 	maxAttempts = 10
 	// maxReshareOperations is the most operations in one resharing command.
 	maxReshareOperations = 64
 	// conflictDelay is the time before a step of a replacement is tried again: that between two reports of a manager.
 	conflictDelay = 250 * time.Millisecond
-	// catchUpInterval is the time between requests for a newcomer's status.
+	// catchUpInterval is the time between requests for a learner's status.
 	catchUpInterval = 100 * time.Millisecond
-	// maxNewcomerLag is how long a newcomer that has caught up may take to reach a height that was just read.
-	maxNewcomerLag = time.Second
+	// maxLearnerLag is how long a learner that has caught up may take to reach a height that was just read.
+	maxLearnerLag = time.Second
 	// backupTimeout bounds the wait for a snapshot's digest, which a manager must first compute, and for each chunk.
 	backupTimeout = time.Minute
 	// maxBackupHeaderBytes is the largest header of a backup file.

@@ -54,7 +54,7 @@ func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)
 // WithNetwork replaces the whole transport. It is for tests and tools within this module.
 func WithNetwork(network transport.Network) Option { return func(s *settings) { s.network = network } }
 
-// WithLogger receives a warning if a handover cannot be saved, and each disconnection at the debug level.
+// WithLogger receives a warning if a reconfiguration cannot be saved, and each disconnection at the debug level.
 // The default is slog.Default.
 func WithLogger(logger *slog.Logger) Option { return func(s *settings) { s.logger = logger } }
 

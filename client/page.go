@@ -101,7 +101,7 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 			r.target.body = body.value
 			return r.target, nil
 		case agreed && (r.bodySource == noManager || bodyTimer == nil):
-			// A liar that stays just within this delay doubles the time of a read. One that exceeds it loses its turn.
+			// A faulty manager that stays just within this delay doubles the time of a read. One that exceeds it loses its turn.
 			if r.bodySource != noManager || r.requestBody(ctx, digest) {
 				bodyTimer = time.After(min(max(minBodyDelay, time.Since(startedAt)), maxBodyDelay))
 			}
@@ -146,7 +146,7 @@ func (r *pageRead) askManager(ctx context.Context, index int, height uint64, wit
 			return reply, err
 		}
 		if err := r.verifyReply(&reply, response.Read); err != nil {
-			// If the epoch has ended, the next Welcome of this manager carries the handover.
+			// If the epoch has ended, the next Welcome of this manager carries the reconfiguration.
 			err = fmt.Errorf("sent an unusable reply: %w", err)
 			r.client.disconnectManager(r.epoch, index, err)
 			return reply, err

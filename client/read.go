@@ -32,7 +32,7 @@ func (c *Client) readFrom(ctx context.Context, query *api.Query, readFirstPage f
 	return result, height, err
 }
 
-// retryInEpoch calls attempt with a context that ends with the epoch. It calls it again after a handover, so that no
+// retryInEpoch calls attempt with a context that ends with the epoch. It calls it again after a reconfiguration, so that no
 // reply of the old set counts, and after the managers have discarded the height that attempt was reading.
 func (c *Client) retryInEpoch(ctx context.Context, attempt func(context.Context, *epoch) error) error {
 	for attemptCount := 1; ; attemptCount++ {
@@ -43,7 +43,7 @@ func (c *Client) retryInEpoch(ctx context.Context, attempt func(context.Context,
 		epochCtx, cancel := current.bindContext(ctx)
 		err = attempt(epochCtx, current)
 		cancel()
-		// Each handover is certified, so a liar cannot repeat it.
+		// Each reconfiguration is certified, so a faulty manager cannot repeat it.
 		if !errors.Is(err, errEpochEnded) && (!errors.Is(err, errHeightUnavailable) || attemptCount >= maxAttempts) {
 			return err
 		}

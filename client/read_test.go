@@ -35,8 +35,8 @@ func filterReads(change func(*api.ClientRequest, *api.ClientResponse)) responseF
 
 func isPinned(request *api.ClientRequest) bool { return request.Read.GetPinnedHeight() != 0 }
 
-// The liar takes every position, with one honest manager that lags because the liar starves it, in every other.
-func TestReadsAndReceiptsSurviveLiarAndStarvedManager(t *testing.T) {
+// The faulty manager takes every position, with one honest manager that lags because the faulty manager starves it, in every other.
+func TestReadsAndReceiptsSurviveFaultyManagerAndStarvedManager(t *testing.T) {
 	forged := &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED, Services: []*api.ServiceInfo{{Spec: &api.ServiceSpec{Name: "forged"}}}}
 	lies := map[string]func(f *fakeCluster, request *api.ClientRequest, response *api.ClientResponse){
 		"silence": nil,
@@ -68,8 +68,8 @@ func TestReadsAndReceiptsSurviveLiarAndStarvedManager(t *testing.T) {
 	}
 	for name, lie := range lies {
 		for position := range 16 {
-			liar, starved := position/4, position%4
-			t.Run(fmt.Sprintf("%s/liar %d/starved %d", name, liar, starved), func(t *testing.T) {
+			faulty, starved := position/4, position%4
+			t.Run(fmt.Sprintf("%s/liar %d/starved %d", name, faulty, starved), func(t *testing.T) {
 				runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 					f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
 						if request.Read != nil && lie != nil {
@@ -77,7 +77,7 @@ func TestReadsAndReceiptsSurviveLiarAndStarvedManager(t *testing.T) {
 							return true
 						}
 						return response.Readiness != nil
-					}, liar)
+					}, faulty)
 					f.update(func() { f.lag[starved] = 1 })
 					c, startedAt := f.dial(), time.Now()
 					var expected []string
@@ -130,7 +130,7 @@ func TestPagesAreOfOneHeight(t *testing.T) {
 	})
 }
 
-// Two honest managers have not yet seen the newest commit. The liar shows its certificate with their result.
+// Two honest managers have not yet seen the newest commit. The faulty manager shows its certificate with their result.
 func TestThreeEqualDigestsDoNotPinTheNextPage(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.stopManagers(3)
@@ -176,8 +176,8 @@ func TestReadWithTwoManagersIsRefused(t *testing.T) {
 	})
 }
 
-// A client of the old epoch hears only the liar, the retired manager and a cut-off honest manager. The honest one has
-// voted for the handover, so its read wait ends only on a checkpoint that names the next set.
+// A client of the old epoch hears only the faulty manager, the retired manager and a cut-off honest manager. The honest one has
+// voted for the reconfiguration, so its read wait ends only on a checkpoint that names the next set.
 func TestReadNeverAnswersFromAnEndedEpoch(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		old, c := f.epoch, f.dial()
@@ -186,7 +186,7 @@ func TestReadNeverAnswersFromAnEndedEpoch(t *testing.T) {
 		f.stopManagers(3)
 		next := old.Replace(t, 0, 2)
 		f.setFilter(filterReads(func(_ *api.ClientRequest, response *api.ClientResponse) {
-			response.Read.Certificate = next.Trust.ListHandoversSince(1)[0].Certificate
+			response.Read.Certificate = next.Trust.ListReconfigurationsSince(1)[0].Certificate
 		}), 2)
 		if _, err := c.ListServices(t.Context(), ""); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "epoch 1 has ended") {
 			t.Fatalf("the read gives %v", err)
@@ -221,7 +221,7 @@ func TestReadRejectsCertificatesOfRetiredSet(t *testing.T) {
 	})
 }
 
-func TestLiarAndLaggingManagerCannotAnswerARead(t *testing.T) {
+func TestFaultyManagerAndLaggingManagerCannotAnswerARead(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.stopManagers(2, 3)
 		f.update(func() {

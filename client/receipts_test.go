@@ -67,7 +67,7 @@ func TestForgedReceiptsResolveNothing(t *testing.T) {
 	}
 }
 
-func TestReceiptOfTheSendingEpochCountsAfterHandover(t *testing.T) {
+func TestReceiptOfTheSendingEpochCountsAfterReconfiguration(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.setFilter(dropAllButReadiness, 0, 1, 2, 3)
 		c := f.dial()
@@ -185,7 +185,7 @@ func TestFloodingManagerIsThrottledAndDelaysNothing(t *testing.T) {
 	})
 }
 
-// A worker refuses a log request above 64 KiB, so a padded receipt would let a liar deny access to logs.
+// A worker refuses a log request above 64 KiB, so a padded receipt would let a faulty manager deny access to logs.
 func TestReceiptHoldsNoPadding(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		pending, id := holdCommand(t, f, f.dial())

@@ -21,7 +21,7 @@ import (
 type ReplaceOptions struct {
 	// OldName names the manager to retire. It takes no part, so it may be dead or hostile.
 	OldName string
-	// Newcomer is the identity of the new manager, obtained from its machine. The manager must be running.
+	// Learner is the identity of the new manager, obtained from its machine. The manager must be running.
 	Newcomer *api.Manager
 	// RecoveryKey is required if the cluster has secrets. It never leaves the process.
 	RecoveryKey hpke.PrivateKey
@@ -40,7 +40,7 @@ type replacement struct {
 
 // ReplaceManager replaces one manager while the cluster runs, and gives the other three fresh keys. It requires those
 // three to be ready, so it never costs the quorum. All progress is in the cluster state: after an error, a call with the
-// same options resumes. That includes a *ProposedError, once the proposal has its approvals. It returns one lease after the handover, when no worker accepts the old set's orders any more.
+// same options resumes. That includes a *ProposedError, once the proposal has its approvals. It returns one lease after the reconfiguration, when no worker accepts the old set's orders any more.
 func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) error {
 	if options.Progress == nil {
 		options.Progress = func(string) {}
@@ -61,7 +61,7 @@ func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) err
 			return err
 		}
 	}
-	// A read by the new set shows both that the handover has happened and that the new epoch works.
+	// A read by the new set shows both that the reconfiguration has happened and that the new epoch works.
 	if err := c.confirmEpoch(ctx); err != nil {
 		return fmt.Errorf("the handover has committed, but the new manager set does not answer: %w", err)
 	}
@@ -79,7 +79,7 @@ func (c *Client) confirmEpoch(ctx context.Context) error {
 	}
 }
 
-// isComplete reports whether the newest handover is this replacement.
+// isComplete reports whether the newest reconfiguration is this replacement.
 func (r *replacement) isComplete() bool {
 	current := r.epoch.trust.Current()
 	previous, err := r.epoch.trust.GetManagers(current.Epoch() - 1)
@@ -92,7 +92,7 @@ func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) er
 	if err := r.begin(ctx, cluster); err != nil {
 		return err
 	}
-	if err := r.waitForNewcomer(ctx); err != nil {
+	if err := r.waitForLearner(ctx); err != nil {
 		return err
 	}
 	staged, err := r.stageManagers(ctx, cluster.Replacement.GetStagedManagers())
@@ -189,16 +189,16 @@ func (r *replacement) waitForSurvivors(ctx context.Context) error {
 	return nil
 }
 
-// waitForNewcomer waits until the newcomer follows the commits closely. It takes the newcomer's word: one that lies
+// waitForLearner waits until the learner follows the commits closely. It takes the learner's word: one that lies
 // about it is the one faulty manager of the new set.
-func (r *replacement) waitForNewcomer(ctx context.Context) error {
+func (r *replacement) waitForLearner(ctx context.Context) error {
 	r.Progress(fmt.Sprintf("waiting for %q at %s to catch up", r.Newcomer.Name, r.Newcomer.Address))
 	for lastProblem := ""; ; {
 		_, height, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})
 		if err != nil {
 			return fmt.Errorf("wait for the newcomer%s: %w", lastProblem, err)
 		}
-		if err = r.waitForNewcomerHeight(ctx, height); err == nil {
+		if err = r.waitForLearnerHeight(ctx, height); err == nil {
 			return nil
 		}
 		if problem := fmt.Sprintf(" (%v)", err); problem != lastProblem && ctx.Err() == nil {
@@ -211,14 +211,14 @@ func (r *replacement) waitForNewcomer(ctx context.Context) error {
 	}
 }
 
-// waitForNewcomerHeight fails unless the newcomer reaches height within maxNewcomerLag.
-func (r *replacement) waitForNewcomerHeight(ctx context.Context, height uint64) error {
+// waitForLearnerHeight fails unless the learner reaches height within maxLearnerLag.
+func (r *replacement) waitForLearnerHeight(ctx context.Context, height uint64) error {
 	c := r.client
 	stream, err := link.Dial(ctx, c.network, transport.ChannelClient, c.key, r.epoch.trust, r.Newcomer)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxNewcomerLag)
+	ctx, cancel := context.WithTimeout(ctx, maxLearnerLag)
 	defer cancel()
 	context.AfterFunc(ctx, stream.Close)
 	problem := errReadyTimeout

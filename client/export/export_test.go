@@ -176,7 +176,7 @@ func TestExpiredEventsAreGaps(t *testing.T) {
 func TestExportVerifiesAcrossAManagerReplacement(t *testing.T) {
 	f := newFixture(t)
 	f.expectExport(1)
-	options := client.ReplaceOptions{OldName: f.cluster.Managers[3].Identity.Name, Newcomer: f.cluster.AddNewcomer().Identity}
+	options := client.ReplaceOptions{OldName: f.cluster.Managers[3].Identity.Name, Newcomer: f.cluster.AddLearner().Identity}
 	require.NoError(t, f.cluster.Client.ReplaceManager(t.Context(), options))
 	f.addEvents(2)
 	f.expectExport(3)

@@ -21,7 +21,7 @@ import (
 
 const (
 	formatVersion = 1
-	// maxLineBytes admits a checkpoint with thousands of handovers.
+	// maxLineBytes admits a checkpoint with thousands of reconfigurations.
 	maxLineBytes = 16 << 20
 	// batchBytes is the amount of text that is decoded in parallel.
 	batchBytes = 4 << 20

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // ErrUnsupported is wrapped by Application.Execute if this release cannot execute the block, which may be
@@ -44,7 +45,7 @@ type Committed struct {
 	Execution    Execution
 	PayloadBytes int
 	// Block has the header and the payload.
-	Block *api.Block
+	Block *peerpb.Block
 }
 
 // Application is the replicated state machine with its pool of pending work. All methods must be safe for
@@ -63,7 +64,7 @@ type Application interface {
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error)
 	// EnterEpoch returns the state, with the same hashes, from which the epoch of managers starts.
-	EnterEpoch(handover State, managers *certificate.Managers) State
+	EnterEpoch(reconfiguration State, managers *certificate.Managers) State
 	// Commit receives final blocks in order, once each, also during replay and catch-up. It must return quickly.
 	// The proof of the last block has no ancestors. The descendants of a block that ends the epoch repeat its height.
 	Commit(blocks []Committed)

@@ -1,14 +1,14 @@
 package consensus
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // closingVote is a verified vote after which its signer casts no block vote in the view, with the chain that it names.
 // Every block of the view that the signer has helped to commit is on that chain, or at or below anchor.
 type closingVote struct {
-	vote *api.Vote
+	vote *peerpb.Vote
 	// anchor is a committed block of the view, or zero.
 	anchor reference
 	// chain has consecutive heights. It starts right above anchor or else with a first block, whose parent is

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 type blockStatus uint8
@@ -55,7 +56,7 @@ func (b *block) isValid() bool { return b != nil && b.status == blockValid }
 func (b *block) endsEpoch() bool { return b.execution.NextManagers != nil }
 
 // newRootBlock returns the block that root describes. The start of an epoch gets a hash that depends only on what
-// every handover certificate repeats, so that all managers agree on it whichever descendant they saw commit.
+// every reconfiguration certificate repeats, so that all managers agree on it whichever descendant they saw commit.
 func newRootBlock(managers *certificate.Managers, root Root) *block {
 	checkpoint := root.Checkpoint
 	next := &block{
@@ -147,8 +148,8 @@ func (c *Core) listUncommittedBlocks(isSelected func(*block) bool) []*block {
 }
 
 // buildBlockMessage returns target with its whole justification, unless that is obsolete.
-func (c *Core) buildBlockMessage(target *block) *api.Block {
-	message := &api.Block{Header: target.signed, Payload: target.payload}
+func (c *Core) buildBlockMessage(target *block) *peerpb.Block {
+	message := &peerpb.Block{Header: target.signed, Payload: target.payload}
 	if target.parentLock != nil && !c.root.Reaches(target.Position) {
 		message.Justification = c.buildJustification(target.parentLock, target.View)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // In these tests manager 1, the leader of view 1, is the faulty manager unless they say otherwise.
@@ -60,13 +61,13 @@ func TestWhichVotesEndAView(t *testing.T) {
 			observer := c.members[0]
 			observer.SetVoting(false)
 			blocks := map[byte]proposal{'X': c.proposeFirst(0), 'Y': c.proposeFirst(1), 'Z': c.proposeFirst(2)}
-			c.deliverNow(1, 0, &api.PeerMessage{Block: blocks['X'].Block})
+			c.deliverNow(1, 0, &peerpb.PeerMessage{Block: blocks['X'].Block})
 			for _, cast := range test.votes {
 				signed := c.signSkip(cast.signer, 1)
 				if cast.block != '-' {
 					signed = c.signVote(cast.signer, blocks[cast.block])
 				}
-				c.deliverNow(2, 0, &api.PeerMessage{Vote: signed})
+				c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: signed})
 			}
 			if hasEnded, hasCommitted := observer.View() == 2, len(observer.commits) == 1; hasEnded != test.endsView || hasCommitted != test.isCommitted {
 				t.Fatalf("ended %t and committed %t, expected %t and %t", hasEnded, hasCommitted, test.endsView, test.isCommitted)
@@ -76,40 +77,40 @@ func TestWhichVotesEndAView(t *testing.T) {
 }
 
 func TestJustificationsThatFallShortAreRefused(t *testing.T) {
-	for name, build := range map[string]func(c *cluster, x, y, z proposal) (lock, skip []*api.Vote){
-		"valid lock": func(c *cluster, x, _, _ proposal) (_, _ []*api.Vote) {
-			return []*api.Vote{c.signVote(2, x), c.signSkip(3, 1)}, nil
+	for name, build := range map[string]func(c *cluster, x, y, z proposal) (lock, skip []*peerpb.Vote){
+		"valid lock": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) {
+			return []*peerpb.Vote{c.signVote(2, x), c.signSkip(3, 1)}, nil
 		},
-		"valid skip": func(c *cluster, x, y, z proposal) (_, _ []*api.Vote) {
-			return nil, []*api.Vote{c.signVote(0, x), c.signVote(2, y), c.signVote(3, z)}
+		"valid skip": func(c *cluster, x, y, z proposal) (_, _ []*peerpb.Vote) {
+			return nil, []*peerpb.Vote{c.signVote(0, x), c.signVote(2, y), c.signVote(3, z)}
 		},
-		"lock with the leader": func(c *cluster, x, _, _ proposal) (_, _ []*api.Vote) {
-			return []*api.Vote{c.signVote(1, x), c.signVote(2, x)}, nil
+		"lock with the leader": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) {
+			return []*peerpb.Vote{c.signVote(1, x), c.signVote(2, x)}, nil
 		},
-		"lock with one signer": func(c *cluster, x, _, _ proposal) (_, _ []*api.Vote) {
-			return []*api.Vote{c.signVote(2, x), c.signSkip(2, 1)}, nil
+		"lock with one signer": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) {
+			return []*peerpb.Vote{c.signVote(2, x), c.signSkip(2, 1)}, nil
 		},
-		"lock with one vote": func(c *cluster, x, _, _ proposal) (_, _ []*api.Vote) { return []*api.Vote{c.signVote(2, x)}, nil },
-		"lock with a rival": func(c *cluster, x, y, _ proposal) (_, _ []*api.Vote) {
-			return []*api.Vote{c.signVote(2, x), c.signVote(3, y)}, nil
+		"lock with one vote": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) { return []*peerpb.Vote{c.signVote(2, x)}, nil },
+		"lock with a rival": func(c *cluster, x, y, _ proposal) (_, _ []*peerpb.Vote) {
+			return []*peerpb.Vote{c.signVote(2, x), c.signVote(3, y)}, nil
 		},
-		"lock across views": func(c *cluster, x, _, _ proposal) (_, _ []*api.Vote) {
-			return []*api.Vote{c.signVote(2, x), c.signSkip(3, 2)}, nil
+		"lock across views": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) {
+			return []*peerpb.Vote{c.signVote(2, x), c.signSkip(3, 2)}, nil
 		},
-		"two skips": func(c *cluster, _, _, _ proposal) (_, _ []*api.Vote) {
-			return nil, []*api.Vote{c.signSkip(1, 1), c.signSkip(2, 1)}
+		"two skips": func(c *cluster, _, _, _ proposal) (_, _ []*peerpb.Vote) {
+			return nil, []*peerpb.Vote{c.signSkip(1, 1), c.signSkip(2, 1)}
 		},
-		"repeated skip": func(c *cluster, _, _, _ proposal) (_, _ []*api.Vote) {
-			return nil, []*api.Vote{c.signSkip(1, 1), c.signSkip(1, 1), c.signSkip(2, 1)}
+		"repeated skip": func(c *cluster, _, _, _ proposal) (_, _ []*peerpb.Vote) {
+			return nil, []*peerpb.Vote{c.signSkip(1, 1), c.signSkip(1, 1), c.signSkip(2, 1)}
 		},
-		"skips mixed with a block": func(c *cluster, _, y, _ proposal) (_, _ []*api.Vote) {
-			return nil, []*api.Vote{c.signSkip(1, 1), c.signSkip(2, 1), c.signVote(3, y)}
+		"skips mixed with a block": func(c *cluster, _, y, _ proposal) (_, _ []*peerpb.Vote) {
+			return nil, []*peerpb.Vote{c.signSkip(1, 1), c.signSkip(2, 1), c.signVote(3, y)}
 		},
-		"two equal blocks": func(c *cluster, _, y, z proposal) (_, _ []*api.Vote) {
-			return nil, []*api.Vote{c.signVote(0, y), c.signVote(2, y), c.signVote(3, z)}
+		"two equal blocks": func(c *cluster, _, y, z proposal) (_, _ []*peerpb.Vote) {
+			return nil, []*peerpb.Vote{c.signVote(0, y), c.signVote(2, y), c.signVote(3, z)}
 		},
-		"three blocks with the leader": func(c *cluster, x, y, z proposal) (_, _ []*api.Vote) {
-			return nil, []*api.Vote{c.signVote(1, x), c.signVote(2, y), c.signVote(3, z)}
+		"three blocks with the leader": func(c *cluster, x, y, z proposal) (_, _ []*peerpb.Vote) {
+			return nil, []*peerpb.Vote{c.signVote(1, x), c.signVote(2, y), c.signVote(3, z)}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,11 +118,11 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 			c.members[0].SetVoting(false)
 			x := c.proposeFirst(0)
 			lock, skip := build(c, x, c.proposeFirst(1), c.proposeFirst(2))
-			justification := &api.Justification{View: 2, Lock: &api.Lock{Header: x.Header, Votes: lock}}
+			justification := &peerpb.Justification{View: 2, Lock: &peerpb.Lock{Header: x.Header, Votes: lock}}
 			if skip != nil {
-				justification = &api.Justification{View: 2, Skips: []*api.SkipCertificate{{Votes: skip}}}
+				justification = &peerpb.Justification{View: 2, Skips: []*peerpb.SkipCertificate{{Votes: skip}}}
 			}
-			c.deliverNow(1, 0, &api.PeerMessage{Block: x.Block, Justification: justification})
+			c.deliverNow(1, 0, &peerpb.PeerMessage{Block: x.Block, Justification: justification})
 			if view, isValid := c.members[0].View(), name == "valid lock" || name == "valid skip"; (view == 2) != isValid {
 				t.Fatalf("the manager is in view %d", view)
 			}
@@ -132,19 +133,19 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
 		x := c.proposeFirst(0)
-		c.deliverNow(1, 0, &api.PeerMessage{Block: x.Block})
+		c.deliverNow(1, 0, &peerpb.PeerMessage{Block: x.Block})
 		for _, managers := range []*certificate.Managers{buildManagers(t, certificate.Hash{2}, 1), buildManagers(t, certificate.Hash{1}, 2)} {
 			for signer := 1; signer < certificate.ManagerCount; signer++ {
 				foreign := &consensus.Signer{Scheme: c.members[0].signer.Scheme, Managers: managers, Index: signer}
-				c.deliverNow(1, 0, &api.PeerMessage{Vote: foreign.SignBlockVote(x.checkpoint, x.Header)})
-				c.deliverNow(1, 0, &api.PeerMessage{Vote: foreign.SignSkipVote(1)})
+				c.deliverNow(1, 0, &peerpb.PeerMessage{Vote: foreign.SignBlockVote(x.checkpoint, x.Header)})
+				c.deliverNow(1, 0, &peerpb.PeerMessage{Vote: foreign.SignSkipVote(1)})
 			}
 		}
 		if view := c.members[0].View(); view != 1 {
 			t.Fatalf("foreign votes led to view %d", view)
 		}
-		c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, x)})
-		c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, x)})
+		c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signVote(2, x)})
+		c.deliverNow(3, 0, &peerpb.PeerMessage{Vote: c.signVote(3, x)})
 		if len(c.members[0].commits) != 1 {
 			t.Fatal("the real votes did not commit")
 		}
@@ -154,11 +155,11 @@ func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
 func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
 	c := newSequentialCluster(t)
 	x := c.proposeFirst(0)
-	c.deliverNow(2, 0, &api.PeerMessage{Block: x.Block, Vote: c.signVote(2, x)})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Block: x.Block, Vote: c.signVote(2, x)})
 	header, _ := certificate.DecodeHeader(x.Header.Header)
 	header.View = 2
-	c.deliverNow(2, 0, &api.PeerMessage{Block: c.members[2].signer.SignProposal(header, nil, &api.Justification{View: 2})})
-	if slices.ContainsFunc(c.members[0].sent, func(sent *api.PeerMessage) bool { return sent.Vote.GetView() == 2 && sent.Vote.Header != nil }) {
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Block: c.members[2].signer.SignProposal(header, nil, &peerpb.Justification{View: 2})})
+	if slices.ContainsFunc(c.members[0].sent, func(sent *peerpb.PeerMessage) bool { return sent.Vote.GetView() == 2 && sent.Vote.Header != nil }) {
 		t.Fatal("the manager voted for a block that passes over the lock of view 1")
 	}
 }
@@ -166,8 +167,8 @@ func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
 func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
 	c := newSequentialCluster(t)
 	x := c.proposeFirst(0)
-	c.members[0].Receive(c.now, 2, &api.PeerMessage{Epoch: 1, Vote: c.signVote(2, x)})
-	c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, x), Block: x.Block})
+	c.members[0].Receive(c.now, 2, &peerpb.PeerMessage{Epoch: 1, Vote: c.signVote(2, x)})
+	c.deliverNow(3, 0, &peerpb.PeerMessage{Vote: c.signVote(3, x), Block: x.Block})
 	if len(c.members[0].commits) != 1 {
 		t.Fatal("the lock did not become a commit")
 	}
@@ -176,7 +177,7 @@ func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
 func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
 		for variant, to := range []int{0, 2, 3} {
-			c.sendMessage(1, &api.PeerMessage{Block: c.proposeFirst(uint32(variant)).Block}, 0, to)
+			c.sendMessage(1, &peerpb.PeerMessage{Block: c.proposeFirst(uint32(variant)).Block}, 0, to)
 		}
 		limit := 4*latency + 2*tick
 		if c.isPipelined {
@@ -189,7 +190,7 @@ func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
 			misbehavior, err := certificate.CheckEvidence(witness.evidence[0], func(signer uint32, domain certificate.Domain, message, signature []byte) bool {
 				return witness.signer.Scheme.Verify(witness.Managers(), signer, domain, message, signature)
 			})
-			if err != nil || misbehavior.Culprit != 1 || c.findSuspect(index) != 1 {
+			if err != nil || misbehavior.FaultySigner != 1 || c.findSuspect(index) != 1 {
 				t.Errorf("manager %d has evidence %+v (%v) and suspects %d", index, misbehavior, err, c.findSuspect(index))
 			}
 		}
@@ -205,7 +206,7 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 		c.runUntil("two managers have skipped", time.Second, func() bool {
 			return c.members[0].History().LastSkipVoteView == 1 && c.members[2].History().LastSkipVoteView == 1
 		})
-		c.sendMessage(1, &api.PeerMessage{Vote: c.signSkip(1, 1)}, 0, 3)
+		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signSkip(1, 1)}, 0, 3)
 		c.runUntil("manager 3 has left view 1 without a vote", time.Second, func() bool { return c.members[3].View() == 2 })
 		c.members[3].SetVoting(true)
 		c.requireCommit(4*latency, 0, 2, 3)
@@ -215,16 +216,16 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 		x := c.proposeFirst(0)
 		c.members[2].SetVoting(false)
 		c.members[3].isDown = true
-		c.sendMessage(faulty, &api.PeerMessage{Block: x.Block}, 0, 0, 2)
-		c.sendMessage(faulty, &api.PeerMessage{Vote: c.signVote(3, x)}, 0, 0)
+		c.sendMessage(faulty, &peerpb.PeerMessage{Block: x.Block}, 0, 0, 2)
+		c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signVote(3, x)}, 0, 0)
 		c.runUntil("manager 2 has learned the lock from manager 0", 2*latency+2*tick, func() bool { return c.members[2].View() == 2 })
 	})
 	t.Run("commit", func(t *testing.T) {
 		c := newSequentialCluster(t)
 		x := c.proposeFirst(0)
-		c.sendMessage(1, &api.PeerMessage{Block: x.Block}, 0, 0, 3)
-		c.sendMessage(1, &api.PeerMessage{Vote: c.signVote(1, x)}, 0, 3)
-		c.deliverNow(1, 2, &api.PeerMessage{Block: c.proposeFirst(1).Block})
+		c.sendMessage(1, &peerpb.PeerMessage{Block: x.Block}, 0, 0, 3)
+		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signVote(1, x)}, 0, 3)
+		c.deliverNow(1, 2, &peerpb.PeerMessage{Block: c.proposeFirst(1).Block})
 		c.requireCommit(8*latency, 0, 2, 3)
 		if first := c.members[2].commits[0].Checkpoint; first != x.checkpoint {
 			t.Fatalf("manager 2 committed %+v, and manager 3 another block", first)
@@ -237,7 +238,7 @@ func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
 		c.muteFaultyManager()
 		c.members[0].policy.Accuse(c.now, 2, "test")
-		c.sendMessage(1, &api.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
+		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
 		c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })
 		for range 3 * latency / tick {
 			c.runTick()
@@ -254,7 +255,7 @@ func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
 		first := c.proposeFirst(0)
 		header, _ := certificate.DecodeHeader(first.Header.Header)
 		target, faulty := c.members[0], c.members[1].signer
-		message, largePayload := &api.PeerMessage{Epoch: 1}, make([]byte, api.MaxPayloadBytes)
+		message, largePayload := &peerpb.PeerMessage{Epoch: 1}, make([]byte, api.MaxPayloadBytes)
 		for view := range uint64(1_000_000) {
 			message.Vote, message.Block = faulty.SignSkipVote(view), nil
 			if view%20 == 0 {

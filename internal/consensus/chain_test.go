@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // A path names a block of view 1: "ab" is child b of the first block a. A final period makes it the last of the view.
@@ -45,7 +46,7 @@ func (c *cluster) buildCommit(path string) *api.CommitCertificate {
 }
 
 // signClosingVote takes "" for no block, and "abc@a" for block abc with the commit certificate of a.
-func (c *cluster) signClosingVote(signer int, description string) *api.Vote {
+func (c *cluster) signClosingVote(signer int, description string) *peerpb.Vote {
 	path, committed, _ := strings.Cut(description, "@")
 	if path == "" {
 		return c.signSkip(signer, 1)
@@ -67,7 +68,7 @@ func (c *cluster) signClosingVote(signer int, description string) *api.Vote {
 // deliverBlocks and listVotedHeights concern manager 0.
 func (c *cluster) deliverBlocks(paths ...string) {
 	for _, path := range paths {
-		c.deliverNow(faulty, 0, &api.PeerMessage{Block: c.buildBlock(path).Block})
+		c.deliverNow(faulty, 0, &peerpb.PeerMessage{Block: c.buildBlock(path).Block})
 	}
 }
 
@@ -101,7 +102,7 @@ func TestThreeClosingVotesSelectTheBase(t *testing.T) {
 			c := newCluster(t)
 			c.members[0].SetVoting(false)
 			for signer, description := range test.votes {
-				c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signClosingVote(signer, description)})
+				c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signClosingVote(signer, description)})
 			}
 			var expected []certificate.Hash
 			if test.expected != undecided && test.expected != skipped {
@@ -116,19 +117,19 @@ func TestThreeClosingVotesSelectTheBase(t *testing.T) {
 
 // The chain of a closing vote is unsigned. If a gap in it counted as a fork, a relay could select a base below a commit.
 func TestClosingVoteWithABrokenChainIsInvalid(t *testing.T) {
-	for name, alter := range map[string]func(c *cluster, vote *api.Vote){
-		"no ancestors":     func(_ *cluster, vote *api.Vote) { vote.Ancestors = nil },
-		"a gap at the end": func(_ *cluster, vote *api.Vote) { vote.Ancestors = vote.Ancestors[1:] },
-		"no commit":        func(_ *cluster, vote *api.Vote) { vote.Commit = nil },
-		"a rival ancestor": func(c *cluster, vote *api.Vote) { vote.Ancestors[0] = c.buildBlock("ax").Header.Header },
-		"a forged commit":  func(_ *cluster, vote *api.Vote) { vote.Commit.Signatures = vote.Commit.Signatures[1:] },
+	for name, alter := range map[string]func(c *cluster, vote *peerpb.Vote){
+		"no ancestors":     func(_ *cluster, vote *peerpb.Vote) { vote.Ancestors = nil },
+		"a gap at the end": func(_ *cluster, vote *peerpb.Vote) { vote.Ancestors = vote.Ancestors[1:] },
+		"no commit":        func(_ *cluster, vote *peerpb.Vote) { vote.Commit = nil },
+		"a rival ancestor": func(c *cluster, vote *peerpb.Vote) { vote.Ancestors[0] = c.buildBlock("ax").Header.Header },
+		"a forged commit":  func(_ *cluster, vote *peerpb.Vote) { vote.Commit.Signatures = vote.Commit.Signatures[1:] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			c.members[0].SetVoting(false)
-			votes := []*api.Vote{c.signClosingVote(0, "a"), c.signClosingVote(2, "abcd@a"), c.signClosingVote(3, "a")}
+			votes := []*peerpb.Vote{c.signClosingVote(0, "a"), c.signClosingVote(2, "abcd@a"), c.signClosingVote(3, "a")}
 			alter(c, votes[1])
-			c.deliverNow(faulty, 0, &api.PeerMessage{Justification: &api.Justification{View: 2, ClosingVotes: votes}})
+			c.deliverNow(faulty, 0, &peerpb.PeerMessage{Justification: &peerpb.Justification{View: 2, ClosingVotes: votes}})
 			if locked := c.members[0].ListLockedBlocks(1); len(locked) != 0 || c.findSuspect(0) != faulty {
 				t.Fatalf("the manager has locks on %v and accuses %d", locked, c.findSuspect(0))
 			}
@@ -138,7 +139,7 @@ func TestClosingVoteWithABrokenChainIsInvalid(t *testing.T) {
 
 func TestVoteForAHeaderOfAnotherViewIsInvalid(t *testing.T) {
 	c := newCluster(t)
-	c.deliverNow(2, 0, &api.PeerMessage{Vote: c.members[2].signer.SignViewChange(2, c.buildBlock("a").Header)})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.members[2].signer.SignViewChange(2, c.buildBlock("a").Header)})
 	if suspect := c.findSuspect(0); suspect != 2 {
 		t.Fatalf("the manager accuses %d, expected the sender", suspect)
 	}
@@ -162,7 +163,7 @@ func TestRestartedLeaderDoesNotRepeatItsFirstProposal(t *testing.T) {
 func TestEndOfAnEpochHasNoChildInItsView(t *testing.T) {
 	c := newCluster(t)
 	c.requireCommit(time.Second, 0, 1, 2, 3)
-	c.intercept = func(_, _ int, message *api.PeerMessage) bool {
+	c.intercept = func(_, _ int, message *peerpb.PeerMessage) bool {
 		return len(message.Vote.GetCheckpoint()) == 0 || message.Vote.View > 1
 	}
 	c.submitted++
@@ -187,12 +188,12 @@ func TestOpenHeaderEndsNoView(t *testing.T) {
 	c := newCluster(t)
 	open := c.buildBlock("a")
 	c.deliverBlocks("a")
-	for _, justification := range []*api.Justification{
-		{View: 2, Lock: &api.Lock{Header: open.Header, Votes: []*api.Vote{c.signVote(2, open), c.signVote(3, open)}}},
+	for _, justification := range []*peerpb.Justification{
+		{View: 2, Lock: &peerpb.Lock{Header: open.Header, Votes: []*peerpb.Vote{c.signVote(2, open), c.signVote(3, open)}}},
 		{View: 2, Commit: c.buildCommit("a"), CommitHeader: open.Header},
 		{View: 2, Commit: c.buildCommit("a")},
 	} {
-		if c.deliverNow(faulty, 0, &api.PeerMessage{Justification: justification}); c.members[0].View() != 1 {
+		if c.deliverNow(faulty, 0, &peerpb.PeerMessage{Justification: justification}); c.members[0].View() != 1 {
 			t.Fatalf("%v ended the view", justification)
 		}
 	}
@@ -212,7 +213,7 @@ func TestVotesStopAtTheWindow(t *testing.T) {
 		c.deliverBlocks(strings.Repeat("a", length+1))
 	}
 	countBefore := len(c.listVotedHeights())
-	c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit("a")})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Commit: c.buildCommit("a")})
 	if countAfter := len(c.listVotedHeights()); countBefore != consensus.WindowBlocks || countAfter != countBefore+1 {
 		t.Fatalf("%d votes before the first commit and %d after, with a window of %d", countBefore, countAfter, consensus.WindowBlocks)
 	}
@@ -224,9 +225,9 @@ func TestOneComplaintBindsNobodyAndTwoCloseTheView(t *testing.T) {
 	c.now = c.now.Add(10 * time.Second)
 	c.stepMember(0)
 	c.now = c.now.Add(10 * time.Second)
-	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[0].signer.SignComplaint(1)}})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[0].signer.SignComplaint(1)}})
 	c.deliverBlocks("ab")
-	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[2].signer.SignComplaint(1)}})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[2].signer.SignComplaint(1)}})
 	closing := c.members[0].sent[len(c.members[0].sent)-1]
 	if !closing.Vote.GetHeader().EqualVT(c.buildBlock("ab").Header) || len(closing.Vote.Checkpoint) != 0 || len(closing.Complaints) != 2 {
 		t.Fatalf("the last message is %v, expected a view-change vote for the second block with both complaints", closing)
@@ -242,9 +243,9 @@ func TestNoSignatureLeavesBeforeItsSync(t *testing.T) {
 	c := newCluster(t)
 	c.members[0].isDiskStalled = true
 	c.deliverBlocks("a")
-	c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
 	c.members[0].ResendState(2)
-	c.deliverNow(3, 0, &api.PeerMessage{Vote: c.signVote(3, c.buildBlock("a"))})
+	c.deliverNow(3, 0, &peerpb.PeerMessage{Vote: c.signVote(3, c.buildBlock("a"))})
 	if heights := c.listVotedHeights(); len(heights) != 0 || len(c.members[0].commits) != 0 {
 		t.Fatalf("before the sync, votes for heights %v were sent and %d blocks committed", heights, len(c.members[0].commits))
 	}
@@ -258,7 +259,7 @@ func TestReadBarrierIsTheHighestVote(t *testing.T) {
 	c := newCluster(t)
 	c.deliverBlocks("a", "ab")
 	for _, committed := range []string{"a", "ab"} {
-		c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit(committed)})
+		c.deliverNow(2, 0, &peerpb.PeerMessage{Commit: c.buildCommit(committed)})
 		if isReleased := c.members[0].GetCommitted().Reaches(c.members[0].GetReadBarrier()); isReleased != (committed == "ab") {
 			t.Errorf("the commit of %s releases reads: %t", committed, isReleased)
 		}
@@ -278,7 +279,7 @@ func TestRestartedLeaderResignsWithoutARejoin(t *testing.T) {
 		t.Error("a proposal that was never journaled proves the journal stale")
 	}
 	c.requireCommit(6*latency, 0, 1, 2, 3)
-	if slices.ContainsFunc(leader.sent, func(sent *api.PeerMessage) bool { return sent.Block != nil }) {
+	if slices.ContainsFunc(leader.sent, func(sent *peerpb.PeerMessage) bool { return sent.Block != nil }) {
 		t.Error("the leader proposed again after its restart")
 	}
 	leader.syncedCount -= 12
@@ -290,13 +291,13 @@ func TestRestartedLeaderResignsWithoutARejoin(t *testing.T) {
 func TestManagerWithLostDataSignsNothingBelowItsJournal(t *testing.T) {
 	c := newCluster(t)
 	c.deliverBlocks("a", "ab")
-	c.deliverNow(2, 0, &api.PeerMessage{Commit: c.buildCommit("ab")})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Commit: c.buildCommit("ab")})
 	target := c.members[0]
 	blocks, summary := target.Summarize()
 	target.journal, target.syncedCount, target.commits, target.sent = []consensus.Output{{Blocks: blocks, Signed: summary}}, 1, nil, nil
 	c.restartMember(0)
 	c.deliverBlocks("x")
-	c.deliverNow(2, 0, &api.PeerMessage{Complaints: []*api.Vote{c.members[faulty].signer.SignComplaint(1)}})
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[faulty].signer.SignComplaint(1)}})
 	if !target.IsRecovering() || len(target.journal) != 1 {
 		t.Fatalf("the manager signed %v before it had caught up", target.journal[1:])
 	}
@@ -327,15 +328,15 @@ func TestVoteWithAFalseOutcomeCountsForNothingAndIsAccused(t *testing.T) {
 		falsified := c.buildBlock("a")
 		falsified.checkpoint.StateHash[0]++
 		c.deliverBlocks("a")
-		c.deliverNow(2, 0, &api.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
-		votes := []*api.Vote{c.signVote(faulty, falsified), c.signVote(3, c.buildBlock("a"))}
+		c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signVote(2, c.buildBlock("a"))})
+		votes := []*peerpb.Vote{c.signVote(faulty, falsified), c.signVote(3, c.buildBlock("a"))}
 		if isLate {
 			slices.Reverse(votes)
 		}
-		if c.deliverNow(2, 0, &api.PeerMessage{Vote: votes[0]}); (len(c.members[0].commits) == 1) != isLate {
+		if c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: votes[0]}); (len(c.members[0].commits) == 1) != isLate {
 			t.Fatalf("the vote of manager %d led to %d commits", votes[0].Signer, len(c.members[0].commits))
 		}
-		if c.deliverNow(2, 0, &api.PeerMessage{Vote: votes[1]}); c.findSuspect(0) != faulty {
+		if c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: votes[1]}); c.findSuspect(0) != faulty {
 			t.Errorf("the manager accuses %d, expected the false voter", c.findSuspect(0))
 		}
 	}
@@ -343,11 +344,11 @@ func TestVoteWithAFalseOutcomeCountsForNothingAndIsAccused(t *testing.T) {
 
 func TestAttachedLocksAreBounded(t *testing.T) {
 	c := newSequentialCluster(t)
-	requested, skipVotes := c.proposeFirst(0), []*api.Vote{c.signSkip(0, 1), c.signSkip(2, 1)}
-	c.deliverNow(faulty, 0, &api.PeerMessage{Vote: c.signVote(faulty, requested)})
+	requested, skipVotes := c.proposeFirst(0), []*peerpb.Vote{c.signSkip(0, 1), c.signSkip(2, 1)}
+	c.deliverNow(faulty, 0, &peerpb.PeerMessage{Vote: c.signVote(faulty, requested)})
 	for variant := range uint32(5000) {
-		justification := &api.Justification{View: 2, Lock: &api.Lock{Header: c.proposeFirst(variant + 1).Header, Votes: skipVotes}}
-		c.deliverNow(faulty, 0, &api.PeerMessage{Block: &api.Block{Header: requested.Header, Justification: justification}})
+		justification := &peerpb.Justification{View: 2, Lock: &peerpb.Lock{Header: c.proposeFirst(variant + 1).Header, Votes: skipVotes}}
+		c.deliverNow(faulty, 0, &peerpb.PeerMessage{Block: &peerpb.Block{Header: requested.Header, Justification: justification}})
 	}
 	if _, blockCount, _ := c.members[0].CountHeld(); blockCount > 8 || len(c.members[0].ListLockedBlocks(1)) > 8 {
 		t.Errorf("the manager holds %d blocks and %d locks, expected at most 8 of each", blockCount, len(c.members[0].ListLockedBlocks(1)))
@@ -360,7 +361,7 @@ func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
 	hash, servedCount := c.buildBlock("ab").checkpoint.BlockHash, 0
 	for range 10_000 {
 		c.now = c.now.Add(tick)
-		c.deliverNow(faulty, 0, &api.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 100})
+		c.deliverNow(faulty, 0, &peerpb.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 100})
 	}
 	for _, sent := range c.members[0].sent {
 		servedCount += len(sent.FetchedBlocks)

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const (
@@ -56,12 +57,12 @@ type member struct {
 	commits  []consensus.Committed
 	evidence []*api.Evidence
 	// sent holds every message, delivered or not.
-	sent []*api.PeerMessage
+	sent []*peerpb.PeerMessage
 	// journal has the outputs with signatures. The first syncedCount survive a restart.
 	journal     []consensus.Output
 	syncedCount int
 	// unsignedBlocks wait for the next output with signatures.
-	unsignedBlocks []*api.Block
+	unsignedBlocks []*peerpb.Block
 	// isDown stops the manager, and isDiskStalled its syncs.
 	isDown, isDiskStalled bool
 }
@@ -69,7 +70,7 @@ type member struct {
 type delivery struct {
 	at       time.Time
 	from, to int
-	message  *api.PeerMessage
+	message  *peerpb.PeerMessage
 }
 
 // cluster is four cores on a network with a fixed latency, with journals in memory.
@@ -81,7 +82,7 @@ type cluster struct {
 	submitted   uint64
 	isPipelined bool
 	// intercept is optional. It sees each message, and reports whether to deliver it.
-	intercept func(from, to int, message *api.PeerMessage) bool
+	intercept func(from, to int, message *peerpb.PeerMessage) bool
 }
 
 func buildManagers(t *testing.T, clusterID certificate.Hash, epoch uint64) *certificate.Managers {
@@ -128,8 +129,8 @@ func (c *cluster) restartMember(index int) {
 	})
 	restarted.journal, restarted.isDown, restarted.isDiskStalled = restarted.journal[:restarted.syncedCount], false, false
 	restarted.unsignedBlocks = nil
-	var blocks []*api.Block
-	var records []*api.SigningRecord
+	var blocks []*peerpb.Block
+	var records []*peerpb.SigningRecord
 	for _, output := range restarted.journal {
 		blocks, records = append(blocks, output.Blocks...), append(records, output.Signed)
 	}
@@ -140,7 +141,7 @@ func (c *cluster) restartMember(index int) {
 // exchangePings bypasses intercept, so that a faulty manager stays available.
 func (c *cluster) exchangePings() {
 	for from, sender := range c.members {
-		ping := &api.Ping{}
+		ping := &peerpb.Ping{}
 		sender.FillPing(ping)
 		ping.Commit = nil
 		for to, receiver := range c.members {
@@ -152,7 +153,7 @@ func (c *cluster) exchangePings() {
 	}
 }
 
-func (c *cluster) sendMessage(from int, message *api.PeerMessage, delay time.Duration, recipients ...int) {
+func (c *cluster) sendMessage(from int, message *peerpb.PeerMessage, delay time.Duration, recipients ...int) {
 	message.Epoch = 1
 	for _, to := range recipients {
 		c.inFlight = append(c.inFlight, delivery{c.now.Add(latency + delay), from, to, message})
@@ -190,7 +191,7 @@ func (c *cluster) stepMember(index int) {
 }
 
 // deliverNow hands message to one manager, bypassing the network.
-func (c *cluster) deliverNow(from, to int, message *api.PeerMessage) {
+func (c *cluster) deliverNow(from, to int, message *peerpb.PeerMessage) {
 	message.Epoch = 1
 	c.members[to].Receive(c.now, from, message)
 	c.stepMember(to)
@@ -251,7 +252,7 @@ func (c *cluster) requireCommit(limit time.Duration, indexes ...int) {
 }
 
 func (c *cluster) muteFaultyManager() {
-	c.intercept = func(from, _ int, _ *api.PeerMessage) bool { return from != faulty }
+	c.intercept = func(from, _ int, _ *peerpb.PeerMessage) bool { return from != faulty }
 }
 
 // findSuspect returns the peer that manager index suspects, or -1.
@@ -266,7 +267,7 @@ func (c *cluster) findSuspect(index int) int {
 
 // proposal is a block with the checkpoint that its execution gives.
 type proposal struct {
-	*api.Block
+	*peerpb.Block
 	checkpoint certificate.Checkpoint
 }
 
@@ -283,7 +284,7 @@ func (c *cluster) proposeFirst(variant uint32) proposal {
 		c.t.Fatal(err)
 	}
 	payload := binary.BigEndian.AppendUint32([]byte{12: 4}, variant)
-	block := c.members[1].signer.SignProposal(header, payload, &api.Justification{View: 1})
+	block := c.members[1].signer.SignProposal(header, payload, &peerpb.Justification{View: 1})
 	execution, err := (&ledger.Ledger{}).Execute(&ledger.State{}, nil, 1, payload)
 	if err != nil {
 		c.t.Fatal(err)
@@ -294,10 +295,10 @@ func (c *cluster) proposeFirst(variant uint32) proposal {
 	}}
 }
 
-func (c *cluster) signVote(signer int, target proposal) *api.Vote {
+func (c *cluster) signVote(signer int, target proposal) *peerpb.Vote {
 	return c.members[signer].signer.SignBlockVote(target.checkpoint, target.Header)
 }
 
-func (c *cluster) signSkip(signer int, view uint64) *api.Vote {
+func (c *cluster) signSkip(signer int, view uint64) *peerpb.Vote {
 	return c.members[signer].signer.SignSkipVote(view)
 }

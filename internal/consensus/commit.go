@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // certified is a verified commit certificate.
@@ -60,7 +61,7 @@ func (c *Core) commitBlocks() bool {
 	for index, final := range chain {
 		c.output.Commits = append(c.output.Commits, Committed{
 			Checkpoint: final.checkpoint, Execution: final.execution, PayloadBytes: len(final.payload),
-			Block: &api.Block{Header: final.signed, Payload: final.payload},
+			Block: &peerpb.Block{Header: final.signed, Payload: final.payload},
 			Proof: &api.CheckpointProof{Ancestors: ancestors[index:], Certificate: next.commit},
 		})
 		c.settleRejoinNonce(final.header.RejoinNonce)

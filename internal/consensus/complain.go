@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Complaints bind nobody, so nothing in this file or in timers.go affects safety.
@@ -11,7 +11,7 @@ import (
 func (c *Core) complain(current *round) {
 	if current.complaints[c.self] == nil {
 		current.complaints[c.self] = c.signer.SignComplaint(current.view)
-		c.sendMessage(AllManagers, &api.PeerMessage{Complaints: current.listComplaints()})
+		c.sendMessage(AllManagers, &peerpb.PeerMessage{Complaints: current.listComplaints()})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // FromLog is the sender of the messages that a manager replays from its own disk.
@@ -104,7 +105,7 @@ func New(config Config) *Core {
 		application: config.Application,
 		policy:      config.Policy,
 		statistics:  config.Statistics,
-		journal:     journalState{history: &api.SigningHistory{Epoch: config.Signer.Managers.Epoch()}},
+		journal:     journalState{history: &peerpb.SigningHistory{Epoch: config.Signer.Managers.Epoch()}},
 		blocks:      map[certificate.Hash]*block{},
 		fetches:     map[certificate.Hash]*fetch{},
 	}
@@ -192,7 +193,7 @@ func (c *Core) isDue(deadline time.Time) bool {
 	return true
 }
 
-func (c *Core) sendMessage(to PeerSet, message *api.PeerMessage) {
+func (c *Core) sendMessage(to PeerSet, message *peerpb.PeerMessage) {
 	if to &= AllManagers &^ SelectPeer(c.self); to != 0 {
 		message.Epoch = c.managers.Epoch()
 		c.output.Messages = append(c.output.Messages, Envelope{To: to, Message: message})

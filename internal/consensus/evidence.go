@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 func (c *Core) accusePeer(peer int, reason string) {
@@ -30,7 +31,7 @@ func (c *Core) checkStatements(current *round, signer int, first, second *api.Si
 }
 
 // checkVotes compares two votes of one signer.
-func (c *Core) checkVotes(current *round, first, second *api.Vote) {
+func (c *Core) checkVotes(current *round, first, second *peerpb.Vote) {
 	if !bytes.Equal(first.Signature, second.Signature) {
 		c.checkStatements(current, int(first.Signer), describeVote(first), describeVote(second))
 	}
@@ -51,7 +52,7 @@ func (c *Core) checkHeader(current *round, added verifiedHeader, neighbors []*sl
 }
 
 // checkClosingVote compares a new closing vote with its signer's proposals and block votes.
-func (c *Core) checkClosingVote(current *round, vote *api.Vote) {
+func (c *Core) checkClosingVote(current *round, vote *peerpb.Vote) {
 	if classifyVote(vote) != kindSkip {
 		return
 	}
@@ -77,7 +78,7 @@ func (c *Core) accuseFalseVoters(final *block) {
 }
 
 // checkOutcome compares a verified block vote, which may be nil, with the block final.
-func (c *Core) checkOutcome(final *block, vote *api.Vote) {
+func (c *Core) checkOutcome(final *block, vote *peerpb.Vote) {
 	if vote == nil {
 		return
 	}

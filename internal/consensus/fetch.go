@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // fetch is a block that is needed and not held.
@@ -126,7 +126,7 @@ func (c *Core) requestBlock(missing *fetch, transferTime time.Duration, hasSlot 
 		count = c.countMissingAncestors(missing.Position) + 1
 	}
 	missing.requested |= recipients
-	c.sendMessage(recipients, &api.PeerMessage{BlockRequest: missing.hash[:], RequestedBlockCount: uint32(min(count, maxFetchedBlocks))})
+	c.sendMessage(recipients, &peerpb.PeerMessage{BlockRequest: missing.hash[:], RequestedBlockCount: uint32(min(count, maxFetchedBlocks))})
 }
 
 // selectHolder returns the first of holders from index start on.
@@ -161,7 +161,7 @@ func (c *Core) findRecentBlock(hash certificate.Hash) *block {
 
 // serveBlocks sends a peer the block with hash and, up to count blocks in all, its ancestors.
 func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
-	var messages []*api.Block
+	var messages []*peerpb.Block
 	for byteCount := 0; len(messages) < int(min(max(count, 1), maxFetchedBlocks)) && byteCount < maxFetchedBytes; {
 		target := c.blocks[hash]
 		if target == nil || target == c.root {
@@ -178,8 +178,8 @@ func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
 	switch {
 	case len(messages) == 0:
 	case count == 0:
-		c.sendMessage(SelectPeer(to), &api.PeerMessage{Block: messages[0]})
+		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{Block: messages[0]})
 	default:
-		c.sendMessage(SelectPeer(to), &api.PeerMessage{FetchedBlocks: messages})
+		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{FetchedBlocks: messages})
 	}
 }

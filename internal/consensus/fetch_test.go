@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // largePayloadBytes is above the size at which a response to a block request ends.
@@ -16,8 +16,8 @@ const largePayloadBytes = 1<<20 + 1
 
 // signUnrootedChain returns a last block of lockView and 99 ancestors in ancestorView, newest first. No block has the
 // hash that the oldest names as its parent.
-func (c *cluster) signUnrootedChain(lockView, ancestorView uint64, variant int) []*api.Block {
-	chain, parentHash := make([]*api.Block, 100), certificate.Hash{1, byte(variant), byte(variant >> 8)}
+func (c *cluster) signUnrootedChain(lockView, ancestorView uint64, variant int) []*peerpb.Block {
+	chain, parentHash := make([]*peerpb.Block, 100), certificate.Hash{1, byte(variant), byte(variant >> 8)}
 	for index := range chain {
 		view, isOpen := ancestorView, index < len(chain)-1
 		if !isOpen {
@@ -40,13 +40,13 @@ func TestFetchedAncestorsOfUnusableLocksAreBoundedAndExpire(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			c.requireCommit(time.Second, 0)
-			skipVotes := []*api.Vote{c.signSkip(1, lockView), c.signSkip(3, lockView)}
+			skipVotes := []*peerpb.Vote{c.signSkip(1, lockView), c.signSkip(3, lockView)}
 			for variant := range 500 {
 				chain := c.signUnrootedChain(lockView, ancestorView, variant)
-				c.deliverNow(sender, 0, &api.PeerMessage{Justification: &api.Justification{
-					View: lockView + 1, Lock: &api.Lock{Header: chain[0].Header, Votes: skipVotes},
+				c.deliverNow(sender, 0, &peerpb.PeerMessage{Justification: &peerpb.Justification{
+					View: lockView + 1, Lock: &peerpb.Lock{Header: chain[0].Header, Votes: skipVotes},
 				}})
-				c.deliverNow(sender, 0, &api.PeerMessage{FetchedBlocks: chain})
+				c.deliverNow(sender, 0, &peerpb.PeerMessage{FetchedBlocks: chain})
 			}
 			if _, blockCount, _ := c.members[0].CountHeld(); blockCount > 2000 {
 				t.Errorf("the manager holds %d blocks, expected at most 2000", blockCount)
@@ -72,7 +72,7 @@ func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.
 			// Its pings continue, so the timeouts stay capped and each view lengthens the chain. No checkpoint gets three
 			// votes, because the faulty manager casts only skip votes.
 			c.members[faulty].SetVoting(false)
-			c.intercept = func(from, to int, _ *api.PeerMessage) bool {
+			c.intercept = func(from, to int, _ *peerpb.PeerMessage) bool {
 				return from != faulty && from != returning && to != returning
 			}
 			observer := c.members[0]
@@ -80,7 +80,7 @@ func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.
 				if c.now.Sub(start) > time.Hour {
 					t.Fatalf("the chain ends at %v above the commit %v, expected %d blocks", observer.GetReadBarrier(), observer.GetCommitted(), minDepth)
 				}
-				c.sendMessage(faulty, &api.PeerMessage{Vote: c.signSkip(faulty, observer.View())}, 0, 0, 2)
+				c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signSkip(faulty, observer.View())}, 0, 0, 2)
 				c.runLoad(50 * tick)
 				c.now = c.now.Add(450 * tick)
 				c.exchangePings()
@@ -92,7 +92,7 @@ func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.
 			tip := observer.GetReadBarrier()
 			c.runUntil("the manager has executed the chain", 700*time.Millisecond, func() bool { return c.members[returning].View() >= tip.View })
 			c.requireCommit(9*time.Second, honest...)
-			requests := slices.DeleteFunc(c.members[returning].sent, func(sent *api.PeerMessage) bool { return sent.BlockRequest == nil })
+			requests := slices.DeleteFunc(c.members[returning].sent, func(sent *peerpb.PeerMessage) bool { return sent.BlockRequest == nil })
 			if len(requests) == 0 || len(requests) > 10 {
 				t.Errorf("the manager sent %d requests for %d blocks, expected 1 to 10", len(requests), minDepth)
 			}
@@ -112,7 +112,7 @@ func TestWithholdingALargeBlockDoesNotDeposeTheNextLeader(t *testing.T) {
 			c.exchangePings()
 			var requestedAt time.Time
 			proposedAt, copyCount := c.now.Add(tick), 0
-			c.intercept = func(from, to int, message *api.PeerMessage) bool {
+			c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 				if from != faulty && message.SizeVT() >= largePayloadBytes {
 					copyCount++
 				}
@@ -123,7 +123,7 @@ func TestWithholdingALargeBlockDoesNotDeposeTheNextLeader(t *testing.T) {
 			}
 			c.submitted++
 			c.members[faulty].ledger.Submit(c.now, ledger.Command{Number: c.submitted, Body: make([]byte, largePayloadBytes)})
-			complaint := &api.PeerMessage{Complaints: []*api.Vote{c.members[faulty].signer.SignComplaint(successor)}}
+			complaint := &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[faulty].signer.SignComplaint(successor)}}
 			c.sendMessage(faulty, complaint, complaintDelay, starved)
 			c.runLoad(300 * time.Millisecond)
 			c.requireCommit(2*latency+3*tick, honest...)

@@ -5,32 +5,32 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // journalState is what a Core knows of its signing journal.
 type journalState struct {
-	history *api.SigningHistory
+	history *peerpb.SigningHistory
 	// requiredCommit is the highest commit in the restored journal, which lacks the signatures before it.
 	requiredCommit Position
 	// restoredEntry is the justification of the highest view in the restored journal.
-	restoredEntry *api.Justification
+	restoredEntry *peerpb.Justification
 	// unsynced holds the records whose signatures are withheld, oldest first. The first syncedCount are durable.
 	unsynced    []unsyncedRecord
 	syncedCount int
 }
 
 type unsyncedRecord struct {
-	record   *api.SigningRecord
-	proposal *api.Block
+	record   *peerpb.SigningRecord
+	proposal *peerpb.Block
 	signedAt time.Time
 }
 
 // addSigningRecord returns the record of this Step's signatures.
-func (c *Core) addSigningRecord() *api.SigningRecord {
+func (c *Core) addSigningRecord() *peerpb.SigningRecord {
 	if c.output.Signed == nil {
-		c.output.Signed = &api.SigningRecord{Commit: c.highestCommit.commit}
+		c.output.Signed = &peerpb.SigningRecord{Commit: c.highestCommit.commit}
 		c.journal.unsynced = append(c.journal.unsynced, unsyncedRecord{record: c.output.Signed, signedAt: c.now})
 	}
 	c.output.Signed.History = c.journal.history.CloneVT()
@@ -75,21 +75,21 @@ func (c *Core) releaseSignatures() {
 }
 
 // sendVote sends a synced vote of this manager. One that answers complaints takes them along.
-func (c *Core) sendVote(to PeerSet, vote *api.Vote) {
-	message := &api.PeerMessage{Vote: vote}
+func (c *Core) sendVote(to PeerSet, vote *peerpb.Vote) {
+	message := &peerpb.PeerMessage{Vote: vote}
 	if current := c.findRound(vote.View); current != nil && classifyVote(vote) != kindBlock {
 		message.Complaints = current.listComplaints()
 	}
 	c.sendMessage(to, message)
 }
 
-func (c *Core) isSynced(vote *api.Vote) bool {
+func (c *Core) isSynced(vote *peerpb.Vote) bool {
 	return !slices.ContainsFunc(c.journal.unsynced, func(waiting unsyncedRecord) bool { return slices.Contains(waiting.record.Votes, vote) })
 }
 
 // listVotes returns the manager's votes in one view that no commit has made obsolete.
-func (o *ownSignatures) listVotes() []*api.Vote {
-	var votes []*api.Vote
+func (o *ownSignatures) listVotes() []*peerpb.Vote {
+	var votes []*peerpb.Vote
 	for _, verified := range o.blockVotes {
 		votes = append(votes, verified.vote)
 	}
@@ -101,8 +101,8 @@ func (o *ownSignatures) listVotes() []*api.Vote {
 
 // Summarize returns what replaces the whole journal once all commits so far are durable. It includes the signatures
 // that are not confirmed yet.
-func (c *Core) Summarize() ([]*api.Block, *api.SigningRecord) {
-	var blocks []*api.Block
+func (c *Core) Summarize() ([]*peerpb.Block, *peerpb.SigningRecord) {
+	var blocks []*peerpb.Block
 	for _, uncommitted := range c.listUncommittedBlocks(func(held *block) bool { return held.isJournaled || held.isValid() }) {
 		blocks = append(blocks, c.buildBlockMessage(uncommitted))
 	}
@@ -111,7 +111,7 @@ func (c *Core) Summarize() ([]*api.Block, *api.SigningRecord) {
 			blocks = append(blocks, waiting.proposal)
 		}
 	}
-	record := &api.SigningRecord{History: c.journal.history.CloneVT(), Commit: c.highestCommit.commit, Justification: c.buildEntryJustification()}
+	record := &peerpb.SigningRecord{History: c.journal.history.CloneVT(), Commit: c.highestCommit.commit, Justification: c.buildEntryJustification()}
 	if restored := c.journal.restoredEntry; restored.GetView() > c.view {
 		record.Justification = restored
 	}
@@ -128,7 +128,7 @@ func (c *Core) Summarize() ([]*api.Block, *api.SigningRecord) {
 }
 
 // Restore replays the signing journal, whose records are in order. It ignores those of other epochs.
-func (c *Core) Restore(now time.Time, blocks []*api.Block, records []*api.SigningRecord) {
+func (c *Core) Restore(now time.Time, blocks []*peerpb.Block, records []*peerpb.SigningRecord) {
 	c.now = now
 	for _, record := range records {
 		if record.History.GetEpoch() == c.managers.Epoch() {
@@ -146,7 +146,7 @@ func (c *Core) Restore(now time.Time, blocks []*api.Block, records []*api.Signin
 	c.discardRounds()
 }
 
-func (c *Core) restoreRecord(record *api.SigningRecord) {
+func (c *Core) restoreRecord(record *peerpb.SigningRecord) {
 	c.journal.history = record.History.CloneVT()
 	if checkpoint, err := certificate.DecodeCheckpoint(record.Commit.GetCheckpoint()); err == nil {
 		c.journal.requiredCommit = locateCheckpoint(&checkpoint)
@@ -167,7 +167,7 @@ func (c *Core) restoreRecord(record *api.SigningRecord) {
 	}
 }
 
-func (c *Core) restoreVote(vote *api.Vote) {
+func (c *Core) restoreVote(vote *peerpb.Vote) {
 	verified, err := c.verifyVote(FromLog, vote, vote.Header)
 	if err != nil {
 		// The manager must not sign without knowing this vote.
@@ -188,7 +188,7 @@ func (c *Core) restoreVote(vote *api.Vote) {
 }
 
 // History returns the summary of the manager's signatures, which the caller must not modify.
-func (c *Core) History() *api.SigningHistory { return c.journal.history }
+func (c *Core) History() *peerpb.SigningHistory { return c.journal.history }
 
 // SetFloor ends the wait of a rejoin for its nonce. The manager then signs nothing up to the committed view, and only
 // skip votes in the next MaxEarlySkips, which it may have cast early before it lost its journal.

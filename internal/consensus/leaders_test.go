@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // requireFullSpeed checks that for a second each command commits within two message delays and the block interval.
@@ -57,18 +57,18 @@ func TestLeadersRotateUnderLoad(t *testing.T) {
 }
 
 func TestFaultyLeaderIsReplacedAndThenCostsNothing(t *testing.T) {
-	delayBy := func(delay time.Duration) func(*cluster, int, *api.PeerMessage) {
-		return func(c *cluster, to int, message *api.PeerMessage) { c.sendMessage(faulty, message, delay, to) }
+	delayBy := func(delay time.Duration) func(*cluster, int, *peerpb.PeerMessage) {
+		return func(c *cluster, to int, message *peerpb.PeerMessage) { c.sendMessage(faulty, message, delay, to) }
 	}
-	for name, attack := range map[string]func(c *cluster, to int, message *api.PeerMessage){
-		"unresponsive":  func(*cluster, int, *api.PeerMessage) {},
+	for name, attack := range map[string]func(c *cluster, to int, message *peerpb.PeerMessage){
+		"unresponsive":  func(*cluster, int, *peerpb.PeerMessage) {},
 		"slow":          delayBy(80 * time.Millisecond),
 		"slightly slow": delayBy(25 * time.Millisecond),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
 			c.runLoad(300 * time.Millisecond)
-			c.intercept = func(from, to int, message *api.PeerMessage) bool {
+			c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 				if from == faulty {
 					attack(c, to, message)
 				}
@@ -95,7 +95,7 @@ func TestLeaderThatOmitsACommandIsReplaced(t *testing.T) {
 		if c.now.Sub(start) > 150*time.Millisecond {
 			t.Fatal("blocks without the command have kept the leader in place for 150 ms")
 		}
-		c.sendMessage(faulty, &api.PeerMessage{Block: c.buildBlock(path).Block}, 0, honest...)
+		c.sendMessage(faulty, &peerpb.PeerMessage{Block: c.buildBlock(path).Block}, 0, honest...)
 		for range 5 {
 			c.runTick()
 		}
@@ -104,7 +104,7 @@ func TestLeaderThatOmitsACommandIsReplaced(t *testing.T) {
 
 func TestFollowerFetchesWithheldBlocks(t *testing.T) {
 	c := newCluster(t)
-	c.intercept = func(from, to int, _ *api.PeerMessage) bool { return from != faulty || to != 2 }
+	c.intercept = func(from, to int, _ *peerpb.PeerMessage) bool { return from != faulty || to != 2 }
 	for range 20 {
 		c.runLoad(100 * time.Millisecond)
 		c.requireCommit(4*latency+6*tick, 2)
@@ -116,7 +116,7 @@ func TestFollowerFetchesWithheldBlocks(t *testing.T) {
 func (c *cluster) complainAboutAllViews() {
 	for view := c.members[0].View(); view <= c.members[0].View()+consensus.MaxEarlySkips; view++ {
 		if certificate.GetLeader(view) != faulty {
-			c.sendMessage(faulty, &api.PeerMessage{Vote: c.signSkip(faulty, view)}, -latency, honest...)
+			c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signSkip(faulty, view)}, -latency, honest...)
 		}
 	}
 }
@@ -158,7 +158,7 @@ func TestUncommittedChainStaysShortWhileAManagerIsDown(t *testing.T) {
 	c := newCluster(t)
 	c.runLoad(100 * time.Millisecond)
 	c.members[3].isDown = true
-	c.intercept = func(_, _ int, message *api.PeerMessage) bool {
+	c.intercept = func(_, _ int, message *peerpb.PeerMessage) bool {
 		return len(message.Vote.GetCheckpoint()) == 0
 	}
 	c.runLoad(2 * time.Second)
@@ -190,7 +190,7 @@ var stallProfiles = []stallProfile{
 func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration) (shares [certificate.ManagerCount]float64) {
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
-	c.intercept = func(from, to int, message *api.PeerMessage) bool {
+	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 		delay := max(0, stalledUntil[from].Sub(c.now))
 		if from == faulty {
 			delay += extraDelay

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // At feature level 1, some managers may run a release that knows only views of one block. That is a special case of
@@ -46,7 +46,7 @@ func (c *Core) getSettlementTime() (at time.Time, isUnsettled bool) {
 
 // isUnknownToLevel1 reports whether that release would refuse three closing votes as a certificate. It accepts three
 // skip votes, or votes for three different blocks. In any other case, two of the votes lock a sole header.
-func isUnknownToLevel1(votes []*api.Vote) bool {
+func isUnknownToLevel1(votes []*peerpb.Vote) bool {
 	hasSoleHeader, areAllDifferent := false, true
 	for index, vote := range votes {
 		header, err := certificate.DecodeHeader(vote.Header.GetHeader())

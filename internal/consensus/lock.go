@@ -3,8 +3,8 @@ package consensus
 import (
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // lockVoteCount is the number of non-leaders whose votes lock a last header.
@@ -14,7 +14,7 @@ const lockVoteCount = 2
 type lock struct {
 	reference
 	// proof has the fields that certify the block.
-	proof   *api.Justification
+	proof   *peerpb.Justification
 	holders PeerSet
 	// isInvalid means that the block or an ancestor is invalid.
 	isInvalid bool
@@ -25,7 +25,7 @@ func (c *Core) findRootLock() *lock {
 	if !c.root.isLast || c.root.commit == nil && c.root.View != 0 {
 		return nil
 	}
-	return &lock{reference: c.root.reference, proof: &api.Justification{Commit: c.root.commit, CommitHeader: c.root.signed}}
+	return &lock{reference: c.root.reference, proof: &peerpb.Justification{Commit: c.root.commit, CommitHeader: c.root.signed}}
 }
 
 // findLock returns a lock on the block of view with hash, or nil.
@@ -56,13 +56,13 @@ func (c *Core) formCertificates(current *round) {
 		if slices.Contains(three, nil) {
 			continue
 		}
-		votes := []*api.Vote{three[0].vote, three[1].vote, three[2].vote}
+		votes := []*peerpb.Vote{three[0].vote, three[1].vote, three[2].vote}
 		switch base, isDecided := selectBase([certificate.Quorum]*closingVote(three)); {
 		case !isDecided || isUnknownToLevel1(votes):
 		case !base.hash.IsZero():
-			c.addLock(current, &lock{reference: base, proof: &api.Justification{ClosingVotes: votes}, holders: listHolders(three, base)})
+			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, holders: listHolders(three, base)})
 		case current.skipCertificate == nil:
-			current.skipCertificate, c.horizon = &api.SkipCertificate{Votes: votes}, max(c.horizon, current.view+1)
+			current.skipCertificate, c.horizon = &peerpb.SkipCertificate{Votes: votes}, max(c.horizon, current.view+1)
 		}
 	}
 }
@@ -78,12 +78,12 @@ func listHolders(votes []*closingVote, target reference) (holders PeerSet) {
 
 // formHeaderLock locks a last header, which may be nil, if two non-leaders have closed the view on it or on no block.
 // The header stands for the closing vote of an honest leader, and if the leader is faulty, both voters are honest.
-func (c *Core) formHeaderLock(current *round, signed *api.SignedHeader) {
+func (c *Core) formHeaderLock(current *round, signed *peerpb.SignedHeader) {
 	last, err := decodeHeader(signed)
 	if signed == nil || err != nil {
 		return
 	}
-	proof, holders := &api.Lock{Header: signed}, SelectPeer(certificate.GetLeader(current.view))
+	proof, holders := &peerpb.Lock{Header: signed}, SelectPeer(certificate.GetLeader(current.view))
 	for signer, closing := range current.closingVotes {
 		if closing == nil || signer == certificate.GetLeader(current.view) {
 			continue
@@ -98,13 +98,13 @@ func (c *Core) formHeaderLock(current *round, signed *api.SignedHeader) {
 	}
 	if len(proof.Votes) >= lockVoteCount {
 		proof.Votes = proof.Votes[:lockVoteCount]
-		c.addLock(current, &lock{reference: last.reference, proof: &api.Justification{Lock: proof}, holders: holders})
+		c.addLock(current, &lock{reference: last.reference, proof: &peerpb.Justification{Lock: proof}, holders: holders})
 	}
 }
 
 // stripVote returns vote as a Lock holds it.
-func stripVote(vote *api.Vote) *api.Vote {
-	return &api.Vote{Signer: vote.Signer, View: vote.View, Checkpoint: vote.Checkpoint, Signature: vote.Signature}
+func stripVote(vote *peerpb.Vote) *peerpb.Vote {
+	return &peerpb.Vote{Signer: vote.Signer, View: vote.View, Checkpoint: vote.Checkpoint, Signature: vote.Signature}
 }
 
 func (c *Core) addLock(current *round, added *lock) {
@@ -114,7 +114,7 @@ func (c *Core) addLock(current *round, added *lock) {
 }
 
 // buildJustification returns the certificates that lead from base to view. The caller has checked that they exist.
-func (c *Core) buildJustification(base *lock, view uint64) *api.Justification {
+func (c *Core) buildJustification(base *lock, view uint64) *peerpb.Justification {
 	justification := copyProof(base.proof)
 	justification.View = view
 	for _, skipped := range c.listRoundsFrom(base.View + 1) {
@@ -126,31 +126,31 @@ func (c *Core) buildJustification(base *lock, view uint64) *api.Justification {
 	return justification
 }
 
-func copyProof(proof *api.Justification) *api.Justification {
-	return &api.Justification{Commit: proof.Commit, CommitHeader: proof.CommitHeader, Lock: proof.Lock, ClosingVotes: proof.ClosingVotes}
+func copyProof(proof *peerpb.Justification) *peerpb.Justification {
+	return &peerpb.Justification{Commit: proof.Commit, CommitHeader: proof.CommitHeader, Lock: proof.Lock, ClosingVotes: proof.ClosingVotes}
 }
 
 // paginateJustification splits whole, which may be nil, so that no run of skipped views exceeds the limits of a
 // message. The first page has the lock.
-func paginateJustification(whole *api.Justification) []*api.Justification {
+func paginateJustification(whole *peerpb.Justification) []*peerpb.Justification {
 	if len(whole.GetSkips()) <= maxSkipsPerMessage {
-		return []*api.Justification{whole}
+		return []*peerpb.Justification{whole}
 	}
-	var pages []*api.Justification
+	var pages []*peerpb.Justification
 	page, view := copyProof(whole), whole.View-uint64(len(whole.Skips))
 	for skips := range slices.Chunk(whole.Skips, maxSkipsPerMessage) {
 		view += uint64(len(skips))
 		page.View, page.Skips = view, skips
-		pages, page = append(pages, page), &api.Justification{}
+		pages, page = append(pages, page), &peerpb.Justification{}
 	}
 	return pages
 }
 
 // sendLaterPages sends all pages of whole but the first, which it returns.
-func (c *Core) sendLaterPages(to PeerSet, whole *api.Justification) *api.Justification {
+func (c *Core) sendLaterPages(to PeerSet, whole *peerpb.Justification) *peerpb.Justification {
 	pages := paginateJustification(whole)
 	for _, page := range pages[1:] {
-		c.sendMessage(to, &api.PeerMessage{Justification: page})
+		c.sendMessage(to, &peerpb.PeerMessage{Justification: page})
 	}
 	return pages[0]
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // PeerSet is a set of manager indexes.
@@ -31,7 +32,7 @@ func (s PeerSet) Count() int { return bits.OnesCount8(uint8(s)) }
 // Envelope is a message with its recipients.
 type Envelope struct {
 	To      PeerSet
-	Message *api.PeerMessage
+	Message *peerpb.PeerMessage
 }
 
 // Output is what one Step asks of its caller, who must finish with it before any other call on the Core.
@@ -40,8 +41,8 @@ type Output struct {
 	// It publishes the read barrier, syncs the journal in the background, and then calls ConfirmSynced. Until then,
 	// the Core neither sends nor counts the signatures.
 	// Blocks without Signed need no confirmation.
-	Blocks []*api.Block
-	Signed *api.SigningRecord
+	Blocks []*peerpb.Block
+	Signed *peerpb.SigningRecord
 	// Messages are sent at once.
 	Messages []Envelope
 	// Commits are final blocks, oldest first.

@@ -3,8 +3,8 @@ package consensus
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // proposeBlock proposes a block if this manager leads and one is due, and reports whether it did. Only the first block
@@ -146,13 +146,13 @@ func (c *Core) selectRejoinNonce() certificate.Hash {
 }
 
 // sendProposal sends the leader's block before it executes it, so that all four execute in parallel.
-func (c *Core) sendProposal(message *api.Block) {
+func (c *Core) sendProposal(message *peerpb.Block) {
 	// Only a payload above the limit is refused here. The peers refuse it too, and end the view.
 	c.reportInvalid(FromLog, c.receiveBlock(FromLog, message, demandJustified))
 	if proposed := c.blocks[certificate.HashHeader(message.Header.Header)]; proposed != nil {
 		proposed.isJournaled = proposed.header.IsFirst()
 	}
-	c.sendMessage(AllManagers, &api.PeerMessage{Block: &api.Block{
+	c.sendMessage(AllManagers, &peerpb.PeerMessage{Block: &peerpb.Block{
 		Header: message.Header, Payload: message.Payload, Justification: c.sendLaterPages(AllManagers, message.Justification),
 	}})
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 func TestLeaderPausesOnlyWhileCommitsAreLate(t *testing.T) {
@@ -31,8 +31,8 @@ func TestLeaderPausesOnlyWhileCommitsAreLate(t *testing.T) {
 func TestBlocksThatArriveAtOnceCountAsLate(t *testing.T) {
 	c := newCluster(t)
 	c.runLoad(100 * time.Millisecond)
-	var withheld []*api.PeerMessage
-	c.intercept = func(from, to int, message *api.PeerMessage) bool {
+	var withheld []*peerpb.PeerMessage
+	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 		if from == faulty && to == 0 && message.Block != nil {
 			withheld = append(withheld, message)
 		}

@@ -6,11 +6,12 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Receive handles the consensus fields of message, which arrived from manager from at arrivedAt. Messages may arrive
 // in any order, and repeatedly. The Core keeps parts of message. Its reaction comes with the next Step.
-func (c *Core) Receive(arrivedAt time.Time, from int, message *api.PeerMessage) {
+func (c *Core) Receive(arrivedAt time.Time, from int, message *peerpb.PeerMessage) {
 	if message.Epoch != c.managers.Epoch() {
 		return
 	}
@@ -42,7 +43,7 @@ func (c *Core) Receive(arrivedAt time.Time, from int, message *api.PeerMessage) 
 
 // ReceiveFinal handles one entry of catch-up: a commit certificate, or the next of the blocks that it covers, from the
 // newest down. It ignores the certificates of other epochs.
-func (c *Core) ReceiveFinal(now time.Time, from int, entry *api.SyncEntry) {
+func (c *Core) ReceiveFinal(now time.Time, from int, entry *peerpb.SyncEntry) {
 	c.now = now
 	expectedHash := &c.peers[from].expectedFinalHash
 	if commit := entry.GetCommit(); commit != nil {
@@ -94,7 +95,7 @@ func (c *Core) isRelevant(from int, view uint64) bool {
 	return from == FromLog || !c.isOver(view) && view >= c.getFirstRecentView() && view <= c.horizon+maxViewsAhead
 }
 
-func (c *Core) receiveVote(from int, vote *api.Vote) error {
+func (c *Core) receiveVote(from int, vote *peerpb.Vote) error {
 	if !c.isRelevant(from, vote.GetView()) {
 		return nil
 	}
@@ -114,8 +115,8 @@ func (c *Core) receiveVote(from int, vote *api.Vote) error {
 	return nil
 }
 
-func (c *Core) recordVotes(from int, current *round, votes []verifiedVote) []*api.Vote {
-	recorded := make([]*api.Vote, len(votes))
+func (c *Core) recordVotes(from int, current *round, votes []verifiedVote) []*peerpb.Vote {
+	recorded := make([]*peerpb.Vote, len(votes))
 	for index, verified := range votes {
 		recorded[index] = verified.vote
 		c.recordVote(from, current, verified)
@@ -126,7 +127,7 @@ func (c *Core) recordVotes(from int, current *round, votes []verifiedVote) []*ap
 
 // receiveJustification records the certificates in justification, which may be nil, and returns its lock, if any. Each
 // certificate contains an honest vote, so none can be far ahead of the honest managers.
-func (c *Core) receiveJustification(from int, justification *api.Justification) (*lock, error) {
+func (c *Core) receiveJustification(from int, justification *peerpb.Justification) (*lock, error) {
 	if err := c.receiveCommit(from, justification.GetCommit()); err != nil {
 		return nil, err
 	}
@@ -158,7 +159,7 @@ func (c *Core) receiveJustification(from int, justification *api.Justification) 
 	return received, nil
 }
 
-func (c *Core) receiveLock(from int, justification *api.Justification, view uint64) (*lock, error) {
+func (c *Core) receiveLock(from int, justification *peerpb.Justification, view uint64) (*lock, error) {
 	switch {
 	case justification.Commit != nil:
 		return c.receiveCommitLock(from, justification, view)
@@ -169,8 +170,8 @@ func (c *Core) receiveLock(from int, justification *api.Justification, view uint
 		}
 		c.recordHeader(from, c.addRound(view), last)
 		recorded := c.recordVotes(from, c.addRound(view), votes)
-		proof := &api.Lock{Header: last.signed, Votes: []*api.Vote{stripVote(recorded[0]), stripVote(recorded[1])}}
-		return &lock{reference: last.reference, proof: &api.Justification{Lock: proof}}, nil
+		proof := &peerpb.Lock{Header: last.signed, Votes: []*peerpb.Vote{stripVote(recorded[0]), stripVote(recorded[1])}}
+		return &lock{reference: last.reference, proof: &peerpb.Justification{Lock: proof}}, nil
 	case justification.ClosingVotes != nil:
 		base, votes, err := c.verifyClosingVotes(from, justification.ClosingVotes, view)
 		if err != nil {
@@ -179,13 +180,13 @@ func (c *Core) receiveLock(from int, justification *api.Justification, view uint
 		if base.hash.IsZero() {
 			return nil, fmt.Errorf("the closing votes for view %d select no block", view)
 		}
-		return &lock{reference: base, proof: &api.Justification{ClosingVotes: c.recordVotes(from, c.addRound(view), votes)}}, nil
+		return &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: c.recordVotes(from, c.addRound(view), votes)}}, nil
 	}
 	return nil, nil
 }
 
 // receiveCommitLock returns nil unless the committed block is known to be the last of view.
-func (c *Core) receiveCommitLock(from int, justification *api.Justification, view uint64) (*lock, error) {
+func (c *Core) receiveCommitLock(from int, justification *peerpb.Justification, view uint64) (*lock, error) {
 	commit, checkpoint, err := c.verifyCommit(from, justification.Commit)
 	if err != nil {
 		return nil, err
@@ -205,10 +206,10 @@ func (c *Core) receiveCommitLock(from int, justification *api.Justification, vie
 		return nil, fmt.Errorf("the committed block in a justification is not the last of view %d", view)
 	}
 	c.recordHeader(from, c.addRound(view), last)
-	return &lock{reference: last.reference, proof: &api.Justification{Commit: commit, CommitHeader: last.signed}}, nil
+	return &lock{reference: last.reference, proof: &peerpb.Justification{Commit: commit, CommitHeader: last.signed}}, nil
 }
 
-func (c *Core) receiveSkipCertificate(from int, skip *api.SkipCertificate, view uint64) error {
+func (c *Core) receiveSkipCertificate(from int, skip *peerpb.SkipCertificate, view uint64) error {
 	if current := c.findRound(view); view <= c.root.View || current != nil && current.skipCertificate != nil {
 		return nil
 	}
@@ -220,7 +221,7 @@ func (c *Core) receiveSkipCertificate(from int, skip *api.SkipCertificate, view 
 		return fmt.Errorf("the skip certificate for view %d selects a block", view)
 	}
 	current := c.addRound(view)
-	current.skipCertificate = &api.SkipCertificate{Votes: c.recordVotes(from, current, votes)}
+	current.skipCertificate = &peerpb.SkipCertificate{Votes: c.recordVotes(from, current, votes)}
 	return nil
 }
 
@@ -237,7 +238,7 @@ const (
 )
 
 // receiveChain handles blocks of which each is the parent of the one before.
-func (c *Core) receiveChain(from int, messages ...*api.Block) error {
+func (c *Core) receiveChain(from int, messages ...*peerpb.Block) error {
 	need, expectedHash := demandNone, certificate.Hash{}
 	for index, message := range messages {
 		decoded, err := decodeHeader(message.GetHeader())
@@ -260,7 +261,7 @@ func (c *Core) receiveChain(from int, messages ...*api.Block) error {
 
 // receiveBlock keeps a block if there is a use for it. The signature of the leader does not cover the justification,
 // so a missing one says nothing about the block: a relay may have removed it.
-func (c *Core) receiveBlock(from int, message *api.Block, need demand) error {
+func (c *Core) receiveBlock(from int, message *peerpb.Block, need demand) error {
 	verified, err := c.verifyHeader(from, message.Header)
 	if err != nil {
 		return err
@@ -297,7 +298,7 @@ func (c *Core) receiveBlock(from int, message *api.Block, need demand) error {
 }
 
 // findParentLock returns a lock on the parent of a first header if every view since has a skip certificate.
-func (c *Core) findParentLock(from int, header *certificate.Header, justification *api.Justification) (*lock, error) {
+func (c *Core) findParentLock(from int, header *certificate.Header, justification *peerpb.Justification) (*lock, error) {
 	found, err := c.receiveJustification(from, justification)
 	if err != nil || header.ParentView < c.root.View || c.findNextView(header.ParentView) < header.View {
 		return nil, err

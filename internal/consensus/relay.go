@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // One complaint does not end a view, so a leader can starve one follower. The other two then pass on what the leader
@@ -44,6 +44,6 @@ func (c *Core) relayBlock(target *block) {
 func (c *Core) relayLeaderVote(current *round, target *slot) {
 	recipients, vote := c.listStarvedPeers(current, true), target.votes[c.getLeader()]
 	if recipients != 0 && vote != nil && !target.header.IsSole() && c.blocks[target.hash].isValid() {
-		c.sendMessage(recipients, &api.PeerMessage{Vote: vote})
+		c.sendMessage(recipients, &peerpb.PeerMessage{Vote: vote})
 	}
 }

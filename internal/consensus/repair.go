@@ -3,17 +3,17 @@ package consensus
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // FillPing sets the consensus fields of ping.
-func (c *Core) FillPing(ping *api.Ping) {
+func (c *Core) FillPing(ping *peerpb.Ping) {
 	ping.View, ping.Commit, ping.RoundTripsUs = c.view, c.highestCommit.commit, c.policy.ListRoundTrips()
 }
 
 // ReceivePing handles the consensus fields of a ping of this epoch.
-func (c *Core) ReceivePing(arrivedAt time.Time, from int, ping *api.Ping) {
+func (c *Core) ReceivePing(arrivedAt time.Time, from int, ping *peerpb.Ping) {
 	c.now = arrivedAt
 	c.reportInvalid(from, c.receiveCommit(from, ping.Commit))
 	c.policy.RecordReportedRoundTrips(from, ping.RoundTripsUs)
@@ -41,13 +41,13 @@ func (c *Core) resendPeriodically(to PeerSet) {
 // A block vote carries its header, with which the peer fetches the payload.
 func (c *Core) ResendState(to int) {
 	peer := SelectPeer(to)
-	c.sendMessage(peer, &api.PeerMessage{Commit: c.highestCommit.commit, Justification: c.sendLaterPages(peer, c.buildEntryJustification())})
+	c.sendMessage(peer, &peerpb.PeerMessage{Commit: c.highestCommit.commit, Justification: c.sendLaterPages(peer, c.buildEntryJustification())})
 	for _, current := range c.listRecentRounds() {
 		if c.self < 0 || c.isOver(current.view) {
 			continue
 		}
 		if current.complaints[c.self] != nil {
-			c.sendMessage(peer, &api.PeerMessage{Complaints: current.listComplaints()})
+			c.sendMessage(peer, &peerpb.PeerMessage{Complaints: current.listComplaints()})
 		}
 		for _, vote := range current.own.listVotes() {
 			if c.isSynced(vote) {

@@ -6,17 +6,18 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // signedMessages holds the newest message of each kind that one manager has signed.
 type signedMessages struct {
 	proposalView           uint64
-	proposal               *api.SignedHeader
+	proposal               *peerpb.SignedHeader
 	blockVotePosition      Position
-	blockVote, closingVote *api.Vote
+	blockVote, closingVote *peerpb.Vote
 }
 
-func (s *signedMessages) raiseProposal(view uint64, header *api.SignedHeader) {
+func (s *signedMessages) raiseProposal(view uint64, header *peerpb.SignedHeader) {
 	if view > s.proposalView {
 		s.proposalView, s.proposal = view, header
 	}
@@ -33,10 +34,10 @@ func (s *signedMessages) raiseVote(verified verifiedVote) {
 }
 
 // BuildStartupReply returns what this manager knows about the starting manager asker.
-func (c *Core) BuildStartupReply(asker int) *api.StartupReply {
+func (c *Core) BuildStartupReply(asker int) *peerpb.StartupReply {
 	newest := &c.newestSigned[asker]
-	reply := &api.StartupReply{Commit: c.highestCommit.commit, Proposal: newest.proposal}
-	for _, vote := range [...]*api.Vote{newest.blockVote, newest.closingVote} {
+	reply := &peerpb.StartupReply{Commit: c.highestCommit.commit, Proposal: newest.proposal}
+	for _, vote := range [...]*peerpb.Vote{newest.blockVote, newest.closingVote} {
 		if vote != nil {
 			reply.Votes = append(reply.Votes, vote)
 		}
@@ -47,7 +48,7 @@ func (c *Core) BuildStartupReply(asker int) *api.StartupReply {
 // ProvesStaleLog reports whether reply holds a proposal or vote of signer that is beyond history, which is nil if the
 // journal has no signature of signer's epoch. Nothing else counts, so a faulty peer cannot turn a clean restart into
 // a rejoin. Proposals compare by view, because only the first of a view is journaled.
-func ProvesStaleLog(signer *Signer, history *api.SigningHistory, reply *api.StartupReply) bool {
+func ProvesStaleLog(signer *Signer, history *peerpb.SigningHistory, reply *peerpb.StartupReply) bool {
 	isOwn := func(statement *api.SignedStatement) bool {
 		return signer.Scheme.Verify(signer.Managers, uint32(signer.Index), certificate.Domain(statement.Domain), statement.Message, statement.Signature)
 	}
@@ -65,7 +66,7 @@ func ProvesStaleLog(signer *Signer, history *api.SigningHistory, reply *api.Star
 }
 
 // isCovered reports whether history allows for vote.
-func isCovered(history *api.SigningHistory, vote *api.Vote) bool {
+func isCovered(history *peerpb.SigningHistory, vote *peerpb.Vote) bool {
 	floor := history.GetFloor()
 	switch classifyVote(vote) {
 	case kindComplaint:

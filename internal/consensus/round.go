@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // round holds the verified messages of one view. It keeps the first header for each height, and each manager's first
@@ -19,14 +20,14 @@ type round struct {
 	// lastHeader is the first header seen that ends the view. Its signed field is nil if there is none.
 	lastHeader verifiedHeader
 	// complaints holds complaints and skip votes.
-	complaints   [certificate.ManagerCount]*api.Vote
+	complaints   [certificate.ManagerCount]*peerpb.Vote
 	closingVotes [certificate.ManagerCount]*closingVote
 
 	// formedLocks follow from closingVotes. receivedLocks has the last lock that each peer has sent, so the number of
 	// locks is bounded although a faulty leader can form any number.
 	formedLocks     []*lock
 	receivedLocks   [FromLog + 1]*lock
-	skipCertificate *api.SkipCertificate
+	skipCertificate *peerpb.SkipCertificate
 
 	hasFaultyLeader bool
 	isSkippedEarly  bool
@@ -39,7 +40,7 @@ type round struct {
 type ownSignatures struct {
 	// blockVotes holds the uncommitted block votes, and always the last one.
 	blockVotes  []verifiedVote
-	closingVote *api.Vote
+	closingVote *peerpb.Vote
 	// firstProposal is in the journal. lastProposal is lost in a restart, after which the manager proposes no more.
 	firstProposal, lastProposal verifiedHeader
 }
@@ -56,7 +57,7 @@ type slot struct {
 	verifiedHeader
 	// holders have referred to the header.
 	holders       PeerSet
-	votes         [certificate.ManagerCount]*api.Vote
+	votes         [certificate.ManagerCount]*peerpb.Vote
 	leaderVotedAt time.Time
 }
 
@@ -71,8 +72,8 @@ func (r *round) findSlot(height uint64) *slot {
 	return nil
 }
 
-func (r *round) listComplaints() []*api.Vote {
-	return slices.DeleteFunc(slices.Clone(r.complaints[:]), func(vote *api.Vote) bool { return vote == nil })
+func (r *round) listComplaints() []*peerpb.Vote {
+	return slices.DeleteFunc(slices.Clone(r.complaints[:]), func(vote *peerpb.Vote) bool { return vote == nil })
 }
 
 // hasEnoughComplaints reports whether an honest manager or the leader itself has asked to end the view.
@@ -202,7 +203,7 @@ func (c *Core) recordVote(from int, current *round, verified verifiedVote) {
 	c.formCertificates(current)
 }
 
-func (c *Core) recordBlockVote(current *round, target *slot, vote *api.Vote) {
+func (c *Core) recordBlockVote(current *round, target *slot, vote *peerpb.Vote) {
 	if known := target.votes[vote.Signer]; known != nil {
 		c.checkVotes(current, known, vote)
 		return

@@ -1,8 +1,8 @@
 package consensus
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Scheme creates and checks the signatures of proposals and votes. Production uses Ed25519 behind a cache, and the
@@ -45,45 +45,45 @@ func (s *Signer) signMessage(domain certificate.Domain, message []byte) []byte {
 }
 
 // SignProposal sets the cluster, the epoch and the payload fields of header, and returns the signed block.
-func (s *Signer) SignProposal(header certificate.Header, payload []byte, justification *api.Justification) *api.Block {
+func (s *Signer) SignProposal(header certificate.Header, payload []byte, justification *peerpb.Justification) *peerpb.Block {
 	header.ClusterID, header.Epoch = s.Managers.ClusterID(), s.Managers.Epoch()
 	header.PayloadSize, header.PayloadHash = uint64(len(payload)), certificate.HashPayload(payload)
 	encoded := header.Encode()
-	return &api.Block{
-		Header:        &api.SignedHeader{Header: encoded, Signature: s.signMessage(certificate.DomainProposal, encoded)},
+	return &peerpb.Block{
+		Header:        &peerpb.SignedHeader{Header: encoded, Signature: s.signMessage(certificate.DomainProposal, encoded)},
 		Payload:       payload,
 		Justification: justification,
 	}
 }
 
 // SignBlockVote returns a vote for checkpoint, whose block has header.
-func (s *Signer) SignBlockVote(checkpoint certificate.Checkpoint, header *api.SignedHeader) *api.Vote {
+func (s *Signer) SignBlockVote(checkpoint certificate.Checkpoint, header *peerpb.SignedHeader) *peerpb.Vote {
 	encoded := checkpoint.Encode()
-	return &api.Vote{
+	return &peerpb.Vote{
 		Signer: uint32(s.Index), View: checkpoint.View, Checkpoint: encoded, Header: header,
 		Signature: s.signMessage(certificate.DomainBlockVote, encoded),
 	}
 }
 
 // SignViewChange returns the vote that closes view after a last block vote for header.
-func (s *Signer) SignViewChange(view uint64, header *api.SignedHeader) *api.Vote {
-	return &api.Vote{
+func (s *Signer) SignViewChange(view uint64, header *peerpb.SignedHeader) *peerpb.Vote {
+	return &peerpb.Vote{
 		Signer: uint32(s.Index), View: view, Header: header,
 		Signature: s.signMessage(certificate.DomainViewChange, certificate.EncodeViewChange(view, certificate.HashHeader(header.Header))),
 	}
 }
 
 // SignComplaint returns a complaint about view.
-func (s *Signer) SignComplaint(view uint64) *api.Vote {
-	return &api.Vote{
+func (s *Signer) SignComplaint(view uint64) *peerpb.Vote {
+	return &peerpb.Vote{
 		Signer: uint32(s.Index), View: view, IsComplaint: true,
 		Signature: s.signMessage(certificate.DomainComplaint, certificate.EncodeSkip(view)),
 	}
 }
 
 // SignSkipVote returns a skip vote for view.
-func (s *Signer) SignSkipVote(view uint64) *api.Vote {
-	return &api.Vote{
+func (s *Signer) SignSkipVote(view uint64) *peerpb.Vote {
+	return &peerpb.Vote{
 		Signer: uint32(s.Index), View: view,
 		Signature: s.signMessage(certificate.DomainSkipVote, certificate.EncodeSkip(view)),
 	}

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // viewTimers holds the times that matter within the current view.
@@ -210,7 +210,7 @@ func (c *Core) getOwedProposal(current *round) (since time.Time, isOwed bool) {
 		var gossip []byte
 		gossip, c.timers.workSentAt, c.timers.hasWork = c.application.ForwardWork(head.execution.State, c.view, c.now)
 		if c.timers.polledAt, c.timers.polledHash = c.now, head.hash; gossip != nil {
-			c.sendMessage(SelectPeer(c.getLeader()), &api.PeerMessage{Gossip: gossip})
+			c.sendMessage(SelectPeer(c.getLeader()), &peerpb.PeerMessage{Gossip: gossip})
 			c.scheduleWake(c.now.Add(forwardInterval))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // The functions of this file return rebuilt messages, which hold nothing that a signature or a hash does not cover. An
@@ -15,7 +16,7 @@ import (
 // verifiedHeader is a header that the leader of its view has signed.
 type verifiedHeader struct {
 	reference
-	signed *api.SignedHeader
+	signed *peerpb.SignedHeader
 	header certificate.Header
 }
 
@@ -30,7 +31,7 @@ func (h *verifiedHeader) getParent() reference {
 
 // verifiedVote is a vote that its signer has signed.
 type verifiedVote struct {
-	vote *api.Vote
+	vote *peerpb.Vote
 	// header is zero for a skip vote and a complaint.
 	header verifiedHeader
 	// closing is set if the vote closes its view and shows the chain that it names.
@@ -46,7 +47,7 @@ const (
 	kindComplaint
 )
 
-func classifyVote(vote *api.Vote) voteKind {
+func classifyVote(vote *peerpb.Vote) voteKind {
 	switch {
 	case len(vote.GetCheckpoint()) != 0:
 		return kindBlock
@@ -58,11 +59,11 @@ func classifyVote(vote *api.Vote) voteKind {
 	return kindSkip
 }
 
-func describeProposal(header *api.SignedHeader) *api.SignedStatement {
+func describeProposal(header *peerpb.SignedHeader) *api.SignedStatement {
 	return &api.SignedStatement{Domain: string(certificate.DomainProposal), Message: header.GetHeader(), Signature: header.GetSignature()}
 }
 
-func describeVote(vote *api.Vote) *api.SignedStatement {
+func describeVote(vote *peerpb.Vote) *api.SignedStatement {
 	domain, message := certificate.DomainBlockVote, vote.GetCheckpoint()
 	switch classifyVote(vote) {
 	case kindViewChange:
@@ -82,18 +83,18 @@ func (c *Core) verifySignature(from int, signer uint32, statement *api.SignedSta
 }
 
 // decodeHeader verifies nothing.
-func decodeHeader(signed *api.SignedHeader) (verifiedHeader, error) {
+func decodeHeader(signed *peerpb.SignedHeader) (verifiedHeader, error) {
 	header, err := certificate.DecodeHeader(signed.GetHeader())
 	if err != nil {
 		return verifiedHeader{}, err
 	}
 	return verifiedHeader{
 		reference{Position{header.View, header.Height}, certificate.HashHeader(signed.Header)},
-		&api.SignedHeader{Header: signed.Header, Signature: signed.Signature}, header,
+		&peerpb.SignedHeader{Header: signed.Header, Signature: signed.Signature}, header,
 	}, nil
 }
 
-func (c *Core) verifyHeader(from int, signed *api.SignedHeader) (verifiedHeader, error) {
+func (c *Core) verifyHeader(from int, signed *peerpb.SignedHeader) (verifiedHeader, error) {
 	decoded, err := decodeHeader(signed)
 	switch header := &decoded.header; {
 	case err != nil:
@@ -110,7 +111,7 @@ func (c *Core) verifyHeader(from int, signed *api.SignedHeader) (verifiedHeader,
 }
 
 // verifyVote checks vote. signedHeader is the header that a block vote must name.
-func (c *Core) verifyVote(from int, vote *api.Vote, signedHeader *api.SignedHeader) (verified verifiedVote, err error) {
+func (c *Core) verifyVote(from int, vote *peerpb.Vote, signedHeader *peerpb.SignedHeader) (verified verifiedVote, err error) {
 	if vote == nil || !c.verifySignature(from, vote.Signer, describeVote(vote)) {
 		return verifiedVote{}, fmt.Errorf("vote for view %d is not signed by manager %d", vote.GetView(), vote.GetSigner())
 	}
@@ -148,7 +149,7 @@ func (c *Core) verifyVote(from int, vote *api.Vote, signedHeader *api.SignedHead
 }
 
 // verifyChain checks the chain that received shows below the header of verified, and attaches it to verified.vote.
-func (c *Core) verifyChain(from int, verified verifiedVote, received *api.Vote) (*closingVote, error) {
+func (c *Core) verifyChain(from int, verified verifiedVote, received *peerpb.Vote) (*closingVote, error) {
 	closing := &closingVote{vote: verified.vote}
 	if received.Commit != nil {
 		commit, checkpoint, err := c.verifyCommit(from, received.Commit)
@@ -167,7 +168,7 @@ func (c *Core) verifyChain(from int, verified verifiedVote, received *api.Vote) 
 	lowest := verified.header
 	closing.chain = append(closing.chain, lowest.reference)
 	for _, encoded := range slices.Backward(received.Ancestors) {
-		parent, err := decodeHeader(&api.SignedHeader{Header: encoded})
+		parent, err := decodeHeader(&peerpb.SignedHeader{Header: encoded})
 		if err != nil || lowest.header.IsFirst() || parent.reference != lowest.getParent() {
 			return nil, fmt.Errorf("the ancestors in a closing vote for view %d are not a chain", received.View)
 		}
@@ -187,7 +188,7 @@ func isOfEpoch(checkpoint certificate.Checkpoint, managers *certificate.Managers
 
 // verifyVotes checks that votes are count votes for view by distinct managers. sharedHeader replaces the headers of
 // block votes unless it is nil.
-func (c *Core) verifyVotes(from int, votes []*api.Vote, count int, view uint64, sharedHeader *api.SignedHeader) ([]verifiedVote, error) {
+func (c *Core) verifyVotes(from int, votes []*peerpb.Vote, count int, view uint64, sharedHeader *peerpb.SignedHeader) ([]verifiedVote, error) {
 	if len(votes) != count {
 		return nil, fmt.Errorf("certificate has %d votes, expected %d", len(votes), count)
 	}
@@ -211,7 +212,7 @@ func (c *Core) verifyVotes(from int, votes []*api.Vote, count int, view uint64, 
 }
 
 // verifyHeaderLock checks a lock of view by two non-leaders on a last header.
-func (c *Core) verifyHeaderLock(from int, received *api.Lock, view uint64) (verifiedHeader, []verifiedVote, error) {
+func (c *Core) verifyHeaderLock(from int, received *peerpb.Lock, view uint64) (verifiedHeader, []verifiedVote, error) {
 	last, err := c.verifyHeader(from, received.Header)
 	if err != nil {
 		return verifiedHeader{}, nil, err
@@ -229,7 +230,7 @@ func (c *Core) verifyHeaderLock(from int, received *api.Lock, view uint64) (veri
 }
 
 // verifyClosingVotes checks three closing votes for view, and returns the base that they select.
-func (c *Core) verifyClosingVotes(from int, received []*api.Vote, view uint64) (reference, []verifiedVote, error) {
+func (c *Core) verifyClosingVotes(from int, received []*peerpb.Vote, view uint64) (reference, []verifiedVote, error) {
 	votes, err := c.verifyVotes(from, received, certificate.Quorum, view, nil)
 	if err != nil {
 		return reference{}, nil, err

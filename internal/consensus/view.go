@@ -1,8 +1,8 @@
 package consensus
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // enterView moves to the highest view that a usable lock and consecutive skip certificates justify. Among the locks
@@ -80,9 +80,9 @@ func (c *Core) announceView() {
 		}
 	}
 	if c.entry == nil {
-		c.sendMessage(behind, &api.PeerMessage{Commit: c.highestCommit.commit})
+		c.sendMessage(behind, &peerpb.PeerMessage{Commit: c.highestCommit.commit})
 	} else {
 		pages := paginateJustification(c.buildJustification(c.entry, c.view))
-		c.sendMessage(behind, &api.PeerMessage{Justification: pages[len(pages)-1]})
+		c.sendMessage(behind, &peerpb.PeerMessage{Justification: pages[len(pages)-1]})
 	}
 }

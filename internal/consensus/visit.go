@@ -3,11 +3,12 @@ package consensus
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // VisitSignatures calls visit for the signatures that Receive, ReceiveFinal or a check of evidence may verify for message,
 // so that the caller can fill a cache on another goroutine. It stops when visit returns false.
-func VisitSignatures(message *api.PeerMessage, visit func(signer uint32, statement *api.SignedStatement) bool) {
+func VisitSignatures(message *peerpb.PeerMessage, visit func(signer uint32, statement *api.SignedStatement) bool) {
 	visitor := signatureVisitor{visit: visit}
 	visitor.visitVote(message.Vote)
 	visitor.visitCommit(message.Commit)
@@ -38,7 +39,7 @@ func (v *signatureVisitor) visitStatement(signer uint32, statement *api.SignedSt
 	v.isStopped = v.isStopped || !v.visit(signer, statement)
 }
 
-func (v *signatureVisitor) visitHeader(signed *api.SignedHeader) {
+func (v *signatureVisitor) visitHeader(signed *peerpb.SignedHeader) {
 	if signed == nil {
 		return
 	}
@@ -47,7 +48,7 @@ func (v *signatureVisitor) visitHeader(signed *api.SignedHeader) {
 	}
 }
 
-func (v *signatureVisitor) visitVote(vote *api.Vote) {
+func (v *signatureVisitor) visitVote(vote *peerpb.Vote) {
 	if vote != nil {
 		v.visitHeader(vote.Header)
 		v.visitCommit(vote.Commit)
@@ -57,22 +58,22 @@ func (v *signatureVisitor) visitVote(vote *api.Vote) {
 
 func (v *signatureVisitor) visitCommit(commit *api.CommitCertificate) {
 	for _, vote := range commit.GetSignatures() {
-		v.visitStatement(vote.GetSigner(), describeVote(&api.Vote{Checkpoint: commit.Checkpoint, Signature: vote.GetSignature()}))
+		v.visitStatement(vote.GetSigner(), describeVote(&peerpb.Vote{Checkpoint: commit.Checkpoint, Signature: vote.GetSignature()}))
 	}
 }
 
-func (v *signatureVisitor) visitVotes(votes []*api.Vote) {
+func (v *signatureVisitor) visitVotes(votes []*peerpb.Vote) {
 	for _, vote := range votes {
 		v.visitVote(vote)
 	}
 }
 
-func (v *signatureVisitor) visitBlock(message *api.Block) {
+func (v *signatureVisitor) visitBlock(message *peerpb.Block) {
 	v.visitHeader(message.GetHeader())
 	v.visitJustification(message.GetJustification())
 }
 
-func (v *signatureVisitor) visitJustification(justification *api.Justification) {
+func (v *signatureVisitor) visitJustification(justification *peerpb.Justification) {
 	v.visitCommit(justification.GetCommit())
 	v.visitHeader(justification.GetCommitHeader())
 	v.visitHeader(justification.GetLock().GetHeader())

@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // maySign reports whether the manager knows all that it has signed in the views that are not over.
@@ -72,7 +72,7 @@ func (c *Core) castBlockVote(current *round, target *block) {
 }
 
 // attachChain adds to a closing vote the chain below the manager's last block vote in current.
-func (c *Core) attachChain(current *round, vote *api.Vote) *api.Vote {
+func (c *Core) attachChain(current *round, vote *peerpb.Vote) *peerpb.Vote {
 	if c.highestCommit.View == current.view {
 		vote.Commit = c.highestCommit.commit
 	}
@@ -118,7 +118,7 @@ func (c *Core) closeView(current *round) {
 }
 
 // buildEntryJustification returns nil if a commit within the current view justifies it.
-func (c *Core) buildEntryJustification() *api.Justification {
+func (c *Core) buildEntryJustification() *peerpb.Justification {
 	if c.entry == nil {
 		return nil
 	}

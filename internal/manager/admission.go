@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // verifierCache holds the precomputed keys of signers. Only keys that a state has authorized reach it.
@@ -112,7 +113,7 @@ func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certifi
 	}
 	m.replica.NotifyWork()
 	if commands = m.announceLargeCommands(commands); forwardMask != 0 && len(commands) > 0 {
-		gossip := &api.Gossip{}
+		gossip := &statepb.Gossip{}
 		for _, command := range commands {
 			gossip.Commands = append(gossip.Commands, command.Signed)
 		}
@@ -158,7 +159,7 @@ func (m *Manager) receiveGossip(from int, encoded []byte) error {
 	if len(encoded) > api.MaxPayloadBytes {
 		return fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
 	}
-	gossip := &api.Gossip{}
+	gossip := &statepb.Gossip{}
 	if err := api.DecodeBounded(encoded, gossip); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // blockState is the replica.State of a manager.
@@ -48,8 +49,8 @@ func (a application) GetGenesisState() (replica.State, error) {
 	return &blockState{state: genesis}, nil
 }
 
-func (a application) EnterEpoch(handover replica.State, managers *certificate.Managers) replica.State {
-	return &blockState{state: getState(handover).EnterEpoch(managers.Set())}
+func (a application) EnterEpoch(reconfiguration replica.State, managers *certificate.Managers) replica.State {
+	return &blockState{state: getState(reconfiguration).EnterEpoch(managers.Set())}
 }
 
 func (a application) WriteSnapshot(opaque replica.State, writer io.Writer) error {
@@ -90,7 +91,7 @@ func (a application) ForwardWork(opaque replica.State, view uint64, now time.Tim
 		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
 	})
 	if len(commands) > 0 {
-		gossip = api.Encode(&api.Gossip{Commands: commands})
+		gossip = api.Encode(&statepb.Gossip{Commands: commands})
 	}
 	if signedAt, isPending := a.reports.getOwnArrival(parent.state); isPending && (oldest.IsZero() || signedAt.Before(oldest)) {
 		oldest = signedAt

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -48,9 +49,9 @@ func (m *Manager) runArchiveLoop(ctx context.Context) {
 
 // copySegments asks all peers at once, each for the next segment that none has been asked for. What a peer does not
 // deliver is then offered to every peer, so that a faulty one can only delay it by requestTimeout.
-func (m *Manager) copySegments(ctx context.Context, missing []*api.SegmentRecord) {
+func (m *Manager) copySegments(ctx context.Context, missing []*statepb.SegmentRecord) {
 	status := m.replica.GetStatus()
-	queue := make(chan *api.SegmentRecord, len(missing))
+	queue := make(chan *statepb.SegmentRecord, len(missing))
 	for _, record := range missing {
 		queue <- record
 	}
@@ -87,10 +88,10 @@ func (m *Manager) copySegments(ctx context.Context, missing []*api.SegmentRecord
 }
 
 // copySegment stores the segment of record, unless the peer lacks it.
-func (m *Manager) copySegment(stream transport.Stream, record *api.SegmentRecord) error {
+func (m *Manager) copySegment(stream transport.Stream, record *statepb.SegmentRecord) error {
 	defer time.AfterFunc(requestTimeout, stream.Close).Stop()
-	stream.Send(&api.SegmentRequest{Segment: record})
-	response := &api.SegmentResponse{}
+	stream.Send(&statepb.SegmentRequest{Segment: record})
+	response := &statepb.SegmentResponse{}
 	if _, err := link.ReceiveBounded(stream, response); err != nil || len(response.CompressedSegment) == 0 {
 		return err
 	}
@@ -115,12 +116,12 @@ func (m *Manager) serveSegments(ctx context.Context, stream transport.Stream) er
 	}
 	defer m.segmentStreams.CompareAndDelete(peer, stream)
 	for m.replica.GetStatus().Trust.Current().Epoch() == trust.Current().Epoch() {
-		request := &api.SegmentRequest{}
+		request := &statepb.SegmentRequest{}
 		if _, err := link.ReceiveBounded(stream, request); err != nil {
 			return err
 		}
 		// An empty response says that the segment is missing. A record that the state lacks would make a file look damaged.
-		response := &api.SegmentResponse{}
+		response := &statepb.SegmentResponse{}
 		if committed := m.history.getLatest(); committed != nil && committed.state.HasSegment(request.Segment) {
 			response.CompressedSegment, _ = m.archive.ReadCompressed(request.Segment, nil)
 		}

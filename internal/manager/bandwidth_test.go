@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/netem"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // leaseLossCounter is a log handler that counts the workers' warnings of a lost lease.
@@ -77,7 +78,7 @@ func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	deployedAt, maxDownCount := time.Now(), uint64(0)
 	cluster.WaitUntil(func(context.Context) error {
 		maxDownCount = max(maxDownCount, countDownWorkers(cluster))
-		if runningCount := len(listRunningTasks(cluster)); runningCount < workerCount || time.Since(deployedAt) < api.SilenceTimeout+api.HeartbeatInterval {
+		if runningCount := len(listRunningTasks(cluster)); runningCount < workerCount || time.Since(deployedAt) < api.HeartbeatTimeout+api.HeartbeatInterval {
 			time.Sleep(200 * time.Millisecond)
 			return fmt.Errorf("%d of %d tasks run; %d leases were lost and %d workers were down", runningCount, workerCount, lostLeaseCount.Load(), maxDownCount)
 		}
@@ -101,8 +102,8 @@ type delayedReplyStream struct {
 }
 
 func (s *delayedReplyStream) Send(message api.Message) {
-	response, _ := message.(*api.WorkerResponse)
-	if response.GetHeartbeat() == nil || response.SizeVT() > (&api.WorkerResponse{Heartbeat: response.Heartbeat}).SizeVT() {
+	response, _ := message.(*workerpb.WorkerResponse)
+	if response.GetHeartbeat() == nil || response.SizeVT() > (&workerpb.WorkerResponse{Heartbeat: response.Heartbeat}).SizeVT() {
 		s.Stream.Send(message)
 		return
 	}
@@ -124,7 +125,7 @@ func TestNoWorkerIsCalledSilentWhileRepliesAreLate(t *testing.T) {
 	waitForLeases(cluster)
 	delay.Store(int64(api.HeartbeatInterval))
 	cluster.Workers[0].Stop()
-	time.Sleep(api.SilenceTimeout + 2*api.HeartbeatInterval)
+	time.Sleep(api.HeartbeatTimeout + 2*api.HeartbeatInterval)
 	if downCount := countDownWorkers(cluster); downCount != 0 {
 		t.Errorf("%d workers are down while replies are late, expected none", downCount)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func signPaddedCommand(chain *managertest.Chain, signer int, sequence uint64, byteCount int) *state.Command {
@@ -19,7 +20,7 @@ func signPaddedCommand(chain *managertest.Chain, signer int, sequence uint64, by
 func advanceClock(chain *managertest.Chain, duration time.Duration) {
 	var reports []state.Report
 	for signer := range certificate.ManagerCount {
-		reports = append(reports, state.Report{Signer: signer, Body: &api.Report{
+		reports = append(reports, state.Report{Signer: signer, Body: &statepb.Report{
 			Sequence: chain.State.GetReportSequence(signer) + 1, Height: chain.State.Height(), ClockMs: chain.State.TimeMs() + duration.Milliseconds(),
 		}})
 	}
@@ -45,7 +46,7 @@ func TestOneKeyGetsOnlyItsByteBudgetFromAnyLeader(t *testing.T) {
 	requireBlock(6)
 
 	// The seventh command overdraws the budget, and the eighth is invalid after it.
-	overdrawn := api.Encode(&api.Payload{Commands: []*api.SignedCommand{commands[6].Signed, commands[7].Signed}})
+	overdrawn := api.Encode(&statepb.Payload{Commands: []*api.SignedCommand{commands[6].Signed, commands[7].Signed}})
 	if _, _, err := leader.validatePayload(chain.State, chain.Trust.Current(), overdrawn); err == nil || !strings.Contains(err.Error(), "beyond the budget") {
 		t.Errorf("got error %v, expected one about the budget", err)
 	}

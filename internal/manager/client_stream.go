@@ -21,7 +21,7 @@ import (
 type clientStream struct {
 	stream transport.Stream
 	epoch  uint64
-	// endEpoch ends the stream after a handover.
+	// endEpoch ends the stream after a reconfiguration.
 	endEpoch func(*certificate.Trust)
 	// requestBytes is shared by all streams of the key.
 	requestBytes *semaphore.Weighted

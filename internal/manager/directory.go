@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // newByteLimiter returns a limiter that starts with one second of bytesPerSecond.
@@ -18,7 +18,7 @@ func newByteLimiter(bytesPerSecond int) *rate.Limiter {
 
 // serveDirectory responds to request on the goroutine of the worker's stream, and shares no lock or window with orders.
 // It drops a request above the byte rates, because the worker's next one goes to another manager.
-func (m *Manager) serveDirectory(worker *workerStream, request *api.DirectoryRequest) error {
+func (m *Manager) serveDirectory(worker *workerStream, request *workerpb.DirectoryRequest) error {
 	if count := len(request.Queries); count > directory.MaxQueries {
 		return fmt.Errorf("the directory request has %d queries, limit %d", count, directory.MaxQueries)
 	}
@@ -34,7 +34,7 @@ func (m *Manager) serveDirectory(worker *workerStream, request *api.DirectoryReq
 	chargeBytes(worker.directoryLimiter, now, size+len(request.Queries)*directoryQueryBytes)
 	if update != nil {
 		chargeBytes(m.directoryLimiter, now, size)
-		worker.stream.Send(&api.WorkerResponse{Directory: update})
+		worker.stream.Send(&workerpb.WorkerResponse{Directory: update})
 		m.metrics.directoryBytes.Add(float64(size))
 	}
 	return nil
@@ -55,10 +55,10 @@ func chargeBytes(limiter *rate.Limiter, now time.Time, size int) {
 }
 
 // buildDirectoryUpdate returns nil if the worker's copies are current. It ignores the networks on which the worker has no task.
-func buildDirectoryUpdate(worker *workerStream, committed *committedState, request *api.DirectoryRequest) *api.DirectoryUpdate {
+func buildDirectoryUpdate(worker *workerStream, committed *committedState, request *workerpb.DirectoryRequest) *workerpb.DirectoryUpdate {
 	root, path := committed.state.Fleet().GetDirectory()
 	networks := committed.state.Fleet().ListWorkerNetworks(worker.index)
-	var proofs []*api.DirectoryProof
+	var proofs []*workerpb.DirectoryProof
 	size := 0
 	for _, requested := range request.Queries {
 		query := directory.Query{Selection: directory.Selection{Scope: requested.Scope, Name: requested.Name}, WorkerKey: worker.stream.PeerKey()}
@@ -67,7 +67,7 @@ func buildDirectoryUpdate(worker *workerStream, committed *committedState, reque
 		}
 		nodes := query.Prove(root, requested.BaseHeight)
 		if len(nodes) <= maxDirectoryProofBytes {
-			proofs = append(proofs, &api.DirectoryProof{Scope: query.Scope, Name: query.Name, Nodes: nodes})
+			proofs = append(proofs, &workerpb.DirectoryProof{Scope: query.Scope, Name: query.Name, Nodes: nodes})
 		}
 		if size += len(nodes); size > directoryUpdateBytes {
 			break
@@ -77,5 +77,5 @@ func buildDirectoryUpdate(worker *workerStream, committed *committedState, reque
 		return nil
 	}
 	hash := root.GetHash()
-	return &api.DirectoryUpdate{Certificate: committed.certificate, Root: hash[:], Path: path, Proofs: proofs}
+	return &workerpb.DirectoryUpdate{Certificate: committed.certificate, Root: hash[:], Path: path, Proofs: proofs}
 }

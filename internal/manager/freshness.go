@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // waitForRead performs the read wait, and returns a state that reflects every command acknowledged before the call.
@@ -47,13 +47,13 @@ func (m *Manager) isCurrent(epoch uint64) bool {
 	return status.Ready && !status.EpochEnding && status.Trust.Current().Epoch() == epoch
 }
 
-// confirmLease returns nil unless isCurrent holds. If the epoch alone sufficed, a liar could keep two certificates to
+// confirmLease returns nil unless isCurrent holds. If the epoch alone sufficed, a faulty manager could keep two certificates to
 // itself, and deliver the older order at any later time.
-func (m *Manager) confirmLease(worker *workerStream, heartbeat *api.Heartbeat) *api.HeartbeatReply {
+func (m *Manager) confirmLease(worker *workerStream, heartbeat *workerpb.Heartbeat) *workerpb.HeartbeatReply {
 	if !m.isCurrent(worker.epoch) {
 		return nil
 	}
-	return &api.HeartbeatReply{
+	return &workerpb.HeartbeatReply{
 		Number:        heartbeat.Number,
 		Epoch:         worker.epoch,
 		ChangeCounter: m.history.getLatest().state.Fleet().GetChangeCounter(worker.index),

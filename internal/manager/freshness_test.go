@@ -16,7 +16,9 @@ import (
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker"
 )
 
@@ -24,7 +26,7 @@ import (
 // answer, and never fails a correct manager.
 const refusalWindow = 500 * time.Millisecond
 
-// voteFilter drops block votes between the managers. To a voter that looks the same as a liar that completes the
+// voteFilter drops block votes between the managers. To a voter that looks the same as a faulty manager that completes the
 // commit certificate and shows it only to a client or a worker.
 type voteFilter struct {
 	mutex sync.Mutex
@@ -34,7 +36,7 @@ type voteFilter struct {
 	// delivered or all dropped: the cluster could otherwise stall, and never cast the trigger.
 	delivered consensus.Position
 	// trigger is nil until a vote is dropped.
-	trigger *api.Vote
+	trigger *peerpb.Vote
 }
 
 // setRule with nil delivers all votes again.
@@ -50,15 +52,15 @@ func (f *voteFilter) wrapNetwork(_ int, network transport.Network) transport.Net
 
 // shouldSend also looks into locks, whose votes count towards a commit at the receiver.
 func (f *voteFilter) shouldSend(message api.Message) bool {
-	sent, _ := message.(*api.PeerMessage)
-	votes := []*api.Vote{sent.GetVote()}
-	for _, justification := range []*api.Justification{sent.GetJustification(), sent.GetBlock().GetJustification()} {
+	sent, _ := message.(*peerpb.PeerMessage)
+	votes := []*peerpb.Vote{sent.GetVote()}
+	for _, justification := range []*peerpb.Justification{sent.GetJustification(), sent.GetBlock().GetJustification()} {
 		votes = slices.Concat(votes, justification.GetLock().GetVotes(), justification.GetClosingVotes())
 	}
 	return !slices.ContainsFunc(votes, f.shouldDrop)
 }
 
-func (f *voteFilter) shouldDrop(vote *api.Vote) bool {
+func (f *voteFilter) shouldDrop(vote *peerpb.Vote) bool {
 	checkpoint, err := certificate.DecodeCheckpoint(vote.GetCheckpoint())
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -96,21 +98,21 @@ type probe struct {
 	receive func(transport.Stream) (isAnswer bool, err error)
 }
 
-func newWorkerProbe(request *api.WorkerRequest, isAnswer func(*api.WorkerResponse) bool) probe {
+func newWorkerProbe(request *workerpb.WorkerRequest, isAnswer func(*workerpb.WorkerResponse) bool) probe {
 	return probe{transport.ChannelWorker, request, func(stream transport.Stream) (bool, error) {
-		response := &api.WorkerResponse{}
+		response := &workerpb.WorkerResponse{}
 		err := stream.Receive(response)
 		return isAnswer(response), err
 	}}
 }
 
-func hasHeartbeatReply(response *api.WorkerResponse) bool { return response.Heartbeat != nil }
+func hasHeartbeatReply(response *workerpb.WorkerResponse) bool { return response.Heartbeat != nil }
 
 var (
-	leaseProbe          = newWorkerProbe(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1}}, hasHeartbeatReply)
-	assignmentReadProbe = newWorkerProbe(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1, Read: true}}, hasHeartbeatReply)
-	shareProbe          = newWorkerProbe(&api.WorkerRequest{Secret: &api.SecretRequest{Id: 1, Name: "db", Version: 1}},
-		func(response *api.WorkerResponse) bool { return len(response.Secret.GetShare()) > 0 })
+	leaseProbe          = newWorkerProbe(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1}}, hasHeartbeatReply)
+	assignmentReadProbe = newWorkerProbe(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true}}, hasHeartbeatReply)
+	shareProbe          = newWorkerProbe(&workerpb.WorkerRequest{Secret: &workerpb.SecretRequest{Id: 1, Name: "db", Version: 1}},
+		func(response *workerpb.WorkerResponse) bool { return len(response.Secret.GetShare()) > 0 })
 	readProbe = probe{
 		transport.ChannelClient,
 		&api.ClientRequest{Id: 1, Read: &api.ReadRequest{Query: api.Encode(&api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})}},
@@ -220,10 +222,10 @@ func TestLeaseNeedsARecentReadWait(t *testing.T) {
 	checkVoterWaitsForCommit(t, leaseProbe, manager.MaxLeaseStaleness)
 }
 
-func TestVoteForAHandoverEndsLeasesAtOnce(t *testing.T) {
+func TestVoteForAReconfigurationEndsLeasesAtOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
-	newcomer := cluster.AddNewcomer()
+	learner := cluster.AddLearner()
 	cluster.waitForAnswers(leaseProbe)
 	cluster.setRule(func(checkpoint certificate.Checkpoint) bool { return checkpoint.EndsEpoch() })
 
@@ -232,7 +234,7 @@ func TestVoteForAHandoverEndsLeasesAtOnce(t *testing.T) {
 	defer replacement.Wait()
 	defer cancel()
 	replacement.Go(func() {
-		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: newcomer.Identity}
+		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: learner.Identity}
 		if err := cluster.Client.ReplaceManager(ctx, options); ctx.Err() == nil {
 			t.Errorf("the replacement ended with error %v, although no vote for its handover was delivered", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/verify/fuzzing"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // FuzzValidatePayload mutates a payload, and the report in it before a manager signs that.
@@ -17,10 +18,10 @@ func FuzzValidatePayload(f *testing.F) {
 	manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: newReportInbox()}
 	manager.metrics = newMetrics(manager)
 	encodePayload := func(report []byte) []byte {
-		signed := &api.SignedReport{Report: report, Signature: chain.ManagerKeys[0].Sign(managers.Scope(certificate.DomainReport), report)}
-		return api.Encode(&api.Payload{Reports: []*api.SignedReport{signed}, Commands: []*api.SignedCommand{command.Signed}})
+		signed := &statepb.SignedReport{Report: report, Signature: chain.ManagerKeys[0].Sign(managers.Scope(certificate.DomainReport), report)}
+		return api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signed}, Commands: []*api.SignedCommand{command.Signed}})
 	}
-	report := api.Encode(&api.Report{Sequence: 2, SilentWorkers: []uint32{1}, Facts: []*api.TaskFact{{TaskId: 1, Exited: true}}})
+	report := api.Encode(&statepb.Report{Sequence: 2, UnresponsiveWorkers: []uint32{1}, StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: 1, Exited: true}}})
 	f.Add(report, []byte{})
 	f.Add(report, fuzzing.NewMask(encodePayload(report)))
 	f.Fuzz(func(t *testing.T, report, mask []byte) {

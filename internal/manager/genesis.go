@@ -22,7 +22,7 @@ const restoredSnapshotName = "restored-snapshot"
 
 // Init prepares a manager of a new cluster, whose keys and trust chain are already in keyDirectory.
 // restoredSnapshotPath is the state snapshot that the genesis names, or empty if it names none.
-// The newcomer of a replacement needs no Init: it starts with an empty data directory.
+// The learner of a replacement needs no Init: it starts with an empty data directory.
 func Init(keyDirectory, dataDirectory, restoredSnapshotPath string) error {
 	keys, err := keystore.Open(keyDirectory)
 	if err != nil {

@@ -21,7 +21,7 @@ type committedState struct {
 	state       *state.State
 	checkpoint  certificate.Checkpoint
 	certificate *api.CommitCertificate
-	// openedShares maps a secretVersion to this manager's *api.PushedShare, so that a block that starts a service on
+	// openedShares maps a secretVersion to this manager's *workerpb.PushedShare, so that a block that starts a service on
 	// many workers costs one decryption.
 	openedShares sync.Map
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 var _ replica.PayloadShortener = application{}
@@ -26,12 +28,12 @@ func (m *Manager) announceLargeCommands(commands []*state.Command) (small []*sta
 		}
 	}
 	if ids != nil {
-		m.replica.Gossip(api.Encode(&api.Gossip{HeldCommands: ids}))
+		m.replica.Gossip(api.Encode(&statepb.Gossip{HeldCommands: ids}))
 	}
 	return small
 }
 
-func (m *Manager) receiveAnnouncements(from int, gossip *api.Gossip) error {
+func (m *Manager) receiveAnnouncements(from int, gossip *statepb.Gossip) error {
 	if len(gossip.HeldCommands)+len(gossip.MissingCommands) == 0 {
 		return nil
 	}
@@ -62,19 +64,19 @@ func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
 func (m *Manager) forwardLargeCommands(now time.Time) {
 	for peer, commands := range m.pool.ListLargeToForward(now) {
 		if len(commands) > 0 && peer != m.replica.GetStatus().Index {
-			m.replica.GossipToPeer(peer, api.Encode(&api.Gossip{Commands: commands}))
+			m.replica.GossipToPeer(peer, api.Encode(&statepb.Gossip{Commands: commands}))
 		}
 	}
 }
 
-func (a application) ShortenPayload(peer int, payload []byte) ([]byte, []*api.OmittedCommand) {
+func (a application) ShortenPayload(peer int, payload []byte) ([]byte, []*peerpb.OmittedCommand) {
 	return a.pool.OmitCommands(peer, payload)
 }
 
-func (a application) RestorePayload(peer int, shortened []byte, omitted []*api.OmittedCommand) ([]byte, error) {
+func (a application) RestorePayload(peer int, shortened []byte, omitted []*peerpb.OmittedCommand) ([]byte, error) {
 	payload, missing, err := a.pool.RestoreCommands(peer, shortened, omitted)
 	if missing != nil {
-		a.replica.GossipToPeer(peer, api.Encode(&api.Gossip{MissingCommands: missing}))
+		a.replica.GossipToPeer(peer, api.Encode(&statepb.Gossip{MissingCommands: missing}))
 	}
 	return payload, err
 }

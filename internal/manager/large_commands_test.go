@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/verify/lab/netem"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -21,7 +22,7 @@ func TestLargeSecretsDoNotTravelBetweenManagers(t *testing.T) {
 	var uplinks [certificate.ManagerCount]netem.Uplink
 	var peerBytes atomic.Int64
 	countBytes := func(message api.Message) bool {
-		if peerMessage, isPeerMessage := message.(*api.PeerMessage); isPeerMessage && peerMessage.SyncResponse == nil && message.SizeVT() > api.MaxSecretBytes {
+		if peerMessage, isPeerMessage := message.(*peerpb.PeerMessage); isPeerMessage && peerMessage.SyncResponse == nil && message.SizeVT() > api.MaxSecretBytes {
 			peerBytes.Add(int64(message.SizeVT()))
 		}
 		return true

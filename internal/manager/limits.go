@@ -5,24 +5,24 @@ import "time"
 const (
 	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
 	clockReportInterval = 250 * time.Millisecond
-	// factReportInterval is the shortest time between two reports. It keeps a manager within peerReportsPerSecond.
-	factReportInterval = 10 * time.Millisecond
-	// Up to maxUnproposedReports reports with facts may be on their way to a block, while the newest has at most
-	// maxRepeatedFacts.
-	maxUnproposedReports = 2
-	maxRepeatedFacts     = 256
+	// statusUpdateReportInterval is the shortest time between two reports. It keeps a manager within peerReportsPerSecond.
+	statusUpdateReportInterval = 10 * time.Millisecond
+	// Up to maxUnproposedReports reports with status updates may be on their way to a block, while the newest has at most
+	// maxRepeatedStatusUpdates.
+	maxUnproposedReports     = 2
+	maxRepeatedStatusUpdates = 256
 	// A leader omits a peer's report that exceeds a small one by more than maxReportSizeRatio times the largest of the
-	// other managers. A manager whose facts no block has held for smallReportDelay signs small reports.
+	// other managers. A manager whose status updates no block has held for smallReportDelay signs small reports.
 	maxReportSizeRatio = 2
 	smallReportDelay   = time.Second
 	// oversizedReportWorkDuration is how long an omitted report counts as pending work.
 	oversizedReportWorkDuration = 2 * smallReportDelay
-	// Facts wait while the uncommitted blocks with commands took more than maxUncommittedExecution to execute: for at most
-	// maxFactDeferral at once, and half of the time. For factRecoveryDuration afterwards, a report holds maxRecoveryFacts.
-	maxUncommittedExecution = 70 * time.Millisecond
-	maxFactDeferral         = time.Second
-	factRecoveryDuration    = 500 * time.Millisecond
-	maxRecoveryFacts        = 1024
+	// Status updates wait while the uncommitted blocks with commands took more than maxUncommittedExecution to execute: for at most
+	// maxStatusUpdateDeferral at once, and half of the time. For statusUpdateRecoveryDuration afterwards, a report holds maxRecoveryStatusUpdates.
+	maxUncommittedExecution      = 70 * time.Millisecond
+	maxStatusUpdateDeferral      = time.Second
+	statusUpdateRecoveryDuration = 500 * time.Millisecond
+	maxRecoveryStatusUpdates     = 1024
 	// maxDeferralBlocks is the number of newest blocks that count towards maxUncommittedExecution.
 	maxDeferralBlocks = 128
 	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
@@ -34,7 +34,7 @@ const (
 
 	// maxAdmissionBatchBytes is the size from which the commands of a message are verified before more are decoded.
 	maxAdmissionBatchBytes = 256 << 10
-	// maxReportFields admits witness.MaxReportFacts facts, each with all its fields.
+	// maxReportFields admits witness.MaxReportStatusUpdates status updates, each with all its fields.
 	maxReportFields = 1 << 15
 
 	// historyDuration is how long every committed state stays available to pinned reads.

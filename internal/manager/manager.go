@@ -29,6 +29,7 @@ import (
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -48,7 +49,7 @@ type Config struct {
 	// OnCommit, if set, is called for each committed block, in order, also when the log is replayed.
 	OnCommit func(Commit)
 	// EditReport, if set, may change each report before it is signed. Only tests of a faulty manager set it.
-	EditReport func(*api.Report)
+	EditReport func(*statepb.Report)
 }
 
 // Commit describes a committed block to Config.OnCommit.
@@ -67,12 +68,12 @@ type Manager struct {
 	replica   *replica.Replica
 	metrics   *metrics
 
-	pool         *pool.Pool
-	witness      *witness.Witness
-	reports      *reportInbox
-	verifiers    verifierCache
-	factDeferral factDeferral
-	peerLimits   [certificate.ManagerCount]gossipLimits
+	pool                 *pool.Pool
+	witness              *witness.Witness
+	reports              *reportInbox
+	verifiers            verifierCache
+	statusUpdateDeferral statusUpdateDeferral
+	peerLimits           [certificate.ManagerCount]gossipLimits
 	// freshAt is when the read wait that finished last had begun.
 	freshAt atomic.Pointer[time.Time]
 	// statusChanged wakes the requests that wait for readiness.
@@ -245,7 +246,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 					}
 				}
 				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
-					m.replica.Gossip(api.Encode(&api.Gossip{Commands: stalled}))
+					m.replica.Gossip(api.Encode(&statepb.Gossip{Commands: stalled}))
 				}
 			}
 		}

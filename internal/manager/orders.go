@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // workerSet holds the indexes of workers whose assignment has changed since the last push.
@@ -97,15 +97,15 @@ func (m *Manager) pushOrder(worker *workerStream) (isSent bool) {
 	if worker.isOrderHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isOrderHeld {
 		return false
 	}
-	m.sendOrder(worker, committed, &api.WorkerResponse{})
+	m.sendOrder(worker, committed, &workerpb.WorkerResponse{})
 	m.metrics.orders.Inc()
 	return true
 }
 
 // answerAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker
 // replaces heartbeat, so a worker has one position in the pacer's queue, and gets the answer that is valid longest.
-func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *api.Heartbeat) {
-	// After a handover, the whole fleet reads before the new epoch's first commit. A retry would come much later.
+func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *workerpb.Heartbeat) {
+	// After a reconfiguration, the whole fleet reads before the new epoch's first commit. A retry would come much later.
 	if !m.replica.GetStatus().Ready {
 		if worker.earlyRead.Swap(heartbeat) != nil {
 			return
@@ -121,7 +121,7 @@ func (m *Manager) answerAssignmentRead(ctx context.Context, worker *workerStream
 	}
 }
 
-func (m *Manager) sendReadAnswer(worker *workerStream, heartbeat *api.Heartbeat) {
+func (m *Manager) sendReadAnswer(worker *workerStream, heartbeat *workerpb.Heartbeat) {
 	worker.orderMutex.Lock()
 	defer worker.orderMutex.Unlock()
 	// The latest state is loaded under the lock, so that orders on a stream never go back.
@@ -130,7 +130,7 @@ func (m *Manager) sendReadAnswer(worker *workerStream, heartbeat *api.Heartbeat)
 		if !worker.supportsDeltasAndProbes.Load() {
 			worker.sentSpecs = nil
 		}
-		m.sendOrder(worker, committed, &api.WorkerResponse{
+		m.sendOrder(worker, committed, &workerpb.WorkerResponse{
 			Heartbeat: reply, StartedTaskIds: committed.state.Fleet().ListStartedTasks(worker.index, worker.lastStartedTaskID),
 		})
 		m.metrics.assignmentReads.Inc()
@@ -138,12 +138,12 @@ func (m *Manager) sendReadAnswer(worker *workerStream, heartbeat *api.Heartbeat)
 }
 
 // sendOrder adds the worker's order in committed to response, and sends it. The caller holds orderMutex.
-func (m *Manager) sendOrder(worker *workerStream, committed *committedState, response *api.WorkerResponse) {
+func (m *Manager) sendOrder(worker *workerStream, committed *committedState, response *workerpb.WorkerResponse) {
 	// The tasks of a stream's first order are mostly running already.
 	if worker.sentSpecs != nil {
 		response.Shares = m.openSharesOfNewTasks(worker, committed)
 	}
-	response.Order = worker.buildOrder(committed)
+	response.AssignmentUpdate = worker.buildOrder(committed)
 	if worker.supportsDeltasAndProbes.Load() {
 		worker.deltaBase.Compress(response)
 		response.Probe = m.pacer.RecordSend(worker.index, response.SizeVT())
@@ -153,7 +153,7 @@ func (m *Manager) sendOrder(worker *workerStream, committed *committedState, res
 }
 
 // acknowledgeOrder records which assignment worker has acted on, and queues a push that was held.
-func (m *Manager) acknowledgeOrder(worker *workerStream, status *api.WorkerStatus) {
+func (m *Manager) acknowledgeOrder(worker *workerStream, status *workerpb.WorkerStatus) {
 	worker.orderMutex.Lock()
 	defer worker.orderMutex.Unlock()
 	worker.acknowledgedChangeCounter = max(worker.acknowledgedChangeCounter, status.ChangeCounter)
@@ -194,9 +194,9 @@ func (w *workerStream) isMemberOf(cluster *state.State) bool {
 }
 
 // buildOrder returns the worker's order in committed. The caller holds orderMutex until it has sent the order.
-func (w *workerStream) buildOrder(committed *committedState) *api.Order {
-	order, specs := &api.Order{Certificate: committed.certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
-	order.Assignment, order.Path = committed.state.Fleet().EncodeAssignment(w.index, func(assignment *api.Assignment) {
+func (w *workerStream) buildOrder(committed *committedState) *workerpb.AssignmentUpdate {
+	order, specs := &workerpb.AssignmentUpdate{Certificate: committed.certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
+	order.Assignment, order.Path = committed.state.Fleet().EncodeAssignment(w.index, func(assignment *workerpb.Assignment) {
 		for _, task := range assignment.Tasks {
 			if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
 				specs = append(specs, hash)

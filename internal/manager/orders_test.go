@@ -14,13 +14,14 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // orderStream is a worker's stream to one manager, which acknowledges orders only when the test says so.
 type orderStream struct {
 	transport.Stream
-	response   *api.WorkerResponse
-	assignment *api.Assignment
+	response   *workerpb.WorkerResponse
+	assignment *workerpb.Assignment
 }
 
 func (c *probedCluster) openOrderStream(index int) *orderStream {
@@ -41,9 +42,9 @@ func (c *probedCluster) deployOnFirstManager(replicas uint32) {
 }
 
 // readOrder sends status, which may be nil, with a read, and receives the answer.
-func (s *orderStream) readOrder(t *testing.T, status *api.WorkerStatus) {
+func (s *orderStream) readOrder(t *testing.T, status *workerpb.WorkerStatus) {
 	t.Helper()
-	s.Send(&api.WorkerRequest{Status: status, Heartbeat: &api.Heartbeat{Number: 1, Read: true}})
+	s.Send(&workerpb.WorkerRequest{Status: status, Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true}})
 	for s.receiveOrder(t); s.response.Heartbeat == nil; {
 		s.receiveOrder(t)
 	}
@@ -51,17 +52,17 @@ func (s *orderStream) readOrder(t *testing.T, status *api.WorkerStatus) {
 
 func (s *orderStream) receiveOrder(t *testing.T) {
 	t.Helper()
-	s.response, s.assignment = &api.WorkerResponse{}, &api.Assignment{}
+	s.response, s.assignment = &workerpb.WorkerResponse{}, &workerpb.Assignment{}
 	if err := s.Receive(s.response); err != nil {
 		t.Fatal(err)
 	}
-	if err := s.assignment.UnmarshalVT(s.response.GetOrder().GetAssignment()); err != nil {
+	if err := s.assignment.UnmarshalVT(s.response.GetAssignmentUpdate().GetAssignment()); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func (s *orderStream) acknowledgeOrder() {
-	s.Send(&api.WorkerRequest{Status: &api.WorkerStatus{ChangeCounter: s.assignment.ChangeCounter}})
+	s.Send(&workerpb.WorkerRequest{Status: &workerpb.WorkerStatus{ChangeCounter: s.assignment.ChangeCounter}})
 }
 
 func TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed(t *testing.T) {
@@ -73,13 +74,13 @@ func TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed(t *testing.T) {
 	stream.readOrder(t, nil)
 	// The worker reports a later assignment, as if another manager had been faster. Change counters follow the height,
 	// so only an upper bound is known. The read orders that report before the commit.
-	stream.readOrder(t, &api.WorkerStatus{ChangeCounter: math.MaxUint32, HasStartedAll: true})
+	stream.readOrder(t, &workerpb.WorkerStatus{ChangeCounter: math.MaxUint32, HasStartedAll: true})
 	cluster.deployOnFirstManager(2)
-	stream.Send(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1, Read: true}})
+	stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true}})
 	if stream.receiveOrder(t); stream.response.Heartbeat == nil {
 		t.Fatal("the manager pushed an assignment that the worker already runs")
 	}
-	stream.readOrder(t, &api.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, HasStartedAll: true})
+	stream.readOrder(t, &workerpb.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, HasStartedAll: true})
 	cluster.Apply(newDeployOperation(3))
 	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 3 {
 		t.Errorf("the next order has %d tasks, expected 3", len(stream.assignment.Tasks))
@@ -94,14 +95,14 @@ func TestSpecIsSentOnlyForATaskThatHasNotStarted(t *testing.T) {
 	stream := cluster.openOrderStream(0)
 	expectSpecs := func(expectedCount int) {
 		t.Helper()
-		if len(stream.response.Order.Specs) != expectedCount {
-			t.Fatalf("the order has %d specs, expected %d", len(stream.response.Order.Specs), expectedCount)
+		if len(stream.response.AssignmentUpdate.Specs) != expectedCount {
+			t.Fatalf("the order has %d specs, expected %d", len(stream.response.AssignmentUpdate.Specs), expectedCount)
 		}
 	}
 	stream.readOrder(t, nil)
 	expectSpecs(1)
 	// The read of a worker without deltas repeats all the specs that it needs.
-	status := &api.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, LastStartedTaskId: stream.assignment.Tasks[0].Id}
+	status := &workerpb.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, LastStartedTaskId: stream.assignment.Tasks[0].Id}
 	stream.readOrder(t, status)
 	expectSpecs(0)
 	cluster.Apply(newDeployOperation(2))
@@ -113,9 +114,13 @@ func TestMissedOrderIsPushedApartFromTheHeartbeatReply(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.waitForAnswers(leaseProbe)
-	request := &api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 1, Read: true, AcceptsPush: true}}
-	cluster.waitForAnswers(newWorkerProbe(request, func(response *api.WorkerResponse) bool { return response.Heartbeat != nil && response.Order == nil }))
-	cluster.waitForAnswers(newWorkerProbe(request, func(response *api.WorkerResponse) bool { return response.Heartbeat == nil && response.Order != nil }))
+	request := &workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true, AcceptsPush: true}}
+	cluster.waitForAnswers(newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
+		return response.Heartbeat != nil && response.AssignmentUpdate == nil
+	}))
+	cluster.waitForAnswers(newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
+		return response.Heartbeat == nil && response.AssignmentUpdate != nil
+	}))
 }
 
 func TestOrdersCoalesceUntilTheWorkerAcknowledges(t *testing.T) {
@@ -150,8 +155,8 @@ func TestHeldOrderIsPushedToAWorkerThatRequestsIt(t *testing.T) {
 
 	// Closing the stream fails receiveOrder.
 	defer time.AfterFunc(30*time.Second, stream.Close).Stop()
-	stream.Send(&api.WorkerRequest{Heartbeat: &api.Heartbeat{Number: 2, Read: true, AcceptsPush: true}})
-	for stream.receiveOrder(t); stream.response.Order == nil; {
+	stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 2, Read: true, AcceptsPush: true}})
+	for stream.receiveOrder(t); stream.response.AssignmentUpdate == nil; {
 		stream.receiveOrder(t)
 	}
 	if len(stream.assignment.Tasks) != 3 {

@@ -16,8 +16,8 @@ import (
 
 const (
 	// outageDuration is long enough for every worker to look silent to a manager that hears nothing.
-	outageDuration = api.SilenceTimeout + 2*time.Second
-	// reconnectionDelay is long enough for an eviction, and far below the grace period of api.SilenceTimeout.
+	outageDuration = api.HeartbeatTimeout + 2*time.Second
+	// reconnectionDelay is long enough for an eviction, and far below the grace period of api.HeartbeatTimeout.
 	reconnectionDelay = 2 * time.Second
 )
 

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // newDetachedManager returns a manager with a pool and a report inbox, and without a replica.
@@ -30,9 +31,9 @@ func addUnknownFields(t *testing.T, message api.Message, fieldCount int) {
 	}
 }
 
-func signReport(chain *managertest.Chain, signer int, encoded []byte) *api.SignedReport {
+func signReport(chain *managertest.Chain, signer int, encoded []byte) *statepb.SignedReport {
 	signature := chain.ManagerKeys[signer].Sign(chain.Trust.Current().Scope(certificate.DomainReport), encoded)
-	return &api.SignedReport{Signer: uint32(signer), Report: encoded, Signature: signature}
+	return &statepb.SignedReport{Signer: uint32(signer), Report: encoded, Signature: signature}
 }
 
 // checkOwnPayload fails the test unless a peer accepts the payload that leader builds, and returns its block.
@@ -50,12 +51,12 @@ func TestPaddedReportDoesNotInvalidateAnHonestPayload(t *testing.T) {
 	chain := managertest.NewChain(t)
 	leader := newDetachedManager(chain)
 	for signer := range certificate.ManagerCount {
-		signed := signReport(chain, signer, api.Encode(&api.Report{Sequence: 2}))
+		signed := signReport(chain, signer, api.Encode(&statepb.Report{Sequence: 2}))
 		if signer == 3 {
 			addUnknownFields(t, signed, api.MaxMessageFields-8)
 		}
-		gossip := &api.Gossip{}
-		if err := api.DecodeBounded(api.Encode(&api.Gossip{Report: signed}), gossip); err != nil {
+		gossip := &statepb.Gossip{}
+		if err := api.DecodeBounded(api.Encode(&statepb.Gossip{Report: signed}), gossip); err != nil {
 			t.Fatal(err)
 		}
 		if err := leader.reports.addFromPeer(chain.Trust.Current(), gossip.Report); err != nil {
@@ -86,13 +87,13 @@ func TestPaddedCommandDoesNotInvalidateAnHonestPayload(t *testing.T) {
 
 func TestPaddedPayloadIsInvalid(t *testing.T) {
 	chain := managertest.NewChain(t)
-	for name, selectPart := range map[string]func(*api.Payload) api.Message{
-		"payload": func(payload *api.Payload) api.Message { return payload },
-		"report":  func(payload *api.Payload) api.Message { return payload.Reports[0] },
-		"command": func(payload *api.Payload) api.Message { return payload.Commands[0] },
+	for name, selectPart := range map[string]func(*statepb.Payload) api.Message{
+		"payload": func(payload *statepb.Payload) api.Message { return payload },
+		"report":  func(payload *statepb.Payload) api.Message { return payload.Reports[0] },
+		"command": func(payload *statepb.Payload) api.Message { return payload.Commands[0] },
 	} {
-		payload := &api.Payload{
-			Reports:  []*api.SignedReport{signReport(chain, 1, api.Encode(&api.Report{Sequence: 2}))},
+		payload := &statepb.Payload{
+			Reports:  []*statepb.SignedReport{signReport(chain, 1, api.Encode(&statepb.Report{Sequence: 2}))},
 			Commands: []*api.SignedCommand{chain.SignCommand(0, &api.Command{Sequence: 1}).Signed},
 		}
 		addUnknownFields(t, selectPart(payload), 1)
@@ -122,7 +123,7 @@ func TestFieldsOfAPayloadAreBoundedTogether(t *testing.T) {
 		t.Errorf("the block has %d commands, expected a full block of 2", len(block.Commands))
 	}
 	for _, verifier := range []*Manager{leader, newDetachedManager(chain)} {
-		_, _, err := verifier.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&api.Payload{Commands: signed}))
+		_, _, err := verifier.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&statepb.Payload{Commands: signed}))
 		if err == nil || !strings.Contains(err.Error(), "more than 262144 fields") {
 			t.Errorf("got error %v, expected one about the number of fields", err)
 		}
@@ -142,15 +143,15 @@ func TestForgedCommandStopsTheDecodingOfItsMessage(t *testing.T) {
 
 func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 	chain := managertest.NewChain(t)
-	fullFact := &api.TaskFact{TaskId: 1 << 60, Started: true, Healthy: true, Exited: true, ExitCode: -1, Message: "failed"}
-	largest := &api.Report{
-		Sequence: 2, ClockMs: 1, FeatureLevel: 1, Height: 1, Facts: slices.Repeat([]*api.TaskFact{fullFact}, witness.MaxReportFacts),
-		SilentWorkers: make([]uint32, witness.MaxReportWorkers), HeardWorkers: make([]uint32, witness.MaxReportWorkers),
+	fullStatusUpdate := &statepb.TaskStatusUpdate{TaskId: 1 << 60, Started: true, Healthy: true, Exited: true, ExitCode: -1, Message: "failed"}
+	largest := &statepb.Report{
+		Sequence: 2, ClockMs: 1, FeatureLevel: 1, Height: 1, StatusUpdates: slices.Repeat([]*statepb.TaskStatusUpdate{fullStatusUpdate}, witness.MaxReportStatusUpdates),
+		UnresponsiveWorkers: make([]uint32, witness.MaxReportWorkers), ResponsiveWorkers: make([]uint32, witness.MaxReportWorkers),
 	}
 	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(largest))); err != nil {
 		t.Errorf("the largest honest report: %v", err)
 	}
-	dense := &api.Report{Facts: make([]*api.TaskFact, api.MaxReportBytes/4)}
+	dense := &statepb.Report{StatusUpdates: make([]*statepb.TaskStatusUpdate, api.MaxReportBytes/4)}
 	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(dense))); err == nil || !strings.Contains(err.Error(), "fields") {
 		t.Errorf("got error %v, expected one about the number of fields", err)
 	}
@@ -158,15 +159,15 @@ func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 
 func TestReportWithAnUnknownFieldIsInvalid(t *testing.T) {
 	chain := managertest.NewChain(t)
-	for messageName, selectMessage := range map[string]func(*api.Report) api.Message{
-		"Report":   func(report *api.Report) api.Message { return report },
-		"TaskFact": func(report *api.Report) api.Message { return report.Facts[0] },
+	for messageName, selectMessage := range map[string]func(*statepb.Report) api.Message{
+		"Report":   func(report *statepb.Report) api.Message { return report },
+		"TaskFact": func(report *statepb.Report) api.Message { return report.StatusUpdates[0] },
 	} {
-		report := &api.Report{Sequence: 2, Facts: []*api.TaskFact{{TaskId: 1, Started: true}}}
+		report := &statepb.Report{Sequence: 2, StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: 1, Started: true}}}
 		addUnknownFields(t, selectMessage(report), 1)
 		signed, manager := signReport(chain, 1, api.Encode(report)), newDetachedManager(chain)
 		gossipError := manager.reports.addFromPeer(chain.Trust.Current(), signed)
-		_, _, payloadError := manager.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&api.Payload{Reports: []*api.SignedReport{signed}}))
+		_, _, payloadError := manager.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signed}}))
 		expected := "field 15 of " + messageName + " is unknown"
 		for _, err := range []error{gossipError, payloadError} {
 			if err == nil || !strings.Contains(err.Error(), expected) {

@@ -11,11 +11,12 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (a application) BuildPayload(opaque replica.State) []byte {
 	parent := getState(opaque)
-	payload := &api.Payload{Reports: a.reports.selectForBlock(parent)}
+	payload := &statepb.Payload{Reports: a.reports.selectForBlock(parent)}
 	payload.Commands = a.pool.Select(parent, api.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }
@@ -42,7 +43,7 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
 	a.history.recordExecution(height, after)
 	if len(block.Commands) > 0 {
-		a.factDeferral.recordExecution(height, time.Since(start))
+		a.statusUpdateDeferral.recordExecution(height, time.Since(start))
 	}
 
 	isFull := isBlockFull(block.Commands) || len(payload) > api.MaxPayloadBytes-api.MaxCommandBytes
@@ -50,7 +51,7 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
 	for _, report := range block.Reports {
-		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.Facts))
+		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.StatusUpdates))
 	}
 	execution.Effects = &blockEffects{block, effects}
 	if !parent.IsLevel1() {
@@ -69,13 +70,13 @@ func isBlockFull(commands []*state.Command) bool {
 	return len(commands) == api.MaxPayloadCommands || fieldCount > api.MaxPayloadFields-api.MaxMessageFields
 }
 
-// validatePayload accepts only what an honest leader can build on parent, so that a liar cannot fill blocks with
+// validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks with
 // replayed or useless messages. The verdict depends on parent and encoded alone: the caches only save work.
 func (m *Manager) validatePayload(parent *state.State, managers *certificate.Managers, encoded []byte) (state.Block, []certificate.PublicKey, error) {
 	if len(encoded) > api.MaxPayloadBytes {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
 	}
-	payload := &api.Payload{}
+	payload := &statepb.Payload{}
 	if err := api.DecodeBounded(encoded, payload); err != nil {
 		return state.Block{}, nil, fmt.Errorf("payload: %w", err)
 	}
@@ -130,8 +131,8 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 }
 
 // measureTrimmedPayload returns the size of the payload that an honest leader builds from reports and commands.
-func measureTrimmedPayload(reports []*api.SignedReport, commands []*state.Command) int {
-	trimmed := &api.Payload{Commands: make([]*api.SignedCommand, len(commands))}
+func measureTrimmedPayload(reports []*statepb.SignedReport, commands []*state.Command) int {
+	trimmed := &statepb.Payload{Commands: make([]*api.SignedCommand, len(commands))}
 	for _, signed := range reports {
 		trimmed.Reports = append(trimmed.Reports, trimReport(signed))
 	}

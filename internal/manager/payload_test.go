@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // A manager that holds the genuine messages must reach the same verdict as one that holds none.
@@ -23,9 +24,9 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 		signed = append(signed, commands[sequence].Signed)
 	}
 	chain.Execute(state.Block{Commands: commands[:1]})
-	signReport := func(signer, key int, sequence uint64) *api.SignedReport {
-		encoded := api.Encode(&api.Report{Sequence: sequence})
-		return &api.SignedReport{
+	signReport := func(signer, key int, sequence uint64) *statepb.SignedReport {
+		encoded := api.Encode(&statepb.Report{Sequence: sequence})
+		return &statepb.SignedReport{
 			Signer: uint32(signer), Report: encoded,
 			Signature: chain.ManagerKeys[key].Sign(managers.Scope(certificate.DomainReport), encoded),
 		}
@@ -34,12 +35,12 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 
 	for _, testCase := range []struct {
 		name          string
-		reports       []*api.SignedReport
+		reports       []*statepb.SignedReport
 		commands      []*api.SignedCommand
 		expectedError string
 	}{
 		{name: "empty"},
-		{name: "honest", reports: []*api.SignedReport{report}, commands: signed[1 : len(signed)-1]},
+		{name: "honest", reports: []*statepb.SignedReport{report}, commands: signed[1 : len(signed)-1]},
 		{name: "replayed command", commands: signed[:1], expectedError: "not the next one"},
 		{name: "swapped commands", commands: []*api.SignedCommand{signed[2], signed[1]}, expectedError: "not the next one"},
 		{name: "repeated command", commands: []*api.SignedCommand{signed[1], signed[1]}, expectedError: "not the next one"},
@@ -48,10 +49,10 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 			name: "another command's signature", expectedError: "is not signed by",
 			commands: []*api.SignedCommand{{Command: signed[1].Command, Signature: signed[2].Signature}},
 		},
-		{name: "replayed report", reports: []*api.SignedReport{signReport(1, 1, 1)}, expectedError: "expected more than 1"},
-		{name: "repeated report", reports: []*api.SignedReport{report, report}, expectedError: "rising order"},
-		{name: "forged report", reports: []*api.SignedReport{signReport(1, 2, 2)}, expectedError: "not signed by manager 1"},
-		{name: "signer out of range", reports: []*api.SignedReport{signReport(4, 2, 2)}, expectedError: "not signed by manager 4"},
+		{name: "replayed report", reports: []*statepb.SignedReport{signReport(1, 1, 1)}, expectedError: "expected more than 1"},
+		{name: "repeated report", reports: []*statepb.SignedReport{report, report}, expectedError: "rising order"},
+		{name: "forged report", reports: []*statepb.SignedReport{signReport(1, 2, 2)}, expectedError: "not signed by manager 1"},
+		{name: "signer out of range", reports: []*statepb.SignedReport{signReport(4, 2, 2)}, expectedError: "not signed by manager 4"},
 	} {
 		for _, holdsMessages := range []bool{false, true} {
 			manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: newReportInbox()}
@@ -63,7 +64,7 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			_, _, err := manager.validatePayload(chain.State, managers, api.Encode(&api.Payload{Reports: testCase.reports, Commands: testCase.commands}))
+			_, _, err := manager.validatePayload(chain.State, managers, api.Encode(&statepb.Payload{Reports: testCase.reports, Commands: testCase.commands}))
 			if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
 				t.Errorf("%s (holdsMessages %t): got error %v, expected %q", testCase.name, holdsMessages, err, testCase.expectedError)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {
@@ -26,7 +27,7 @@ func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {
 				switch message := message.(type) {
 				case *api.Welcome:
 					isRebound.Store(message.KeyBinding != nil)
-				case *api.WorkerResponse:
+				case *workerpb.WorkerResponse:
 					if isRebound.Load() && message.Heartbeat.GetEpoch() == 2 {
 						leaseCount.Add(1)
 					}
@@ -50,7 +51,7 @@ func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {
 	var replacement sync.WaitGroup
 	defer replacement.Wait()
 	defer cancel()
-	options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddNewcomer().Identity}
+	options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
 	replacement.Go(func() {
 		if err := cluster.Client.ReplaceManager(ctx, options); err != nil && ctx.Err() == nil {
 			t.Error(err)

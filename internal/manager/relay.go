@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // relayTable matches a worker's answers to the relayed requests that wait for them.
@@ -63,7 +64,7 @@ func (m *Manager) relayToWorker(ctx context.Context, request *api.RelayMessage) 
 		return nil, err
 	}
 	defer worker.relays.remove(id)
-	worker.stream.Send(&api.WorkerResponse{Relay: &api.RelayMessage{Id: id, Body: request.Body}})
+	worker.stream.Send(&workerpb.WorkerResponse{Relay: &api.RelayMessage{Id: id, Body: request.Body}})
 	select {
 	case reply := <-replies:
 		return &api.RelayMessage{Id: request.Id, Body: reply.Body, Error: reply.Error}, nil

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // serveRemovedWorker answers each heartbeat of a removed worker with its final assignment, which it verifies like any
@@ -30,9 +30,9 @@ func (m *Manager) serveRemovedWorker(ctx context.Context, stream transport.Strea
 			continue
 		}
 		if assignment, path := committed.state.Fleet().GetFinalAssignment(stream.PeerKey()); assignment != nil {
-			stream.Send(&api.WorkerResponse{
-				Order: &api.Order{Assignment: assignment, Path: path, Certificate: committed.certificate},
-				Heartbeat: &api.HeartbeatReply{
+			stream.Send(&workerpb.WorkerResponse{
+				AssignmentUpdate: &workerpb.AssignmentUpdate{Assignment: assignment, Path: path, Certificate: committed.certificate},
+				Heartbeat: &workerpb.HeartbeatReply{
 					Number: request.Heartbeat.Number, Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: m.config.Now().UnixMilli(),
 				},
 			})

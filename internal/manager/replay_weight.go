@@ -5,11 +5,11 @@ import "github.com/quorate/quorate/internal/state"
 // The cost of replaying each part of a block, in units of 250 ns. All managers need the same values, or they cannot
 // vouch for each other's snapshots, so a change needs a new feature level.
 const (
-	blockReplayWeight      = 64
-	reportReplayWeight     = 192
-	factReplayWeight       = 16
-	operationReplayWeight  = 128
-	taskChangeReplayWeight = 64
+	blockReplayWeight        = 64
+	reportReplayWeight       = 192
+	statusUpdateReplayWeight = 16
+	operationReplayWeight    = 128
+	taskChangeReplayWeight   = 64
 	// The assignment of a changed worker is hashed whole.
 	assignedTaskReplayWeight = 1
 )
@@ -18,7 +18,7 @@ const (
 func estimateReplayWeight(block state.Block, effects *state.Effects, after *state.State) uint64 {
 	weight := blockReplayWeight + len(effects.TaskChanges)*taskChangeReplayWeight
 	for _, report := range block.Reports {
-		weight += reportReplayWeight + len(report.Body.Facts)*factReplayWeight
+		weight += reportReplayWeight + len(report.Body.StatusUpdates)*statusUpdateReplayWeight
 	}
 	for _, command := range block.Commands {
 		weight += len(command.Body.Operations) * operationReplayWeight

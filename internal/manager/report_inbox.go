@@ -9,11 +9,12 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 type verifiedReport struct {
-	signed  *api.SignedReport
-	body    *api.Report
+	signed  *statepb.SignedReport
+	body    *statepb.Report
 	arrival time.Time
 	// featureLevel is state.GetReportLevel of the report.
 	featureLevel uint32
@@ -35,7 +36,7 @@ type reportInbox struct {
 func newReportInbox() *reportInbox { return &reportInbox{ownIndex: -1} }
 
 // verify returns the body of signed if it is a well-formed report of one of managers.
-func (r *reportInbox) verify(managers *certificate.Managers, signed *api.SignedReport) (*api.Report, error) {
+func (r *reportInbox) verify(managers *certificate.Managers, signed *statepb.SignedReport) (*statepb.Report, error) {
 	if body := r.findVerified(managers.Epoch(), signed); body != nil {
 		return body, nil
 	}
@@ -49,13 +50,13 @@ func (r *reportInbox) verify(managers *certificate.Managers, signed *api.SignedR
 	if err != nil {
 		return nil, fmt.Errorf("report of manager %d: %w", signed.Signer, err)
 	}
-	if len(body.Facts) > witness.MaxReportFacts || max(len(body.SilentWorkers), len(body.HeardWorkers)) > witness.MaxReportWorkers {
-		return nil, fmt.Errorf("report of manager %d has more than %d facts or %d workers", signed.Signer, witness.MaxReportFacts, witness.MaxReportWorkers)
+	if len(body.StatusUpdates) > witness.MaxReportStatusUpdates || max(len(body.UnresponsiveWorkers), len(body.ResponsiveWorkers)) > witness.MaxReportWorkers {
+		return nil, fmt.Errorf("report of manager %d has more than %d facts or %d workers", signed.Signer, witness.MaxReportStatusUpdates, witness.MaxReportWorkers)
 	}
 	return body, nil
 }
 
-func (r *reportInbox) findVerified(epoch uint64, signed *api.SignedReport) *api.Report {
+func (r *reportInbox) findVerified(epoch uint64, signed *statepb.SignedReport) *statepb.Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if epoch != r.epoch || signed.Signer >= certificate.ManagerCount {
@@ -71,11 +72,11 @@ func (r *reportInbox) findVerified(epoch uint64, signed *api.SignedReport) *api.
 
 // trimReport drops the unknown fields of signed, with which its sender could make an honest leader's payload exceed
 // its limits.
-func trimReport(signed *api.SignedReport) *api.SignedReport {
-	return &api.SignedReport{Signer: signed.Signer, Report: signed.Report, Signature: signed.Signature}
+func trimReport(signed *statepb.SignedReport) *statepb.SignedReport {
+	return &statepb.SignedReport{Signer: signed.Signer, Report: signed.Report, Signature: signed.Signature}
 }
 
-func (r *reportInbox) addFromPeer(managers *certificate.Managers, signed *api.SignedReport) error {
+func (r *reportInbox) addFromPeer(managers *certificate.Managers, signed *statepb.SignedReport) error {
 	signed = trimReport(signed)
 	body, err := r.verify(managers, signed)
 	if err == nil {
@@ -84,7 +85,7 @@ func (r *reportInbox) addFromPeer(managers *certificate.Managers, signed *api.Si
 	return err
 }
 
-func (r *reportInbox) add(epoch uint64, signed *api.SignedReport, body *api.Report, isOwn bool) {
+func (r *reportInbox) add(epoch uint64, signed *statepb.SignedReport, body *statepb.Report, isOwn bool) {
 	featureLevel := state.GetReportLevel(signed.Report)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -127,13 +128,13 @@ func (r *reportInbox) getProposedSequence() uint64 {
 
 // listPending returns each manager's newest report, unless parent has applied it, in order of signers. It leaves out
 // an oversized report unless keepsOversized accepts its arrival time.
-func (r *reportInbox) listPending(parent *state.State, keepsOversized func(arrival time.Time) bool) []*api.SignedReport {
+func (r *reportInbox) listPending(parent *state.State, keepsOversized func(arrival time.Time) bool) []*statepb.SignedReport {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if parent.Managers().Epoch != r.epoch {
 		return nil
 	}
-	var pending []*api.SignedReport
+	var pending []*statepb.SignedReport
 	for signer, recent := range r.recent {
 		if len(recent) == 0 {
 			continue
@@ -150,9 +151,9 @@ func (r *reportInbox) listPending(parent *state.State, keepsOversized func(arriv
 }
 
 // isOversized reports whether signed is a peer's, and far larger than the recent reports of all other managers. They
-// hear the same workers, so it is probably a liar's padding. An honest signer still proposes it in its own view, or
+// hear the same workers, so it is probably a faulty manager's padding. An honest signer still proposes it in its own view, or
 // replaces it with a small one.
-func (r *reportInbox) isOversized(parent *state.State, signed *api.SignedReport) bool {
+func (r *reportInbox) isOversized(parent *state.State, signed *statepb.SignedReport) bool {
 	largestOtherBytes := 0
 	for signer, recent := range r.recent {
 		for _, other := range recent {
@@ -166,7 +167,7 @@ func (r *reportInbox) isOversized(parent *state.State, signed *api.SignedReport)
 }
 
 // selectForBlock returns the pending reports that are not oversized.
-func (r *reportInbox) selectForBlock(parent *state.State) []*api.SignedReport {
+func (r *reportInbox) selectForBlock(parent *state.State) []*statepb.SignedReport {
 	return r.listPending(parent, func(time.Time) bool { return false })
 }
 

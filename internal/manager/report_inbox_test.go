@@ -9,14 +9,15 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// buildUselessReport returns a report of about byteCount bytes, with facts about unknown tasks.
-func buildUselessReport(byteCount int) *api.Report {
-	const factBytes = 124
-	report := &api.Report{Sequence: 2}
-	for index := range uint64(min(byteCount/factBytes, witness.MaxReportFacts)) {
-		report.Facts = append(report.Facts, &api.TaskFact{TaskId: 1<<40 + index, Exited: true, Message: strings.Repeat("x", factBytes-13)})
+// buildUselessReport returns a report of about byteCount bytes, with status updates about unknown tasks.
+func buildUselessReport(byteCount int) *statepb.Report {
+	const statusUpdateBytes = 124
+	report := &statepb.Report{Sequence: 2}
+	for index := range uint64(min(byteCount/statusUpdateBytes, witness.MaxReportStatusUpdates)) {
+		report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: 1<<40 + index, Exited: true, Message: strings.Repeat("x", statusUpdateBytes-13)})
 	}
 	return report
 }
@@ -61,10 +62,10 @@ func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
 	}
 }
 
-// BenchmarkUselessReport measures what the largest report in a liar's own block costs the consensus loop.
+// BenchmarkUselessReport measures what the largest report in a faulty manager's own block costs the consensus loop.
 func BenchmarkUselessReport(b *testing.B) {
 	chain := managertest.NewChain(b)
-	payload := api.Encode(&api.Payload{Reports: []*api.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(api.MaxReportBytes)))}})
+	payload := api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(api.MaxReportBytes)))}})
 	follower := newDetachedManager(chain)
 	b.SetBytes(int64(len(payload)))
 	for b.Loop() {

@@ -2,7 +2,7 @@ package manager
 
 import "testing"
 
-func TestReportWindowBoundsTheRepetitionOfFacts(t *testing.T) {
+func TestReportWindowBoundsTheRepetitionOfStatusUpdates(t *testing.T) {
 	var window reportWindow
 	expectSpace := func(expected bool, situation string) {
 		t.Helper()
@@ -12,7 +12,7 @@ func TestReportWindowBoundsTheRepetitionOfFacts(t *testing.T) {
 	}
 	for sequence := uint64(1); sequence <= maxUnproposedReports; sequence++ {
 		expectSpace(true, "below maxUnproposedReports")
-		window.recordReport(sequence, maxRepeatedFacts)
+		window.recordReport(sequence, maxRepeatedStatusUpdates)
 	}
 	expectSpace(false, "at maxUnproposedReports")
 	window.recordProposal(1)
@@ -28,7 +28,7 @@ func TestReportWindowBoundsTheRepetitionOfFacts(t *testing.T) {
 	expectSpace(false, "after the proposal of a report before the window")
 
 	window.recordProposal(20)
-	window.recordReport(21, maxRepeatedFacts+1)
+	window.recordReport(21, maxRepeatedStatusUpdates+1)
 	expectSpace(false, "after a large report")
 	window.recordProposal(21)
 	expectSpace(true, "after the proposal of a large report")

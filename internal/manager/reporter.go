@@ -9,10 +9,11 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// runReportLoop signs a report every clockReportInterval. It signs one sooner, but at most every factReportInterval,
-// when facts are waiting and the reportWindow has space.
+// runReportLoop signs a report every clockReportInterval. It signs one sooner, but at most every statusUpdateReportInterval,
+// when status updates are waiting and the reportWindow has space.
 func (m *Manager) runReportLoop(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -44,35 +45,35 @@ func (m *Manager) runReportLoop(ctx context.Context) {
 		}
 		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
 		sequence = max(sequence+1, committedSequence+1, uint64(max(0, m.config.Now().UnixMicro())))
-		facts := m.witness.CollectFacts(witness.Draft{
+		statusUpdates := m.witness.CollectStatusUpdates(witness.Draft{
 			Committed: committed.state, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
-			IsSmall:      time.Since(waitingSince) >= smallReportDelay,
-			ReducedFacts: witness.MaxReportFacts - m.factDeferral.updateLimit(committed.checkpoint.Height, time.Now()),
+			IsSmall:              time.Since(waitingSince) >= smallReportDelay,
+			ReducedStatusUpdates: witness.MaxReportStatusUpdates - m.statusUpdateDeferral.updateLimit(committed.checkpoint.Height, time.Now()),
 		})
-		if window.recordReport(sequence, len(facts)); isDue || len(facts) > 0 {
-			m.publishReport(status, &api.Report{Sequence: sequence, Facts: facts, Height: committed.checkpoint.Height})
+		if window.recordReport(sequence, len(statusUpdates)); isDue || len(statusUpdates) > 0 {
+			m.publishReport(status, &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, Height: committed.checkpoint.Height})
 			timer.Reset(clockReportInterval)
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(factReportInterval):
+		case <-time.After(statusUpdateReportInterval):
 		}
 	}
 }
 
 // publishReport completes and signs report, and gives it to this manager and its peers.
-func (m *Manager) publishReport(status replica.Status, report *api.Report) {
+func (m *Manager) publishReport(status replica.Status, report *statepb.Report) {
 	report.ClockMs = m.config.Now().UnixMilli()
 	report.FeatureLevel = state.FeatureLevel
 	liveness := m.witness.GetLiveness(time.Now())
-	report.SilentWorkers, report.HeardWorkers, report.WorkerConditions = liveness.SilentWorkers, liveness.HeardWorkers, liveness.Conditions
+	report.UnresponsiveWorkers, report.ResponsiveWorkers, report.WorkerConditions = liveness.UnresponsiveWorkers, liveness.ResponsiveWorkers, liveness.Conditions
 	if m.config.EditReport != nil {
 		m.config.EditReport(report)
 	}
 	managers := status.Trust.Current()
-	signed := &api.SignedReport{Signer: uint32(status.Index), Report: api.Encode(report)}
+	signed := &statepb.SignedReport{Signer: uint32(status.Index), Report: api.Encode(report)}
 	signed.Signature = status.Keys.Signing.Sign(managers.Scope(certificate.DomainReport), signed.Report)
-	m.replica.Gossip(api.Encode(&api.Gossip{Report: signed}))
+	m.replica.Gossip(api.Encode(&statepb.Gossip{Report: signed}))
 	m.reports.add(managers.Epoch(), signed, report, true)
 	m.replica.NotifyWork()
 	m.metrics.reports.Inc()

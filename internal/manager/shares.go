@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // This file holds both ways in which a share leaves a manager. Each releases it only for an assigned task that no
@@ -21,9 +21,9 @@ type secretVersion struct {
 var errWorkerOutdated = errors.New("the worker was removed or the epoch has ended")
 
 // answerSecretRequest learns the outcome of this manager's votes from the read wait.
-func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream, request *api.SecretRequest) {
-	reply := &api.SecretReply{Id: request.Id}
-	var opened *api.PushedShare
+func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream, request *workerpb.SecretRequest) {
+	reply := &workerpb.SecretReply{Id: request.Id}
+	var opened *workerpb.PushedShare
 	committed, err := m.waitForRead(ctx)
 	if err == nil {
 		opened, err = m.openShare(worker, committed, secretVersion{request.Name, request.Version})
@@ -33,7 +33,7 @@ func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream,
 	} else {
 		reply.Payload, reply.Share = opened.Payload, opened.Share
 	}
-	response := &api.WorkerResponse{Secret: reply}
+	response := &workerpb.WorkerResponse{Secret: reply}
 	if response.SizeVT() <= maxUnpacedSecretBytes || !worker.supportsDeltasAndProbes.Load() {
 		worker.stream.Send(response)
 		return
@@ -53,7 +53,7 @@ func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream,
 // openSharesOfNewTasks returns the shares for the tasks of committed that no order on the stream has carried. In
 // place of the read wait, it requires the task in every state that a vote of this process may have certified.
 // isCurrent implies that a read wait has decided the votes from before a restart. The caller holds orderMutex.
-func (m *Manager) openSharesOfNewTasks(worker *workerStream, committed *committedState) (shares []*api.PushedShare) {
+func (m *Manager) openSharesOfNewTasks(worker *workerStream, committed *committedState) (shares []*workerpb.PushedShare) {
 	references := committed.state.Fleet().ListSecretsOfNewTasks(worker.index, worker.lastTaskID)
 	if len(references) == 0 || !m.isCurrent(worker.epoch) {
 		return nil
@@ -84,7 +84,7 @@ func (m *Manager) openSharesOfNewTasks(worker *workerStream, committed *committe
 }
 
 // openShare decrypts this manager's share only if, in committed, the worker has a task that uses the secret.
-func (m *Manager) openShare(worker *workerStream, committed *committedState, used secretVersion) (*api.PushedShare, error) {
+func (m *Manager) openShare(worker *workerStream, committed *committedState, used secretVersion) (*workerpb.PushedShare, error) {
 	status := m.replica.GetStatus()
 	if !worker.canReceiveOrder(committed) || status.Index < 0 || status.Trust.Current().Epoch() != worker.epoch {
 		return nil, errWorkerOutdated
@@ -94,13 +94,13 @@ func (m *Manager) openShare(worker *workerStream, committed *committedState, use
 		return nil, err
 	}
 	if opened, found := committed.openedShares.Load(used); found {
-		return opened.(*api.PushedShare), nil
+		return opened.(*workerpb.PushedShare), nil
 	}
 	share, err := secret.OpenShare(status.Keys.Sealing, status.Trust.Current(), status.Index, used.name, secret.Digest(payload), sealed)
 	if err != nil {
 		return nil, err
 	}
-	opened := &api.PushedShare{Name: used.name, Version: used.version, Payload: payload, Share: share}
+	opened := &workerpb.PushedShare{Name: used.name, Version: used.version, Payload: payload, Share: share}
 	committed.openedShares.Store(used, opened)
 	return opened, nil
 }

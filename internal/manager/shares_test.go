@@ -41,7 +41,7 @@ func TestShareTravelsOnlyWithTheOrderThatAddsATask(t *testing.T) {
 	}
 }
 
-// The removal may have committed at a liar, which has shown the receipt to the client.
+// The removal may have committed at a faulty manager, which has shown the receipt to the client.
 func TestShareIsNotPushedAfterAVoteToRemoveItsTask(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // simulatedApplication validates, executes and snapshots with the production code. Its pool is its own, because the
@@ -31,12 +32,12 @@ type pendingSubmission struct {
 	arrival time.Time
 }
 
-func (w *stateWorkload) StartApplication(isNewcomer bool) consensus.Application {
+func (w *stateWorkload) StartApplication(isLearner bool) consensus.Application {
 	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: newReportInbox(), history: newHistory()}
 	// The simulated commits add no segment, so nothing is written.
 	manager.archive = archive.New(os.DevNull)
 	manager.metrics = newMetrics(manager)
-	return &simulatedApplication{application: application{manager}, workload: w, lacksGenesis: isNewcomer, pending: map[uint64]pendingSubmission{}}
+	return &simulatedApplication{application: application{manager}, workload: w, lacksGenesis: isLearner, pending: map[uint64]pendingSubmission{}}
 }
 
 func (*stateWorkload) Submit(target consensus.Application, now time.Time, command any) {
@@ -54,8 +55,8 @@ func (a *simulatedApplication) findNext(parent consensus.State) (pendingSubmissi
 
 // BuildPayload returns all commands up to the first gap, and each manager's newest report that came with them.
 func (a *simulatedApplication) BuildPayload(opaque consensus.State) []byte {
-	parent, payload := getState(opaque), &api.Payload{}
-	var reports [certificate.ManagerCount]*api.SignedReport
+	parent, payload := getState(opaque), &statepb.Payload{}
+	var reports [certificate.ManagerCount]*statepb.SignedReport
 	for next, found := a.findNext(opaque); found && len(payload.Commands) < pool.MaxSignerCommandsPerBlock; next, found = a.pending[next.command.Body.Sequence+1] {
 		payload.Commands = append(payload.Commands, next.command.Signed)
 		for _, report := range next.reports {

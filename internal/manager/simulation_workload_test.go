@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/simulation"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const (
@@ -29,7 +30,7 @@ var simulatedStart = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 type submission struct {
 	command *state.Command
 	epoch   uint64
-	reports []*api.SignedReport
+	reports []*statepb.SignedReport
 }
 
 // stateWorkload is a simulation.Workload of one administrator's session, and of the reports about a small fleet.
@@ -53,7 +54,7 @@ type stateWorkload struct {
 func (w *stateWorkload) initialize(trust *certificate.Trust, random *rand.Rand) simulation.Workload {
 	var block state.Block
 	for signer := range certificate.ManagerCount {
-		block.Reports = append(block.Reports, state.Report{Signer: signer, Body: &api.Report{Sequence: genesisReportSequence, ClockMs: simulatedStart.UnixMilli()}})
+		block.Reports = append(block.Reports, state.Report{Signer: signer, Body: &statepb.Report{Sequence: genesisReportSequence, ClockMs: simulatedStart.UnixMilli()}})
 	}
 	genesis, _ := lo.Must(state.New(trust)).Execute(block)
 	*w = stateWorkload{
@@ -71,11 +72,11 @@ func (w *stateWorkload) CreateCommand(now time.Time) simulation.Command {
 		operations = append(operations, w.drawOperation())
 	}
 	managers := lo.Must(certificate.NewManagers(w.genesis.ClusterID(), w.newest.Managers()))
-	return w.signSubmission(managers, operations, func() *api.Report { return w.drawReport(now) })
+	return w.signSubmission(managers, operations, func() *statepb.Report { return w.drawReport(now) })
 }
 
-// CreateHandover replaces the manager in one command. All managers report with it, so that it is not refused as unsafe.
-func (w *stateWorkload) CreateHandover(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []simulation.Command {
+// CreateReconfiguration replaces the manager in one command. All managers report with it, so that it is not refused as unsafe.
+func (w *stateWorkload) CreateReconfiguration(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []simulation.Command {
 	stage, hash := &api.StageManagerSet{}, certificate.HashManagerSet(next)
 	for survivor, manager := range current.Set().Managers {
 		if offered := next.Managers[survivor]; survivor != index {
@@ -87,10 +88,10 @@ func (w *stateWorkload) CreateHandover(now time.Time, current *certificate.Manag
 		{Kind: &api.Operation_BeginReplacement{BeginReplacement: &api.BeginReplacement{Index: uint32(index), Newcomer: next.Managers[index]}}},
 		{Kind: &api.Operation_StageManagerSet{StageManagerSet: stage}},
 		{Kind: &api.Operation_CompleteReplacement{CompleteReplacement: &api.CompleteReplacement{ManagerSetHash: hash[:]}}},
-	}, func() *api.Report { return &api.Report{ClockMs: now.UnixMilli(), Height: w.newest.Height()} })}
+	}, func() *statepb.Report { return &statepb.Report{ClockMs: now.UnixMilli(), Height: w.newest.Height()} })}
 }
 
-func (w *stateWorkload) signSubmission(managers *certificate.Managers, operations []*api.Operation, buildReport func() *api.Report) *submission {
+func (w *stateWorkload) signSubmission(managers *certificate.Managers, operations []*api.Operation, buildReport func() *statepb.Report) *submission {
 	clusterID, sequence := managers.ClusterID(), uint64(len(w.commandIDs)+1)
 	executedSequence := uint64(len(w.results))
 	signed := &submission{epoch: managers.Epoch(), command: lo.Must(state.DecodeCommand(clusterID, certificate.SignCommand(simulation.GetAdministratorKey(), &api.Command{
@@ -103,7 +104,7 @@ func (w *stateWorkload) signSubmission(managers *certificate.Managers, operation
 			report.Sequence = sequence + genesisReportSequence
 			encoded := api.Encode(report)
 			signature := simulation.GetSigningKey(manager).Sign(managers.Scope(certificate.DomainReport), encoded)
-			signed.reports = append(signed.reports, &api.SignedReport{Signer: uint32(signer), Report: encoded, Signature: signature})
+			signed.reports = append(signed.reports, &statepb.SignedReport{Signer: uint32(signer), Report: encoded, Signature: signature})
 		}
 	}
 	return signed
@@ -135,22 +136,22 @@ func (w *stateWorkload) drawOperation() *api.Operation {
 }
 
 // drawReport returns one manager's observations of the newest state, or nil. Worker 0 is silent in every other second.
-func (w *stateWorkload) drawReport(now time.Time) *api.Report {
+func (w *stateWorkload) drawReport(now time.Time) *statepb.Report {
 	if w.random.IntN(4) == 0 {
 		return nil
 	}
-	report := &api.Report{ClockMs: now.UnixMilli() + w.random.Int64N(50), Height: w.newest.Height(), HeardWorkers: []uint32{0}}
+	report := &statepb.Report{ClockMs: now.UnixMilli() + w.random.Int64N(50), Height: w.newest.Height(), ResponsiveWorkers: []uint32{0}}
 	if now.Second()%2 == 1 {
-		report.SilentWorkers, report.HeardWorkers = report.HeardWorkers, nil
+		report.UnresponsiveWorkers, report.ResponsiveWorkers = report.ResponsiveWorkers, nil
 	}
 	fleet := w.newest.Fleet()
 	for index := range fleet.ListWorkers() {
 		assignment, _, _ := fleet.GetAssignment(index)
 		for _, task := range assignment.GetTasks() {
-			report.Facts = append(report.Facts, &api.TaskFact{TaskId: task.Id, Started: true, Healthy: true, Exited: w.random.IntN(8) == 0, ExitCode: 1})
+			report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: task.Id, Started: true, Healthy: true, Exited: w.random.IntN(8) == 0, ExitCode: 1})
 		}
 		for taskID := range fleet.ListStoppingTasks(index) {
-			report.Facts = append(report.Facts, &api.TaskFact{TaskId: taskID, Exited: true})
+			report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true})
 		}
 	}
 	return report
@@ -163,7 +164,7 @@ func (w *stateWorkload) IsApplied(committed consensus.State, command simulation.
 
 // ForgePayload omits, repeats, swaps or alters commands. Only an omitted suffix leaves the block valid.
 func (w *stateWorkload) ForgePayload(encoded []byte) []byte {
-	payload := &api.Payload{}
+	payload := &statepb.Payload{}
 	if payload.UnmarshalVT(encoded) != nil || len(payload.Commands) == 0 {
 		return []byte{1}
 	}

@@ -4,11 +4,12 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/coroutine"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // workerReceiver decodes the requests of one stream as coroutine jobs, so that the stream's goroutine allocates nothing.
 type workerReceiver struct {
-	*api.WorkerRequest
+	*workerpb.WorkerRequest
 	stream transport.Stream
 
 	// decode is the job. It reads encoded, and sets WorkerRequest and err.
@@ -20,13 +21,13 @@ type workerReceiver struct {
 func newWorkerReceiver(stream transport.Stream) *workerReceiver {
 	r := &workerReceiver{stream: stream}
 	r.decode = func() {
-		r.WorkerRequest = &api.WorkerRequest{}
+		r.WorkerRequest = &workerpb.WorkerRequest{}
 		r.err, r.encoded = api.DecodeBounded(r.encoded, r.WorkerRequest), nil
 	}
 	return r
 }
 
-func (r *workerReceiver) receiveRequest() (*api.WorkerRequest, error) {
+func (r *workerReceiver) receiveRequest() (*workerpb.WorkerRequest, error) {
 	err := r.stream.Receive(r)
 	request := r.WorkerRequest
 	r.WorkerRequest = nil

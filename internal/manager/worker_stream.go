@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/coroutine"
 	"github.com/quorate/quorate/internal/async/wait"
@@ -21,6 +20,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // workerStream is the stream of one worker, in one epoch.
@@ -29,9 +29,9 @@ type workerStream struct {
 	index  uint32
 	epoch  uint64
 	relays relayTable
-	// endEpoch ends the stream after a handover.
+	// endEpoch ends the stream after a reconfiguration.
 	endEpoch func(*certificate.Trust)
-	// instanceID is that of the api.AgentDescription.
+	// instanceID is that of the workerpb.AgentDescription.
 	instanceID uint64
 	// directoryLimiter belongs to the goroutine that reads the stream.
 	directoryLimiter *rate.Limiter
@@ -39,7 +39,7 @@ type workerStream struct {
 	supportsDeltasAndProbes atomic.Bool
 	// earlyRead is the read that waits for the manager's readiness, and queuedRead the one that has passed the read wait
 	// and waits for the pacer.
-	earlyRead, queuedRead atomic.Pointer[api.Heartbeat]
+	earlyRead, queuedRead atomic.Pointer[workerpb.Heartbeat]
 
 	orderMutex sync.Mutex
 	deltaBase  delta.Base
@@ -137,7 +137,7 @@ func (m *Manager) waitForSnapshot(ctx context.Context) {
 }
 
 // admitAgent returns the first request of the stream, unless another agent uses the worker's key.
-func (m *Manager) admitAgent(worker *workerStream) (*api.WorkerRequest, error) {
+func (m *Manager) admitAgent(worker *workerStream) (*workerpb.WorkerRequest, error) {
 	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
 	request, err := newWorkerReceiver(worker.stream).receiveRequest()
 	if err != nil {
@@ -146,7 +146,7 @@ func (m *Manager) admitAgent(worker *workerStream) (*api.WorkerRequest, error) {
 	worker.instanceID = request.Agent.GetInstanceId()
 	if err = m.witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now()); errors.Is(err, witness.ErrDuplicateAgent) {
 		m.metrics.duplicateAgents.Inc()
-		worker.stream.Send(&api.WorkerResponse{IsDuplicateAgent: true})
+		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true})
 	}
 	return request, err
 }
@@ -186,7 +186,7 @@ func (m *Manager) serveWorker(ctx context.Context, stream *link.ServerStream) er
 		if coroutine.RunJob(handleRequest); err != nil {
 			return err
 		}
-		if err := cmp.Or(limiter.Wait(ctx), m.waitForFactRate(ctx, key, request.Status)); err != nil {
+		if err := cmp.Or(limiter.Wait(ctx), m.waitForStatusUpdateRate(ctx, key, request.Status)); err != nil {
 			return err
 		}
 		// The request must not stay in memory during the wait for the next one.
@@ -197,9 +197,9 @@ func (m *Manager) serveWorker(ctx context.Context, stream *link.ServerStream) er
 	}
 }
 
-// waitForFactRate blocks while the worker with key, which has just sent status, is above its rate of facts.
-func (m *Manager) waitForFactRate(ctx context.Context, key certificate.PublicKey, status *api.WorkerStatus) error {
-	if len(status.GetFacts()) > 0 {
+// waitForStatusUpdateRate blocks while the worker with key, which has just sent status, is above its rate of status updates.
+func (m *Manager) waitForStatusUpdateRate(ctx context.Context, key certificate.PublicKey, status *workerpb.WorkerStatus) error {
+	if len(status.GetStatusUpdates()) > 0 {
 		if delay := m.witness.GetStatusDelay(key, time.Now()); delay > 0 {
 			return wait.Sleep(ctx, delay)
 		}
@@ -207,7 +207,7 @@ func (m *Manager) waitForFactRate(ctx context.Context, key certificate.PublicKey
 	return nil
 }
 
-func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerRequest, requests requestGroup) error {
+func (m *Manager) handleWorkerRequest(worker *workerStream, request *workerpb.WorkerRequest, requests requestGroup) error {
 	if request.SupportsDeltasAndProbes {
 		worker.supportsDeltasAndProbes.Store(true)
 	}
@@ -237,12 +237,12 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *api.WorkerR
 		if heartbeat.Read && !heartbeat.AcceptsPush {
 			requests.tryStart(func(ctx context.Context) { m.answerAssignmentRead(ctx, worker, heartbeat) })
 		} else if reply := m.confirmLease(worker, heartbeat); reply != nil {
-			worker.stream.Send(&api.WorkerResponse{Heartbeat: reply})
+			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
 		}
 	}
 	if request.Secret != nil && !requests.tryStart(func(ctx context.Context) { m.answerSecretRequest(ctx, worker, request.Secret) }) {
 		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
-		worker.stream.Send(&api.WorkerResponse{Secret: &api.SecretReply{Id: request.Secret.Id, Error: refusal}})
+		worker.stream.Send(&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Id: request.Secret.Id, Error: refusal}})
 	}
 	if request.Directory != nil {
 		if err := m.serveDirectory(worker, request.Directory); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -25,7 +26,7 @@ type inbox struct {
 }
 
 type arrival struct {
-	message *api.PeerMessage
+	message *peerpb.PeerMessage
 	size    int64
 	at      time.Time
 }
@@ -54,7 +55,7 @@ func (i *inbox) deliverTurn(receiver *node.Node, peer int) bool {
 func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transport.Stream) error {
 	replica := m.loop.replica
 	for {
-		message := &api.PeerMessage{}
+		message := &peerpb.PeerMessage{}
 		size, fieldCount, err := link.ReceiveCounted(stream, message)
 		if err != nil {
 			return err
@@ -107,7 +108,7 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 
 // verifySignatures fills the cache with the verdicts that the event loop is about to need. It decides nothing.
 // It charges for each signature at once, and stops when ctx ends, so a stream that has been replaced costs no more.
-func (m *mesh) verifySignatures(ctx context.Context, limiter *rate.Limiter, message *api.PeerMessage) error {
+func (m *mesh) verifySignatures(ctx context.Context, limiter *rate.Limiter, message *peerpb.PeerMessage) error {
 	managers := m.status.Trust.Current()
 	if named, err := m.status.Trust.GetManagers(message.Epoch); err == nil {
 		managers = named

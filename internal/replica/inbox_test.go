@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -36,7 +37,7 @@ func TestOversizedStatementsAreNeitherHashedNorCached(t *testing.T) {
 		{Checkpoint: make([]byte, 1<<20), Signatures: buildForgedSignatures(4)},
 		{Checkpoint: new(certificate.Checkpoint).Encode(), Signatures: []*api.Signature{{Signature: make([]byte, 1<<20)}}},
 	} {
-		require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &api.PeerMessage{Commit: commit}))
+		require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &peerpb.PeerMessage{Commit: commit}))
 	}
 	if count := len(target.loop.replica.signatures.current); count != 0 {
 		t.Errorf("the cache has %d verdicts, expected none", count)
@@ -50,7 +51,7 @@ func TestSignaturesAreChargedAsTheyAreVerified(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	commit := &api.CommitCertificate{Checkpoint: new(certificate.Checkpoint).Encode(), Signatures: buildForgedSignatures(1000)}
-	err := target.verifySignatures(ctx, rate.NewLimiter(rate.Every(time.Hour), allowedCount), &api.PeerMessage{Commit: commit})
+	err := target.verifySignatures(ctx, rate.NewLimiter(rate.Every(time.Hour), allowedCount), &peerpb.PeerMessage{Commit: commit})
 	if count := len(target.loop.replica.signatures.current); err == nil || count > allowedCount+1 {
 		t.Errorf("verified %d signatures with error %v, expected at most %d and an error", count, err, allowedCount+1)
 	}
@@ -59,7 +60,7 @@ func TestSignaturesAreChargedAsTheyAreVerified(t *testing.T) {
 func TestEvidenceIsChargedToItsSender(t *testing.T) {
 	target := newIdleMesh(t)
 	statement := &api.SignedStatement{Domain: string(certificate.DomainSkipVote), Message: certificate.EncodeSkip(1), Signature: make([]byte, 64)}
-	require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &api.PeerMessage{Evidence: &api.Evidence{First: statement}}))
+	require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &peerpb.PeerMessage{Evidence: &api.Evidence{First: statement}}))
 	if count := len(target.loop.replica.signatures.current); count != 1 {
 		t.Errorf("verified %d signatures before the event loop, expected 1", count)
 	}
@@ -81,7 +82,7 @@ func (s *repeatingStream) Receive(message api.Message) error {
 
 func TestQueueIsChargedForDecodedFields(t *testing.T) {
 	source := &route{peer: 1, channel: transport.ChannelPeer, inbox: newInbox()}
-	dense := &api.PeerMessage{StartupReply: &api.StartupReply{Votes: slices.Repeat([]*api.Vote{{}}, api.MaxMessageFields-1)}}
+	dense := &peerpb.PeerMessage{StartupReply: &peerpb.StartupReply{Votes: slices.Repeat([]*peerpb.Vote{{}}, api.MaxMessageFields-1)}}
 	stream := &repeatingStream{encoded: api.Encode(dense), onReceive: func() error {
 		if len(source.inbox.queue) == 3 {
 			return transport.ErrClosed

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Run runs the replica until ctx ends. It fails only if the data directory cannot be opened at first. After a later
@@ -129,7 +129,7 @@ func (l *eventLoop) runNode() error {
 	return l.node.Err()
 }
 
-// followTrust replaces all streams after a handover, because every manager then has a new key.
+// followTrust replaces all streams after a reconfiguration, because every manager then has a new key.
 func (l *eventLoop) followTrust() {
 	if status := l.replica.GetStatus(); l.mesh == nil || l.mesh.status.Trust != status.Trust {
 		if l.mesh != nil {
@@ -160,7 +160,7 @@ func (l *eventLoop) runCalls() {
 }
 
 // Send implements node.Environment.
-func (l *eventLoop) Send(peer int, message *api.PeerMessage) {
+func (l *eventLoop) Send(peer int, message *peerpb.PeerMessage) {
 	if l.mesh != nil {
 		l.mesh.sendMessage(peer, message)
 	}

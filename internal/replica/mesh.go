@@ -8,16 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // mesh holds the streams to the manager set of one epoch. Every manager dials every other, which is how it learns of
-// handovers, and either stream of a pair carries both directions, so a restarted manager waits for nobody's backoff.
+// reconfigurations, and either stream of a pair carries both directions, so a restarted manager waits for nobody's backoff.
 type mesh struct {
 	loop   *eventLoop
 	status Status
@@ -81,8 +81,8 @@ func (m *mesh) maintainStream(target *route) {
 	config, trust := &m.loop.replica.config, m.status.Trust
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		stream, err := link.Dial(m.ctx, config.Network, target.channel, m.status.Keys.Signing, trust, trust.Current().Set().Managers[target.peer])
-		if handover, isHandover := errors.AsType[*link.HandoverError](err); isHandover {
-			m.loop.postCall(func() { m.loop.node.ExtendTrust(handover.Trust) })
+		if reconfiguration, isReconfiguration := errors.AsType[*link.ReconfigurationError](err); isReconfiguration {
+			m.loop.postCall(func() { m.loop.node.ExtendTrust(reconfiguration.Trust) })
 		} else if err != nil {
 			config.Logger.Debug("dialing a peer failed", "peer", target.peer, "channel", target.channel, "error", err)
 		} else {
@@ -97,7 +97,7 @@ func (m *mesh) maintainStream(target *route) {
 	}
 }
 
-// ServeStream serves an accepted Peer or Sync stream, before Hello. It shows the handovers to anyone.
+// ServeStream serves an accepted Peer or Sync stream, before Hello. It shows the reconfigurations to anyone.
 func (r *Replica) ServeStream(ctx context.Context, channel transport.Channel, stream transport.Stream) {
 	current, trust := r.mesh.Load(), r.GetStatus().Trust
 	var target *route
@@ -164,7 +164,7 @@ func (m *mesh) updateStreams(target *route, update func([]*openStream) []*openSt
 	})
 }
 
-func (m *mesh) sendMessage(peer int, message *api.PeerMessage) {
+func (m *mesh) sendMessage(peer int, message *peerpb.PeerMessage) {
 	target := m.routes[peer].peer
 	if node.IsSyncMessage(message) {
 		target = m.routes[peer].sync

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const metricPrefix = "quorate_consensus_"
@@ -25,7 +26,7 @@ const (
 
 var trafficNames = [trafficKindCount]string{trafficConsensus: "consensus", trafficGossip: "gossip", trafficSync: "sync"}
 
-func classifyMessage(message *api.PeerMessage) trafficKind {
+func classifyMessage(message *peerpb.PeerMessage) trafficKind {
 	switch {
 	case node.IsSyncMessage(message):
 		return trafficSync

@@ -21,6 +21,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -42,7 +43,7 @@ type Application interface {
 	consensus.Application
 	// ReceiveGossip is called on the receive goroutine of peer from.
 	ReceiveGossip(from int, gossip []byte)
-	// IsObserver reports whether key belongs to the newcomer of a replacement, which may copy snapshots and blocks.
+	// IsObserver reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
 	IsObserver(key certificate.PublicKey) bool
 	// StatusChanged is called after the result of GetStatus has changed. It must not block.
 	StatusChanged()
@@ -140,7 +141,7 @@ func (r *Replica) Gossip(gossip []byte) {
 // GossipToPeer sends gossip to one peer, best effort.
 func (r *Replica) GossipToPeer(peer int, gossip []byte) {
 	if current := r.mesh.Load(); current != nil {
-		current.sendMessage(peer, &api.PeerMessage{Gossip: gossip})
+		current.sendMessage(peer, &peerpb.PeerMessage{Gossip: gossip})
 	}
 }
 

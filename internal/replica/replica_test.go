@@ -151,13 +151,13 @@ func TestFullDiskStopsVotingUntilItHasRoom(t *testing.T) {
 	cluster.commitCommands(3, 0, 1, 2)
 }
 
-func TestHandoverToNewcomerErasesOldKeys(t *testing.T) {
+func TestReconfigurationToLearnerErasesOldKeys(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startManagers(0, 1, 2, 3)
 	cluster.commitCommands(5, 0, 1, 2, 3)
-	newcomer := cluster.addManager()
-	require.NoError(t, newcomer.keys.SaveTrust(cluster.trust))
-	cluster.observer.Store(new(newcomer.keys.GetOldestKeys().Signing.Public()))
+	learner := cluster.addManager()
+	require.NoError(t, learner.keys.SaveTrust(cluster.trust))
+	cluster.observer.Store(new(learner.keys.GetOldestKeys().Signing.Public()))
 	cluster.startManagers(4)
 	cluster.waitUntilApplied(4)
 
@@ -167,7 +167,7 @@ func TestHandoverToNewcomerErasesOldKeys(t *testing.T) {
 		require.NoError(t, err)
 		next.Managers = append(next.Managers, keys.Identity)
 	}
-	next.Managers = append(next.Managers, newcomer.identity)
+	next.Managers = append(next.Managers, learner.identity)
 	cluster.submitCommand(ledger.Command{NextManagers: next}, 0, 1, 2, 3)
 	cluster.waitUntilApplied(0, 1, 2, 4)
 	cluster.commitCommands(5, 0, 1, 2, 4)

@@ -4,22 +4,22 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // PayloadShortener is implemented by an Application whose blocks can travel without the commands that a peer holds.
 // Consensus sees only whole payloads.
 type PayloadShortener interface {
 	// ShortenPayload returns what to send to peer in place of payload, which it does not modify.
-	ShortenPayload(peer int, payload []byte) (shortened []byte, omitted []*api.OmittedCommand)
+	ShortenPayload(peer int, payload []byte) (shortened []byte, omitted []*peerpb.OmittedCommand)
 	// RestorePayload undoes the ShortenPayload of peer. If it lacks a command it returns nil, and makes peer send that
 	// command the next time. An error means that peer is faulty.
-	RestorePayload(peer int, shortened []byte, omitted []*api.OmittedCommand) ([]byte, error)
+	RestorePayload(peer int, shortened []byte, omitted []*peerpb.OmittedCommand) ([]byte, error)
 }
 
 // shortenBlock returns message, or a copy whose block lacks the commands that peer holds.
-func (m *mesh) shortenBlock(peer int, message *api.PeerMessage) *api.PeerMessage {
+func (m *mesh) shortenBlock(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
 	if message.Block == nil || !isSupported || peer == node.ObserverSlot {
 		return message
@@ -45,7 +45,7 @@ func copyShallow[Message proto.Message](source Message) Message {
 
 // restoreBlock undoes the shortenBlock of peer, and returns by how many bytes message has grown. If a command is
 // missing it leaves the block without a payload, which makes consensus fetch it.
-func (m *mesh) restoreBlock(peer int, message *api.PeerMessage) (addedBytes int, err error) {
+func (m *mesh) restoreBlock(peer int, message *peerpb.PeerMessage) (addedBytes int, err error) {
 	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
 	if message.Block == nil || len(message.OmittedCommands) == 0 || !isSupported || peer == node.ObserverSlot {
 		return 0, nil

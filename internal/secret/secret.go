@@ -4,7 +4,7 @@
 // scheme, and each share is sealed to one manager. The whole key is sealed to the cluster's offline recovery key.
 //
 // Every ciphertext is bound to the secret's name. Otherwise an operator who is limited to a name prefix could take
-// another secret's stored bytes from a lying manager, write them under a name of its own, and have either the managers
+// another secret's stored bytes from a faulty manager, write them under a name of its own, and have either the managers
 // or the next resharing decrypt them. Shares are also bound to the cluster, the manager set, the manager and the
 // payload. The payload is not bound to the cluster, because a restored cluster has a new ID.
 package secret

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const benchmarkServiceCount = 1000
@@ -63,7 +64,7 @@ func BenchmarkScaleByRole(b *testing.B) {
 }
 
 // BenchmarkScaleCommands measures blocks of commands from 64 sessions. With taskDelta 1, each command starts or stops
-// one task, and the next block holds the facts of all four managers about it.
+// one task, and the next block holds the status updates of all four managers about it.
 func BenchmarkScaleCommands(b *testing.B) {
 	for _, taskDelta := range []uint32{0, 1} {
 		for _, commandCount := range []int{1, 32, 512} {
@@ -88,11 +89,11 @@ func BenchmarkScaleCommands(b *testing.B) {
 					effects := c.executeBlock(reports, commands...)
 					elapsed += time.Since(start)
 					expectEqual(b, "result count", len(effects.Results), commandCount)
-					report := &api.Report{}
+					report := &statepb.Report{}
 					for _, change := range effects.TaskChanges {
-						report.Facts = append(report.Facts, &api.TaskFact{TaskId: change.TaskID, Started: true, Healthy: true, Exited: !change.Start})
+						report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: change.TaskID, Started: true, Healthy: true, Exited: !change.Start})
 					}
-					if reports = nil; len(report.Facts) > 0 {
+					if reports = nil; len(report.StatusUpdates) > 0 {
 						reports = c.buildReports(report, 0, 1, 2, 3)
 					}
 				}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const roleScaler, roleDeployer, roleAdmin = api.Role_ROLE_SCALER, api.Role_ROLE_DEPLOYER, api.Role_ROLE_ADMIN
@@ -237,7 +238,7 @@ func TestRaiseOfTheFeatureLevelLeavesRoomToGrow(t *testing.T) {
 	c.expectResult("root", codeInvalid, "at feature level 1", buildAddBounded("other", roleScaler, "", &api.OperatorBounds{ReplicaQuota: 1}))
 	c.applyOperations(buildAddOperator("shop", roleScaler, "shop-"), buildAddOperator("idle", roleScaler, "idle-"), buildDeploy("shop-a", 1), buildDeploy("idle-a", 1))
 	c.expectResult("shop", codeApplied, "", buildScale("shop-a", 3000))
-	c.executeReports(&api.Report{FeatureLevel: 2}, 0, 1, 2, 3)
+	c.executeReports(&statepb.Report{FeatureLevel: 2}, 0, 1, 2, 3)
 	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 2}}})
 	c.expectResult("shop", codeApplied, "", buildScale("shop-a", 6000))
 	c.expectResult("shop", codeQuota, "is 6000", buildScale("shop-a", 6001))

@@ -3,8 +3,8 @@ package state
 import (
 	"math"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Blocks form a chain, so the time to transfer, hash and sync one command delays all later ones. Each key therefore has
@@ -21,7 +21,7 @@ func (s *State) getByteRate() int64 {
 }
 
 // getUsedBytes returns the part of usage, which may be nil, that has not been refilled yet.
-func (s *State) getUsedBytes(usage *api.ByteUsage) int64 {
+func (s *State) getUsedBytes(usage *statepb.ByteUsage) int64 {
 	elapsedMs := min(s.header.TimeMs-usage.GetAtMs(), maxByteRefillMs)
 	return max(usage.GetByteCount()-elapsedMs*s.getByteRate()/1000, 0)
 }
@@ -47,7 +47,7 @@ func (s *State) chargeBytes(commands []*Command) {
 		if charged := command.GetChargedBytes(); charged > 0 {
 			key := string(command.Signer[:])
 			usage, _ := s.byteUsages.Get(key)
-			s.byteUsages.Set(key, &api.ByteUsage{ByteCount: s.getUsedBytes(usage) + int64(charged), AtMs: s.header.TimeMs})
+			s.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: s.getUsedBytes(usage) + int64(charged), AtMs: s.header.TimeMs})
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // anySigner takes the place of the signer in the key of an administrator's cancellation.
@@ -44,7 +45,7 @@ func (s *State) cancelCommand(request *request, commandID []byte) error {
 	}
 	// Cluster time may lag after an outage. The canceled command was signed before this one's session expires.
 	expiresAtMs := request.command.Session.ExpiresAtMs + api.MaxSessionLifetime.Milliseconds()
-	s.cancellations.Set(encodeCancellationKey(scope, commandID), &api.Cancellation{ExpiresAtMs: expiresAtMs})
+	s.cancellations.Set(encodeCancellationKey(scope, commandID), &statepb.Cancellation{ExpiresAtMs: expiresAtMs})
 	return nil
 }
 

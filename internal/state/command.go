@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/schema"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // SessionIDSize is the size of api.Command.SessionId.
@@ -62,12 +63,12 @@ func (c *Command) decodeBody(encoded []byte) (err error) {
 
 // DecodeReport decodes a report of at most maxFields fields. It refuses an unknown field, on which a later release
 // would act when it replays the log. See also GetReportLevel.
-func DecodeReport(encoded []byte, maxFields int) (*api.Report, error) {
+func DecodeReport(encoded []byte, maxFields int) (*statepb.Report, error) {
 	fields, err := reportType.Summarize(encoded, maxFields)
 	if err := cmp.Or(err, fields.UnknownFieldError); err != nil {
 		return nil, err
 	}
-	report := &api.Report{}
+	report := &statepb.Report{}
 	return report, report.UnmarshalVT(encoded)
 }
 

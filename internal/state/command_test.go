@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/schema"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {
@@ -87,7 +88,7 @@ func TestLevel1TreatsEveryLaterFieldAsUnknown(t *testing.T) {
 			expectEqual(t, "message", c.executeBlock(nil, command).Results[0].Message, expected)
 		}
 	}
-	for _, path := range listLaterFields((&api.Report{}).ProtoReflect().Descriptor()) {
+	for _, path := range listLaterFields((&statepb.Report{}).ProtoReflect().Descriptor()) {
 		for _, encoded := range encodeAtPath(path) {
 			expectEqual(t, fmt.Sprintf("level of the report %x", encoded), GetReportLevel(encoded), 2)
 		}

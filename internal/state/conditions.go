@@ -5,13 +5,14 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // copyConditions returns the conditions of a report that are within the limits, without unknown fields.
-func copyConditions(conditions []*api.WorkerCondition) (copies []*api.WorkerCondition) {
+func copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
 	for _, condition := range conditions[:min(len(conditions), api.MaxReportConditions)] {
 		if condition != nil && condition.SizeVT() <= api.MaxConditionBytes {
-			copies = append(copies, &api.WorkerCondition{
+			copies = append(copies, &statepb.WorkerCondition{
 				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
 				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
 				LacksEngine: condition.LacksEngine,
@@ -22,10 +23,10 @@ func copyConditions(conditions []*api.WorkerCondition) (copies []*api.WorkerCond
 }
 
 // applyConditions applies each condition that the recent reports of two managers hold.
-func (s *State) applyConditions(reporters [certificate.ManagerCount]*api.Reporter) {
+func (s *State) applyConditions(reporters [certificate.ManagerCount]*statepb.Reporter) {
 	for index, first := range reporters {
 		for _, condition := range first.GetWorkerConditions() {
-			if slices.ContainsFunc(reporters[index+1:], func(second *api.Reporter) bool {
+			if slices.ContainsFunc(reporters[index+1:], func(second *statepb.Reporter) bool {
 				return slices.ContainsFunc(second.GetWorkerConditions(), condition.EqualVT)
 			}) {
 				s.fleet.SetWorkerCondition(condition)

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // FuzzDecodeCommand executes any bytes after a valid envelope at every level, and any decodable report with them.
 func FuzzDecodeCommand(f *testing.F) {
 	clusters, random := []*cluster{newClusterAtLevel(f, 1), newCluster(f)}, rand.New(rand.NewPCG(1, 2))
 	for range 24 {
-		operation, report := drawOperation(clusters[1], random).CloneVT(), &api.Report{Sequence: 1000}
+		operation, report := drawOperation(clusters[1], random).CloneVT(), &statepb.Report{Sequence: 1000}
 		mutateMessage(operation.ProtoReflect(), random)
 		mutateMessage(report.ProtoReflect(), random)
 		f.Add(api.Encode(&api.Command{Operations: []*api.Operation{operation}}), api.Encode(report))

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/schema"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
@@ -34,19 +35,19 @@ func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
 	return operation
 }
 
-func drawReport(c *cluster, random *rand.Rand, silentWorker uint32) *api.Report {
-	report := &api.Report{ClockMs: c.clockMs + random.Int64N(100), SilentWorkers: []uint32{silentWorker}}
+func drawReport(c *cluster, random *rand.Rand, silentWorker uint32) *statepb.Report {
+	report := &statepb.Report{ClockMs: c.clockMs + random.Int64N(100), UnresponsiveWorkers: []uint32{silentWorker}}
 	for index := range c.state.Fleet().ListWorkers() {
 		if index != silentWorker {
-			report.HeardWorkers = append(report.HeardWorkers, index)
+			report.ResponsiveWorkers = append(report.ResponsiveWorkers, index)
 		}
 		for _, taskID := range c.listTaskIDs(index) {
-			report.Facts = append(report.Facts, &api.TaskFact{
+			report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{
 				TaskId: taskID, Started: random.IntN(2) == 0, Healthy: true, Exited: random.IntN(12) == 0, ExitCode: random.Int32N(2),
 			})
 		}
 		for taskID := range c.state.Fleet().ListStoppingTasks(index) {
-			report.Facts = append(report.Facts, &api.TaskFact{TaskId: taskID, Exited: random.IntN(2) == 0})
+			report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: taskID, Exited: random.IntN(2) == 0})
 		}
 	}
 	return report

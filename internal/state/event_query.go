@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 var defaultStreams = []api.EventStream{
@@ -19,10 +20,10 @@ var defaultStreams = []api.EventStream{
 }
 
 // ListSegments iterates over the segments that every manager's archive should hold, each stream's newest first.
-func (s *State) ListSegments() iter.Seq[*api.SegmentRecord] { return s.history.ListSegments() }
+func (s *State) ListSegments() iter.Seq[*statepb.SegmentRecord] { return s.history.ListSegments() }
 
 // HasSegment reports whether ListSegments includes record.
-func (s *State) HasSegment(record *api.SegmentRecord) bool { return s.history.HasSegment(record) }
+func (s *State) HasSegment(record *statepb.SegmentRecord) bool { return s.history.HasSegment(record) }
 
 // ListStreams describes each event stream.
 func (s *State) ListStreams() [history.StreamCount]*api.StreamInfo { return s.history.ListStreams() }

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (c *cluster) listEvents(keyName string, query *api.Query) (events []*api.Event) {
@@ -90,7 +91,7 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	flood, thief := buildAlternatingScales(name), c.openSession("thief")
 	for result := (&api.Result{Code: codeApplied}); result.Code == codeApplied; thief.acknowledged = thief.sequence {
 		// The byte budget would stop the flood sooner.
-		c.state.byteUsages = table.Table[string, *api.ByteUsage]{}
+		c.state.byteUsages = table.Table[string, *statepb.ByteUsage]{}
 		result = c.executeBlock(nil, thief.buildCommand(flood...)).Results[0]
 	}
 	c.expectResult("thief", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "exhausted its budget in the event stream commands", buildScale(name, 0))
@@ -172,7 +173,7 @@ func TestRaisingTheFeatureLevelKeepsTheTrailsAndCertifiesThem(t *testing.T) {
 	c := newClusterAtLevel(t, 1)
 	c.applyOperations(buildDeploy("web", 1), buildAddOperator("alice", api.Role_ROLE_VIEWER, ""), buildScale("web", 2))
 	c.expectResult("root", codeNotFound, "", buildScale("absent", 1))
-	c.executeReports(&api.Report{FeatureLevel: 2}, 0, 1, 2, 3)
+	c.executeReports(&statepb.Report{FeatureLevel: 2}, 0, 1, 2, 3)
 	before := formatEvents(c.listEvents("root", &api.Query{}))
 	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 2}}}, buildScale("web", 0))
 	c.state = reloadState(t, c.state)

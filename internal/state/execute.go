@@ -19,12 +19,13 @@ import (
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Report is a manager's report whose signature the caller has verified.
 type Report struct {
 	Signer int
-	Body   *api.Report
+	Body   *statepb.Report
 	// ByteCount is the size that was signed. Execution ignores it.
 	ByteCount int
 }
@@ -74,7 +75,7 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 	next.fleet.BeginBlock(block.Height, next.header.TimeMs)
 	timeAdvanced := next.header.TimeMs > s.header.TimeMs
 	if len(reports) > 0 {
-		next.applyFacts(reports, timeAdvanced)
+		next.applyStatusUpdates(reports, timeAdvanced)
 		next.applyLivenessClaims()
 	}
 	if timeAdvanced {
@@ -242,7 +243,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 	if !s.IsLevel1() {
 		s.writeTaskEvents(effects.TaskChanges)
 	}
-	var membership *api.Membership
+	var membership *statepb.Membership
 	if membershipChanged {
 		membership = s.membership
 	}

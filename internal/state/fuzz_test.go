@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func encodeResources(t testing.TB, state *State) []byte {
@@ -28,7 +29,7 @@ func encodeResources(t testing.TB, state *State) []byte {
 
 // checkExecution executes any operations, report and query on c. It checks that a rejected command changes nothing,
 // and that the outcome survives a snapshot. selector chooses the signer and the number of reporting managers.
-func checkExecution(c *cluster, selector uint8, operations []*api.Operation, report *api.Report, query *api.Query) {
+func checkExecution(c *cluster, selector uint8, operations []*api.Operation, report *statepb.Report, query *api.Query) {
 	t, keyName := c.t, []string{"root", "root", "alice", "token"}[selector%4]
 	// This release could not read the snapshot of a cluster that has moved to a higher level.
 	report.FeatureLevel = min(report.FeatureLevel, FeatureLevel)
@@ -56,7 +57,7 @@ func FuzzExecute(f *testing.F) {
 		f.Add(uint8(index), api.Encode(command), api.Encode(drawReport(base, random, 2)), api.Encode(&api.Query{Kind: api.QueryKind(index % 13)}))
 	}
 	f.Fuzz(func(t *testing.T, selector uint8, encodedCommand, encodedReport, encodedQuery []byte) {
-		body, report, query := &api.Command{}, &api.Report{}, &api.Query{}
+		body, report, query := &api.Command{}, &statepb.Report{}, &api.Query{}
 		_, err := api.DecodeCounted(encodedCommand, body)
 		err = errors.Join(err, report.UnmarshalVT(encodedReport), query.UnmarshalVT(encodedQuery))
 		if err != nil || len(encodedCommand) > api.MaxMessageFields {

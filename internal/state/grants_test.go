@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 var pinnedImage = "registry.test/web@sha256:" + strings.Repeat("a", 64)
@@ -115,7 +116,7 @@ func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
 	}
 
 	// The image may have a health check, so a container's start does not make it ready.
-	c.executeReports(&api.Report{Facts: []*api.TaskFact{{TaskId: c.listTaskIDs(1)[0], Started: true}}}, 0, 1)
+	c.executeReports(&statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: c.listTaskIDs(1)[0], Started: true}}}, 0, 1)
 	expectEqual(t, "running containers", c.getService("web").RunningTasks, 0)
 
 	c.applyOperations(buildRemoveWorker("engine"))
@@ -133,10 +134,10 @@ func TestOneManagerCannotEndAHold(t *testing.T) {
 	c.settleTasks()
 	update.GetDeployService().Spec.Task.Image = strings.Replace(pinnedImage, "web", "next", 1)
 	c.applyOperations(update)
-	prepared := &api.Report{Facts: []*api.TaskFact{{TaskId: c.listTaskIDs(0)[1], Prepared: true}}}
+	prepared := &statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: c.listTaskIDs(0)[1], Prepared: true}}}
 	for signer, expectedCount := range []int{2, 1} {
 		c.executeReports(prepared, signer)
 		expectEqual(t, "assigned tasks", len(c.listTaskIDs(0)), expectedCount)
-		expectEqual(t, "whether the fact is needed again", c.state.NeedsFact(signer, 0, prepared.Facts[0]), false)
+		expectEqual(t, "whether the fact is needed again", c.state.NeedsStatusUpdate(signer, 0, prepared.StatusUpdates[0]), false)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/history/historytest"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const (
@@ -135,10 +136,10 @@ func (c *cluster) executeBlock(reports []Report, commands ...*Command) (effects 
 }
 
 // buildReports returns a current report of each signer, with the observations of template.
-func (c *cluster) buildReports(template *api.Report, signers ...int) []Report {
+func (c *cluster) buildReports(template *statepb.Report, signers ...int) []Report {
 	var reports []Report
 	for _, signer := range signers {
-		body := &api.Report{FeatureLevel: c.state.ActiveFeatureLevel()}
+		body := &statepb.Report{FeatureLevel: c.state.ActiveFeatureLevel()}
 		if template != nil {
 			body = template.CloneVT()
 		}
@@ -152,7 +153,7 @@ func (c *cluster) buildReports(template *api.Report, signers ...int) []Report {
 	return reports
 }
 
-func (c *cluster) executeReports(template *api.Report, signers ...int) {
+func (c *cluster) executeReports(template *statepb.Report, signers ...int) {
 	c.executeBlock(c.buildReports(template, signers...))
 }
 
@@ -177,19 +178,19 @@ func (c *cluster) jumpTime(durationMs int64) {
 func (c *cluster) settleTasks() {
 	c.t.Helper()
 	for range 2000 {
-		report := &api.Report{}
+		report := &statepb.Report{}
 		for index := range c.state.Fleet().ListWorkers() {
 			assignment, _, _ := c.state.Fleet().GetAssignment(index)
 			for _, task := range assignment.GetTasks() {
-				if fact := (&api.TaskFact{TaskId: task.Id, Started: true, Healthy: true}); c.state.NeedsFact(0, index, fact) {
-					report.Facts = append(report.Facts, fact)
+				if statusUpdate := (&statepb.TaskStatusUpdate{TaskId: task.Id, Started: true, Healthy: true}); c.state.NeedsStatusUpdate(0, index, statusUpdate) {
+					report.StatusUpdates = append(report.StatusUpdates, statusUpdate)
 				}
 			}
 			for taskID := range c.state.Fleet().ListStoppingTasks(index) {
-				report.Facts = append(report.Facts, &api.TaskFact{TaskId: taskID, Exited: true})
+				report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true})
 			}
 		}
-		if len(report.Facts) == 0 && c.state.Fleet().Summarize().UnfinishedWork == 0 {
+		if len(report.StatusUpdates) == 0 && c.state.Fleet().Summarize().UnfinishedWork == 0 {
 			return
 		}
 		c.clockMs += 250
@@ -375,8 +376,8 @@ func (c *cluster) buildReshares(set *api.ManagerSet) (operations []*api.Operatio
 	return operations
 }
 
-func buildBegin(index uint32, newcomer *api.Manager) *api.Operation {
-	return &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: &api.BeginReplacement{Index: index, Newcomer: newcomer}}}
+func buildBegin(index uint32, learner *api.Manager) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: &api.BeginReplacement{Index: index, Newcomer: learner}}}
 }
 
 // signOffer returns offered, signed with the current key of manager index.
@@ -405,16 +406,16 @@ func buildCancel() *api.Operation {
 }
 
 // stageReplacement begins and stages the replacement of manager index, and returns the staged set.
-func (c *cluster) stageReplacement(index uint32, newcomerName string) *api.ManagerSet {
+func (c *cluster) stageReplacement(index uint32, learnerName string) *api.ManagerSet {
 	c.t.Helper()
-	c.applyOperations(buildBegin(index, deriveManager(newcomerName, c.state.Managers().Epoch+1)))
+	c.applyOperations(buildBegin(index, deriveManager(learnerName, c.state.Managers().Epoch+1)))
 	c.applyOperations(c.buildStage())
 	return c.state.Replacement().StagedManagers
 }
 
-func (c *cluster) replaceManager(index uint32, newcomerName string) {
+func (c *cluster) replaceManager(index uint32, learnerName string) {
 	c.t.Helper()
-	staged := c.stageReplacement(index, newcomerName)
+	staged := c.stageReplacement(index, learnerName)
 	c.applyOperations(append(c.buildReshares(staged), c.buildComplete())...)
 	c.state = c.state.EnterEpoch(staged)
 	c.advanceTime(500)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // replayStep is one block of the input of testdata/replay.
@@ -198,22 +199,22 @@ func (g *historyGenerator) encodeCommand(keyName string, operations ...*api.Oper
 }
 
 // drawTaskUpdates lets the task spec decide whether a task runs well, starts slowly, stays unhealthy or crashes.
-func (g *historyGenerator) drawTaskUpdates(workerIndex uint32) (updates []*api.TaskFact) {
+func (g *historyGenerator) drawTaskUpdates(workerIndex uint32) (updates []*statepb.TaskStatusUpdate) {
 	assignment, _, _ := g.state.Fleet().GetAssignment(workerIndex)
 	for _, task := range assignment.GetTasks() {
 		behavior := task.SpecHash[0] % 8
-		update := &api.TaskFact{TaskId: task.Id, Started: behavior != 0 || g.drawOneIn(10)}
+		update := &statepb.TaskStatusUpdate{TaskId: task.Id, Started: behavior != 0 || g.drawOneIn(10)}
 		update.Healthy = update.Started && behavior != 1 && g.drawOneIn(2)
 		if behavior == 2 && g.drawOneIn(8) || g.drawOneIn(400) {
 			update.Exited, update.ExitCode, update.Message = true, g.random.Int32N(3), drawElement(g.random, unusualText...)
 		}
-		if g.state.NeedsFact(0, workerIndex, update) || g.drawOneIn(20) {
+		if g.state.NeedsStatusUpdate(0, workerIndex, update) || g.drawOneIn(20) {
 			updates = append(updates, update)
 		}
 	}
 	for taskID := range g.state.Fleet().ListStoppingTasks(workerIndex) {
 		if g.drawOneIn(2) {
-			updates = append(updates, &api.TaskFact{TaskId: taskID, Exited: true})
+			updates = append(updates, &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true})
 		}
 	}
 	return updates
@@ -227,12 +228,12 @@ func (g *historyGenerator) drawReports() (reports []Report) {
 	if g.drawOneIn(25) {
 		g.silentMask = drawElement(g.random, 0, 0, 1<<g.random.IntN(8), g.random.Uint64()&g.random.Uint64(), g.random.Uint64()|g.random.Uint64())
 	}
-	report := &api.Report{FeatureLevel: g.state.ActiveFeatureLevel()}
+	report := &statepb.Report{FeatureLevel: g.state.ActiveFeatureLevel()}
 	for index := range g.state.Fleet().ListWorkers() {
 		if g.silentMask>>(index%64)&1 == 1 {
-			report.SilentWorkers = append(report.SilentWorkers, index)
+			report.UnresponsiveWorkers = append(report.UnresponsiveWorkers, index)
 		} else {
-			report.HeardWorkers, report.Facts = append(report.HeardWorkers, index), append(report.Facts, g.drawTaskUpdates(index)...)
+			report.ResponsiveWorkers, report.StatusUpdates = append(report.ResponsiveWorkers, index), append(report.StatusUpdates, g.drawTaskUpdates(index)...)
 		}
 	}
 	for signer := range certificate.ManagerCount {
@@ -302,7 +303,7 @@ func generateReplaySteps(t testing.TB, seed uint64, firstLevel, lastLevel uint32
 			add := &api.AddWorker{Spec: g.drawWorkerSpec(fmt.Sprint("w", index))}
 			step.Commands = [][]byte{g.encodeCommand("root", &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: add}})}
 		case index >= blockCount/2 && g.state.ActiveFeatureLevel() < lastLevel:
-			reports = g.buildReports(&api.Report{FeatureLevel: lastLevel}, 0, 1, 2, 3)
+			reports = g.buildReports(&statepb.Report{FeatureLevel: lastLevel}, 0, 1, 2, 3)
 			raise := &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: lastLevel}}}
 			step.Commands = [][]byte{g.drawCommand("root", raise)}
 		default:

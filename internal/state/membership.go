@@ -11,9 +11,10 @@ import (
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// A replacement takes three commands. Begin admits the newcomer as an observer. Stage fixes the next set from the
+// A replacement takes three commands. Begin admits the learner as an observer. Stage fixes the next set from the
 // survivors' signed offers, after which the administrator reshares every secret. Complete ends the epoch.
 
 func (s *State) setReplacement(replacement *api.Replacement) {
@@ -54,7 +55,7 @@ func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) erro
 }
 
 // checkSurvivorsReport rejects a replacement that would leave the next set without a quorum of working managers
-// should the newcomer fail.
+// should the learner fail.
 func (s *State) checkSurvivorsReport(replacedIndex uint32) error {
 	for index, manager := range s.membership.Managers.Managers {
 		if uint32(index) != replacedIndex && s.witnesses.findRecentReporter(index) == nil {
@@ -67,36 +68,36 @@ func (s *State) checkSurvivorsReport(replacedIndex uint32) error {
 }
 
 func (s *State) beginReplacement(operation *api.BeginReplacement) error {
-	index, newcomer := operation.GetIndex(), copyManager(operation.GetNewcomer())
+	index, learner := operation.GetIndex(), copyManager(operation.GetNewcomer())
 	if index >= certificate.ManagerCount {
 		return fmt.Errorf("manager index is %d, expected less than %d", index, certificate.ManagerCount)
 	}
 	if current := s.membership.Replacement; current != nil {
-		if current.Index == index && current.Newcomer.EqualVT(newcomer) {
+		if current.Index == index && current.Newcomer.EqualVT(learner) {
 			return nil
 		}
 		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q is being replaced by %q: complete or cancel that replacement first",
 			s.membership.Managers.Managers[current.Index].Name, current.Newcomer.Name)
 	}
-	if err := fleet.ValidateName("manager", newcomer.Name); err != nil {
+	if err := fleet.ValidateName("manager", learner.Name); err != nil {
 		return err
 	}
-	if err := validateAddress(newcomer.Address); err != nil {
+	if err := validateAddress(learner.Address); err != nil {
 		return err
 	}
 	for otherIndex, other := range s.membership.Managers.Managers {
-		if uint32(otherIndex) != index && (other.Name == newcomer.Name || other.Address == newcomer.Address) {
+		if uint32(otherIndex) != index && (other.Name == learner.Name || other.Address == learner.Address) {
 			return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the newcomer %q at %s has the name or the address of manager %q, which stays",
-				newcomer.Name, newcomer.Address, other.Name)
+				learner.Name, learner.Address, other.Name)
 		}
 	}
-	if err := s.checkKeysFresh(newcomer, nil); err != nil {
+	if err := s.checkKeysFresh(learner, nil); err != nil {
 		return err
 	}
 	if err := s.checkSurvivorsReport(index); err != nil {
 		return err
 	}
-	s.setReplacement(&api.Replacement{Index: index, Newcomer: newcomer})
+	s.setReplacement(&api.Replacement{Index: index, Newcomer: learner})
 	return nil
 }
 
@@ -179,7 +180,7 @@ func (s *State) cancelReplacement() error {
 }
 
 // endEpoch drops what the old managers contributed. It runs in the last block of the epoch, so that the state hash
-// covers it. An unconfirmed claim of the replaced manager could otherwise pair with one of a later liar.
+// covers it. An unconfirmed claim of the replaced manager could otherwise pair with one of a later faulty manager.
 func (s *State) endEpoch() {
 	s.retainShares(certificate.HashManagerSet(s.NextManagers()))
 	s.witnesses.clearClaims()
@@ -187,7 +188,7 @@ func (s *State) endEpoch() {
 }
 
 func (s *State) retireManagerKeys() {
-	retired := &api.RetiredKey{Epoch: s.managers.Epoch()}
+	retired := &statepb.RetiredKey{Epoch: s.managers.Epoch()}
 	for _, manager := range s.membership.Managers.Managers {
 		s.retiredKeys.Set(string(manager.SigningKey), retired)
 		s.retiredKeys.Set(string(manager.SealingKey), retired)

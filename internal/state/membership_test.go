@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func TestReplacementEndsTheEpochOnceEverySecretIsReshared(t *testing.T) {
@@ -23,17 +24,17 @@ func TestReplacementEndsTheEpochOnceEverySecretIsReshared(t *testing.T) {
 	if next := c.applyOperations(c.buildComplete()).NextManagers; !next.EqualVT(staged) || next.Managers[1].Name != "m4" || next.Epoch != 2 {
 		t.Fatalf("the next set is %v", next)
 	}
-	handover := reloadState(t, c.state)
-	entered := handover.EnterEpoch(handover.NextManagers())
+	reconfiguration := reloadState(t, c.state)
+	entered := reconfiguration.EnterEpoch(reconfiguration.NextManagers())
 	expectEqual(t, "hash in the new epoch", entered.Hash(), c.state.Hash())
-	expectEqual(t, "epoch of the handover state", handover.Managers().Epoch, 1)
+	expectEqual(t, "epoch of the handover state", reconfiguration.Managers().Epoch, 1)
 	if !entered.Managers().EqualVT(staged) || entered.Replacement() != nil || entered.NextManagers() != nil || entered.GetReportSequence(1) != 0 {
 		t.Fatalf("membership is %v", entered.membership)
 	}
 	if _, share, err := entered.GetSecretForWorker(0, "key", 1, 1); err != nil || !bytes.Equal(share, buildShares(staged).SealedShares[1]) {
 		t.Fatalf("share %x, error %v", share, err)
 	}
-	if bytes.Contains(encodeSnapshot(t, entered), buildShares(handover.Managers()).SealedShares[0]) {
+	if bytes.Contains(encodeSnapshot(t, entered), buildShares(reconfiguration.Managers()).SealedShares[0]) {
 		t.Fatal("the state of the new epoch holds a share of the old one")
 	}
 }
@@ -73,7 +74,7 @@ func TestSubstitutedNextKeysAreRefused(t *testing.T) {
 	c.applyOperations(c.buildStage())
 }
 
-func TestSecretWriteDelayedPastTheHandoverIsRejected(t *testing.T) {
+func TestSecretWriteDelayedPastTheReconfigurationIsRejected(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddWorker("w0"), c.buildPutSecret("key", "one"), buildDeploy("web", 1, "key"))
 	staged := c.stageReplacement(0, "m4")
@@ -84,9 +85,9 @@ func TestSecretWriteDelayedPastTheHandoverIsRejected(t *testing.T) {
 	effects := c.executeBlock(nil, c.openSession("root").buildCommand(c.buildComplete()), delayed)
 	expectEqual(t, "result count of the handover block", len(effects.Results), 1)
 	expectEqual(t, "class at the handover", c.state.Classify(delayed), Future)
-	handoverHash := c.state.Hash()
+	reconfigurationHash := c.state.Hash()
 	c.executeBlock(c.buildReports(nil, 1, 2), delayed)
-	expectEqual(t, "hash after a descendant of the handover", c.state.Hash(), handoverHash)
+	expectEqual(t, "hash after a descendant of the handover", c.state.Hash(), reconfigurationHash)
 
 	c.state = c.state.EnterEpoch(staged)
 	expectEqual(t, "code in the next epoch", c.executeBlock(nil, delayed).Results[0].Code, codeWrongEpoch)
@@ -111,15 +112,15 @@ func TestReplacementThatRisksTheQuorumIsRefused(t *testing.T) {
 	c.applyOperations(c.buildComplete())
 }
 
-func TestNewcomerNeedsFreshKeysAndItsOwnName(t *testing.T) {
+func TestLearnerNeedsFreshKeysAndItsOwnName(t *testing.T) {
 	c := newCluster(t)
 	c.replaceManager(3, "m4")
 	c.expectResult("root", codeConflict, "a manager of epoch 1", buildBegin(3, deriveManager("m3", 1)))
 	c.expectResult("root", codeConflict, "which stays", buildBegin(3, deriveManager("m0", 9)))
 	c.expectResult("root", codeInvalid, "index is 4", buildBegin(4, deriveManager("m5", 3)))
-	newcomer := deriveManager("m5", 3)
-	newcomer.Address = "no-port"
-	c.expectResult("root", codeInvalid, "host:port", buildBegin(3, newcomer))
+	learner := deriveManager("m5", 3)
+	learner.Address = "no-port"
+	c.expectResult("root", codeInvalid, "host:port", buildBegin(3, learner))
 	c.replaceManager(3, "m4")
 	expectEqual(t, "epoch", c.state.Managers().Epoch, 3)
 }
@@ -146,9 +147,9 @@ func TestFeatureLevelNeedsAllFourManagers(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildSetLevel(FeatureLevel))
 	c.expectResult("root", codeInvalid, "never falls", buildSetLevel(0))
-	c.executeReports(&api.Report{FeatureLevel: FeatureLevel + 1}, 0, 1, 2)
+	c.executeReports(&statepb.Report{FeatureLevel: FeatureLevel + 1}, 0, 1, 2)
 	c.expectResult("root", codeConflict, `manager "m3"`, buildSetLevel(FeatureLevel+1))
-	c.executeReports(&api.Report{FeatureLevel: FeatureLevel + 1}, 3)
+	c.executeReports(&statepb.Report{FeatureLevel: FeatureLevel + 1}, 3)
 	c.applyOperations(buildSetLevel(FeatureLevel + 1))
 	expectEqual(t, "level", c.state.ActiveFeatureLevel(), FeatureLevel+1)
 	if _, err := ReadSnapshot(bytes.NewReader(encodeSnapshot(t, c.state))); err == nil {

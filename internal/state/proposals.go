@@ -79,8 +79,8 @@ func (s *State) discardProposal(request *request, proposal *api.Proposal, reason
 func (s *State) checkNotProposed(signerName string, key []byte) error {
 	for _, proposal := range s.listProposals(s.isOpen) {
 		for _, change := range proposal.Changes {
-			operator, newcomer := change.GetAddOperator(), change.GetBeginReplacement().GetNewcomer()
-			if operator != nil && (operator.Name == signerName || bytes.Equal(operator.Key, key)) || newcomer != nil && bytes.Equal(newcomer.SigningKey, key) {
+			operator, learner := change.GetAddOperator(), change.GetBeginReplacement().GetNewcomer()
+			if operator != nil && (operator.Name == signerName || bytes.Equal(operator.Key, key)) || learner != nil && bytes.Equal(learner.SigningKey, key) {
 				return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the key or the name belongs to the open proposal %x", proposal.Id)
 			}
 		}

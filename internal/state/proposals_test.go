@@ -125,9 +125,9 @@ func TestOneAdministratorCannotPreventItsRemoval(t *testing.T) {
 
 func TestOneAdministratorCannotTakeAProposedKeyOrName(t *testing.T) {
 	c := newThresholdCluster(t)
-	newcomer := deriveManager("m4", 2)
-	id := c.proposeAs("root", buildAddOperator("dave", roleAdmin, ""), buildBegin(3, newcomer))
-	for _, key := range [][]byte{derivePublicKey("dave"), newcomer.SigningKey} {
+	learner := deriveManager("m4", 2)
+	id := c.proposeAs("root", buildAddOperator("dave", roleAdmin, ""), buildBegin(3, learner))
+	for _, key := range [][]byte{derivePublicKey("dave"), learner.SigningKey} {
 		token, worker := c.buildCreateToken("token", 1), buildAddWorker("w0")
 		token.GetCreateJoinToken().Key, worker.GetAddWorker().Spec.Key = key, key
 		c.expectResult("carol", codeConflict, "open proposal", token)

@@ -11,13 +11,14 @@ import (
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func encodePayloadKey(name string, version uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(name), version))
 }
 
-func getNewestVersion(stored *api.Secret) *api.SecretVersion {
+func getNewestVersion(stored *statepb.Secret) *statepb.SecretVersion {
 	if stored == nil {
 		return nil
 	}
@@ -25,12 +26,12 @@ func getNewestVersion(stored *api.Secret) *api.SecretVersion {
 }
 
 // findVersionIndex returns the index of version in stored.Versions, or -1.
-func findVersionIndex(stored *api.Secret, version uint64) int {
-	return slices.IndexFunc(stored.GetVersions(), func(other *api.SecretVersion) bool { return other.Version == version })
+func findVersionIndex(stored *statepb.Secret, version uint64) int {
+	return slices.IndexFunc(stored.GetVersions(), func(other *statepb.SecretVersion) bool { return other.Version == version })
 }
 
 // findShares returns the shares of version for the manager set with setHash, or nil.
-func findShares(version *api.SecretVersion, setHash certificate.Hash) *api.SecretShares {
+func findShares(version *statepb.SecretVersion, setHash certificate.Hash) *api.SecretShares {
 	for _, shares := range version.Shares {
 		if equalsHash(shares.ManagerSetHash, setHash) {
 			return shares
@@ -98,7 +99,7 @@ func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.Secret
 }
 
 // partitionVersions splits versions into those that a task spec still uses and the others.
-func (s *State) partitionVersions(name string, versions []*api.SecretVersion) (used, unused []*api.SecretVersion) {
+func (s *State) partitionVersions(name string, versions []*statepb.SecretVersion) (used, unused []*statepb.SecretVersion) {
 	for _, version := range versions {
 		if s.fleet.IsSecretVersionUsed(name, version.Version) {
 			used = append(used, version)
@@ -109,14 +110,14 @@ func (s *State) partitionVersions(name string, versions []*api.SecretVersion) (u
 	return used, unused
 }
 
-func sumCiphertextBytes(versions []*api.SecretVersion) (total uint64) {
+func sumCiphertextBytes(versions []*statepb.SecretVersion) (total uint64) {
 	for _, version := range versions {
 		total += uint64(version.CiphertextBytes)
 	}
 	return total
 }
 
-func (s *State) deletePayloads(name string, versions []*api.SecretVersion) {
+func (s *State) deletePayloads(name string, versions []*statepb.SecretVersion) {
 	for _, version := range versions {
 		s.payloads.Delete(encodePayloadKey(name, version.Version))
 	}
@@ -132,7 +133,7 @@ func (s *State) checkSecretsWritable(signer signer, operation *api.Operation) er
 	}
 	switch operation.GetKind().(type) {
 	case *api.Operation_PutSecret:
-		// This code makes a client wait for the handover, and seal the secret for the next set.
+		// This code makes a client wait for the reconfiguration, and seal the secret for the next set.
 		return reject(api.ResultCode_RESULT_CODE_WRONG_EPOCH, message)
 	case *api.Operation_RemoveSecret:
 		return reject(api.ResultCode_RESULT_CODE_CONFLICT, message)
@@ -177,11 +178,11 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 	}
 
 	digest := secret.Digest(payload)
-	version := &api.SecretVersion{
+	version := &statepb.SecretVersion{
 		Version: getNewestVersion(existing).GetVersion() + 1, Digest: digest[:],
 		CiphertextBytes: uint32(len(payload.Ciphertext)), Shares: []*api.SecretShares{shares},
 	}
-	stored := &api.Secret{Labels: labels, CreatedAtMs: s.header.TimeMs, UpdatedAtMs: s.header.TimeMs, Versions: append(used, version)}
+	stored := &statepb.Secret{Labels: labels, CreatedAtMs: s.header.TimeMs, UpdatedAtMs: s.header.TimeMs, Versions: append(used, version)}
 	if exists {
 		stored.CreatedAtMs = existing.CreatedAtMs
 		if len(labels) == 0 {
@@ -243,7 +244,7 @@ func (s *State) retainShares(setHash certificate.Hash) {
 	isObsolete := func(shares *api.SecretShares) bool { return !equalsHash(shares.ManagerSetHash, setHash) }
 	var names []string
 	for name, stored := range s.secrets.All() {
-		if slices.ContainsFunc(stored.Versions, func(version *api.SecretVersion) bool { return slices.ContainsFunc(version.Shares, isObsolete) }) {
+		if slices.ContainsFunc(stored.Versions, func(version *statepb.SecretVersion) bool { return slices.ContainsFunc(version.Shares, isObsolete) }) {
 			names = append(names, name)
 		}
 	}
@@ -278,7 +279,7 @@ func (s *State) sweepSecrets() {
 		used, unused := s.partitionVersions(name, stored.Versions[:len(stored.Versions)-1])
 		if len(unused) > 0 {
 			s.deletePayloads(name, unused)
-			s.secrets.Set(name, &api.Secret{
+			s.secrets.Set(name, &statepb.Secret{
 				Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs,
 				Versions: append(used, getNewestVersion(stored)),
 			})
@@ -286,7 +287,7 @@ func (s *State) sweepSecrets() {
 	}
 }
 
-func (s *State) describeSecret(name string, stored *api.Secret) *api.SecretInfo {
+func (s *State) describeSecret(name string, stored *statepb.Secret) *api.SecretInfo {
 	info := &api.SecretInfo{Name: name, Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs}
 	for _, version := range stored.Versions {
 		payload, _ := s.payloads.Get(encodePayloadKey(name, version.Version))

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Class says what executing a command on a state would do.
@@ -51,7 +52,7 @@ func encodeResultKey(sessionKey string, sequence uint64) string {
 // sessionStore holds the sessions and their unacknowledged results. Sessions outlive their signer's rights:
 // otherwise adding a removed key again would make its old commands executable a second time.
 type sessionStore struct {
-	sessions table.Table[string, *api.Session]
+	sessions table.Table[string, *statepb.Session]
 	results  table.Table[string, *api.Result]
 
 	// Derived from the tables: result keys by command ID and by encodeAgeKey, and the bytes charged by signer and in total.
@@ -106,7 +107,7 @@ type admission struct {
 	signer     signer
 	sessionKey string
 	// session is nil for the first command of a session.
-	session *api.Session
+	session *statepb.Session
 }
 
 func (s *State) admitCommand(command *Command) admission {
@@ -156,17 +157,17 @@ func (s *sessionStore) addUsage(key string, byteCount int) {
 	}
 }
 
-func (s *sessionStore) acknowledgeResults(sessionKey string, session *api.Session, acknowledgedSequence uint64) {
+func (s *sessionStore) acknowledgeResults(sessionKey string, session *statepb.Session, acknowledgedSequence uint64) {
 	for sequence := session.GetAcknowledgedSequence() + 1; sequence <= acknowledgedSequence; sequence++ {
 		s.deleteResult(encodeResultKey(sessionKey, sequence))
 	}
 }
 
-func (s *sessionStore) recordResult(sessionKey string, session *api.Session, command *api.Command, result *api.Result) {
+func (s *sessionStore) recordResult(sessionKey string, session *statepb.Session, command *api.Command, result *api.Result) {
 	if session == nil {
 		s.addUsage(sessionKey, recordOverheadBytes)
 	}
-	s.sessions.Set(sessionKey, &api.Session{
+	s.sessions.Set(sessionKey, &statepb.Session{
 		ExecutedSequence:     command.Sequence,
 		AcknowledgedSequence: max(command.AcknowledgedSequence, session.GetAcknowledgedSequence()),
 	})

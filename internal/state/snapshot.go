@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // A snapshot is snapshotMagic, snapshotVersion, the state hash, the header, the membership, the tables in the order
@@ -52,7 +53,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	if version := reader.ReadUint(); version != snapshotVersion {
 		reader.Fail(fmt.Errorf("format version is %d, expected %d", version, snapshotVersion))
 	}
-	s := &State{header: &api.StateHeader{}, membership: &api.Membership{}}
+	s := &State{header: &statepb.StateHeader{}, membership: &statepb.Membership{}}
 	if size := copy(s.hash[:], reader.ReadBytes()); size != len(s.hash) {
 		reader.Fail(fmt.Errorf("state hash has %d bytes, expected %d", size, len(s.hash)))
 	}
@@ -114,8 +115,8 @@ func (s *State) rebuildIndexes() (err error) {
 		}
 	}
 	for taskID, claims := range s.witnesses.claims.All() {
-		if len(claims.Facts) != certificate.ManagerCount {
-			return fmt.Errorf("task %d has %d claims, expected %d", taskID, len(claims.Facts), certificate.ManagerCount)
+		if len(claims.StatusUpdates) != certificate.ManagerCount {
+			return fmt.Errorf("task %d has %d claims, expected %d", taskID, len(claims.StatusUpdates), certificate.ManagerCount)
 		}
 	}
 	for id, proposal := range s.proposals.All() {

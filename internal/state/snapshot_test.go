@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // newPopulatedCluster returns a cluster that has rows in every table.
@@ -17,8 +18,8 @@ func newPopulatedCluster(t testing.TB) *cluster {
 	c.replaceManager(3, "m4")
 	c.settleTasks()
 	c.applyOperations(buildScale("web", 5))
-	c.executeReports(&api.Report{SilentWorkers: []uint32{2}}, 0, 1, 2)
-	c.executeReports(&api.Report{Facts: []*api.TaskFact{{TaskId: c.listTaskIDs(0)[0], Exited: true}}}, 3)
+	c.executeReports(&statepb.Report{UnresponsiveWorkers: []uint32{2}}, 0, 1, 2)
+	c.executeReports(&statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: c.listTaskIDs(0)[0], Exited: true}}}, 3)
 	return c
 }
 

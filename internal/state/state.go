@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // FeatureLevel is the newest state machine behavior that this release implements.
@@ -26,11 +27,11 @@ const FeatureLevel = 2
 type State struct {
 	hash certificate.Hash
 	// header is the only message that is modified in place: fork copies it.
-	header     *api.StateHeader
-	membership *api.Membership
+	header     *statepb.StateHeader
+	membership *statepb.Membership
 	// managers is membership.Managers, validated.
 	managers    *certificate.Managers
-	retiredKeys table.Table[string, *api.RetiredKey]
+	retiredKeys table.Table[string, *statepb.RetiredKey]
 
 	operators keyring[*api.Operator]
 	// No operator expires before nextExpiryMs, which only saves work.
@@ -41,10 +42,10 @@ type State struct {
 	grants     table.Table[string, *api.Grant]
 	sessions   sessionStore
 	// cancellations is keyed by encodeCancellationKey.
-	cancellations table.Table[string, *api.Cancellation]
-	secrets       table.Table[string, *api.Secret]
+	cancellations table.Table[string, *statepb.Cancellation]
+	secrets       table.Table[string, *statepb.Secret]
 	// byteUsages is keyed by signer.
-	byteUsages table.Table[string, *api.ByteUsage]
+	byteUsages table.Table[string, *statepb.ByteUsage]
 	// payloads is keyed by encodePayloadKey.
 	payloads  table.Table[string, *api.SecretPayload]
 	witnesses witnessStore
@@ -67,7 +68,7 @@ func New(trust *certificate.Trust) (*State, error) {
 	if err := checkLevelSupported(level); err != nil {
 		return nil, err
 	}
-	return (&State{header: &api.StateHeader{}, history: history.New(), fleet: fleet.New(level)}).applyGenesis(trust, level)
+	return (&State{header: &statepb.StateHeader{}, history: history.New(), fleet: fleet.New(level)}).applyGenesis(trust, level)
 }
 
 func checkLevelSupported(level uint32) error {
@@ -84,7 +85,7 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	if err != nil {
 		return nil, err
 	}
-	s.membership = &api.Membership{ClusterId: clusterID[:], RecoveryKey: genesis.RecoveryKey, FeatureLevel: featureLevel}
+	s.membership = &statepb.Membership{ClusterId: clusterID[:], RecoveryKey: genesis.RecoveryKey, FeatureLevel: featureLevel}
 	for index := range certificate.ManagerCount {
 		if err := s.checkKeyUnused(genesis.Managers.Managers[index].SigningKey); err != nil {
 			return nil, fmt.Errorf("genesis: manager %d: %w", index, err)

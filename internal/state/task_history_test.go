@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (c *cluster) listPastTasks(keyName string, query *api.Query) (tasks []*api.TaskInfo) {
@@ -47,7 +48,7 @@ func TestTaskHistoryExplainsAMoveAfterManyLaterEnds(t *testing.T) {
 	crashed := c.listAssignedWebTasks()[0]
 	c.advanceTime(500)
 	crashedAtMs := c.state.TimeMs()
-	c.executeReports(&api.Report{Facts: []*api.TaskFact{{TaskId: crashed.Id, Exited: true, ExitCode: 137, Message: "out of memory"}}}, 0, 1, 2, 3)
+	c.executeReports(&statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: crashed.Id, Exited: true, ExitCode: 137, Message: "out of memory"}}}, 0, 1, 2, 3)
 	c.settleTasks()
 	running := c.listAssignedWebTasks()[0]
 

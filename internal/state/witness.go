@@ -6,18 +6,19 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // witnessStore holds the observations of managers that have not taken effect yet.
 type witnessStore struct {
 	// reporters is keyed by manager index.
-	reporters table.Table[uint32, *api.Reporter]
+	reporters table.Table[uint32, *statepb.Reporter]
 	// timeSamples is keyed by height, and covers the last reportLifetimeMs of cluster time.
-	timeSamples table.Table[uint64, *api.TimeSample]
+	timeSamples table.Table[uint64, *statepb.TimeSample]
 	// suspects is keyed by worker index.
-	suspects table.Table[uint32, *api.SuspectWorker]
+	suspects table.Table[uint32, *statepb.SuspectWorker]
 	// claims is keyed by task ID.
-	claims table.Table[uint64, *api.TaskClaims]
+	claims table.Table[uint64, *statepb.TaskClaims]
 }
 
 func (w *witnessStore) fork() witnessStore {
@@ -46,7 +47,7 @@ func (s *State) GetReportSequence(signer int) uint64 {
 //
 // A leader can hold a signed report back and propose it much later, so the time of execution proves nothing, and
 // the report's clock may be skewed. Its height proves that it was signed after that block had committed.
-func (w *witnessStore) findRecentReporter(index int) *api.Reporter {
+func (w *witnessStore) findRecentReporter(index int) *statepb.Reporter {
 	reporter, _ := w.reporters.Get(uint32(index))
 	if oldestHeight, _, found := w.timeSamples.Min(); !found || reporter.GetHeight() < oldestHeight {
 		return nil
@@ -58,15 +59,15 @@ func (w *witnessStore) findRecentReporter(index int) *api.Reporter {
 // time.
 func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 	var accepted []Report
-	var reporters []*api.Reporter
+	var reporters []*statepb.Reporter
 	for _, report := range reports {
 		body := report.Body
 		if report.Signer < 0 || report.Signer >= certificate.ManagerCount || body.GetSequence() <= s.GetReportSequence(report.Signer) {
 			continue
 		}
-		reporter := &api.Reporter{
+		reporter := &statepb.Reporter{
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
-			FeatureLevel: body.FeatureLevel, SilentWorkers: s.sortWorkerList(body.SilentWorkers), HeardWorkers: s.sortWorkerList(body.HeardWorkers),
+			FeatureLevel: body.FeatureLevel, UnresponsiveWorkers: s.sortWorkerList(body.UnresponsiveWorkers), ResponsiveWorkers: s.sortWorkerList(body.ResponsiveWorkers),
 			WorkerConditions: copyConditions(body.WorkerConditions),
 		}
 		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
@@ -104,7 +105,7 @@ func (s *State) advanceTime() {
 	s.header.TimeMs = secondHighest
 	samples := &s.witnesses.timeSamples
 	if _, newest, found := samples.Max(); !found || secondHighest >= newest.TimeMs+timeSampleIntervalMs {
-		samples.Set(s.header.Height, &api.TimeSample{TimeMs: secondHighest})
+		samples.Set(s.header.Height, &statepb.TimeSample{TimeMs: secondHighest})
 	}
 	for height, oldest, _ := samples.Min(); oldest.TimeMs < secondHighest-reportLifetimeMs; height, oldest, _ = samples.Min() {
 		samples.Delete(height)
@@ -113,7 +114,7 @@ func (s *State) advanceTime() {
 
 // listClaimedWorkers returns, in order, the workers that at least claimCount of the sorted lists hold.
 func listClaimedWorkers(lists [certificate.ManagerCount][]uint32, claimCount int) []uint32 {
-	// Such a worker is in one of the shortest lists, so a liar's long list costs only binary searches.
+	// Such a worker is in one of the shortest lists, so a faulty manager's long list costs only binary searches.
 	slices.SortStableFunc(lists[:], func(left, right []uint32) int { return len(left) - len(right) })
 	candidates := slices.Concat(lists[:len(lists)-claimCount+1]...)
 	slices.Sort(candidates)
@@ -135,11 +136,11 @@ func containsWorker(sorted []uint32, worker uint32) bool {
 
 // applyLivenessClaims marks workers up or down according to the recent reports.
 func (s *State) applyLivenessClaims() {
-	var reporters [certificate.ManagerCount]*api.Reporter
+	var reporters [certificate.ManagerCount]*statepb.Reporter
 	var silentLists, heardLists [certificate.ManagerCount][]uint32
 	for index := range reporters {
 		reporters[index] = s.witnesses.findRecentReporter(index)
-		silentLists[index], heardLists[index] = reporters[index].GetSilentWorkers(), reporters[index].GetHeardWorkers()
+		silentLists[index], heardLists[index] = reporters[index].GetUnresponsiveWorkers(), reporters[index].GetResponsiveWorkers()
 	}
 	s.applyConditions(reporters)
 	for _, worker := range listClaimedWorkers(heardLists, certificate.Witnesses) {
@@ -161,14 +162,14 @@ func (s *State) applyLivenessClaims() {
 	for _, worker := range silent {
 		suspect, found := suspects.Get(worker)
 		if !found {
-			suspects.Set(worker, &api.SuspectWorker{Height: s.header.Height})
+			suspects.Set(worker, &statepb.SuspectWorker{Height: s.header.Height})
 			continue
 		}
 		// Only claims that were signed after the third one had committed count, so no stock of old reports,
 		// however it is ordered, evicts a worker.
 		renewalCount := 0
 		for _, reporter := range reporters {
-			if reporter.GetHeight() >= suspect.Height && containsWorker(reporter.GetSilentWorkers(), worker) {
+			if reporter.GetHeight() >= suspect.Height && containsWorker(reporter.GetUnresponsiveWorkers(), worker) {
 				renewalCount++
 			}
 		}

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 var (
-	silentClaim = &api.Report{SilentWorkers: []uint32{0}}
-	heardClaim  = &api.Report{HeardWorkers: []uint32{0}}
+	silentClaim = &statepb.Report{UnresponsiveWorkers: []uint32{0}}
+	heardClaim  = &statepb.Report{ResponsiveWorkers: []uint32{0}}
 )
 
 // newClusterWithTask returns a cluster whose worker 0 has the only task.
@@ -22,8 +23,8 @@ func newClusterWithTask(t *testing.T) (c *cluster, taskID uint64) {
 	return c, c.listTaskIDs(0)[0]
 }
 
-func (c *cluster) reportFact(fact *api.TaskFact, signers ...int) {
-	c.executeReports(&api.Report{Facts: []*api.TaskFact{fact, fact}}, signers...)
+func (c *cluster) reportStatusUpdate(statusUpdate *statepb.TaskStatusUpdate, signers ...int) {
+	c.executeReports(&statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{statusUpdate, statusUpdate}}, signers...)
 }
 
 func (c *cluster) findTask(taskID uint64) *api.TaskInfo {
@@ -39,18 +40,18 @@ func (c *cluster) findTask(taskID uint64) *api.TaskInfo {
 func TestOneManagerCannotMoveClusterTime(t *testing.T) {
 	c := newCluster(t)
 	for _, clockMs := range []int64{math.MaxInt64, math.MinInt64, 1} {
-		c.executeReports(&api.Report{ClockMs: clockMs}, 3)
+		c.executeReports(&statepb.Report{ClockMs: clockMs}, 3)
 		expectEqual(t, "time after the lie", c.state.TimeMs(), c.clockMs)
 		c.advanceTime(1000, 0, 1)
 		expectEqual(t, "time after honest reports", c.state.TimeMs(), c.clockMs)
 	}
-	c.executeReports(&api.Report{ClockMs: c.clockMs - hourMs}, 0, 1, 2, 3)
+	c.executeReports(&statepb.Report{ClockMs: c.clockMs - hourMs}, 0, 1, 2, 3)
 	expectEqual(t, "time after all clocks went back", c.state.TimeMs(), c.clockMs)
 }
 
 func TestReportWithAnOldSequenceNumberIsIgnored(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
-	old := c.buildReports(&api.Report{ClockMs: c.clockMs + hourMs, Facts: []*api.TaskFact{{TaskId: taskID, Started: true}}}, 0, 1)
+	old := c.buildReports(&statepb.Report{ClockMs: c.clockMs + hourMs, StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: taskID, Started: true}}}, 0, 1)
 	c.advanceTime(250)
 	sequence := c.state.GetReportSequence(0)
 	c.executeBlock(old)
@@ -59,25 +60,25 @@ func TestReportWithAnOldSequenceNumberIsIgnored(t *testing.T) {
 	expectEqual(t, "task state", c.findTask(taskID).State, api.TaskState_TASK_STATE_ASSIGNED)
 }
 
-func TestFactNeedsTwoWitnesses(t *testing.T) {
+func TestStatusUpdateNeedsTwoWitnesses(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
-	running := &api.TaskFact{TaskId: taskID, Started: true, Healthy: true}
-	expectEqual(t, "need of a fact from another worker", c.state.NeedsFact(0, 1, running), false)
-	expectEqual(t, "need of a new fact", c.state.NeedsFact(0, 0, running), true)
-	c.reportFact(running, 0, 0)
+	running := &statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Healthy: true}
+	expectEqual(t, "need of a fact from another worker", c.state.NeedsStatusUpdate(0, 1, running), false)
+	expectEqual(t, "need of a new fact", c.state.NeedsStatusUpdate(0, 0, running), true)
+	c.reportStatusUpdate(running, 0, 0)
 	expectEqual(t, "state after one witness", c.findTask(taskID).State, api.TaskState_TASK_STATE_ASSIGNED)
-	expectEqual(t, "need of a claimed fact", c.state.NeedsFact(0, 0, running), false)
-	expectEqual(t, "need at another manager", c.state.NeedsFact(1, 0, running), true)
-	c.reportFact(running, 1)
+	expectEqual(t, "need of a claimed fact", c.state.NeedsStatusUpdate(0, 0, running), false)
+	expectEqual(t, "need at another manager", c.state.NeedsStatusUpdate(1, 0, running), true)
+	c.reportStatusUpdate(running, 1)
 	expectEqual(t, "state after two witnesses", c.findTask(taskID).State, api.TaskState_TASK_STATE_RUNNING)
-	expectEqual(t, "need of a confirmed fact", c.state.NeedsFact(2, 0, running), false)
+	expectEqual(t, "need of a confirmed fact", c.state.NeedsStatusUpdate(2, 0, running), false)
 	expectEqual(t, "stored claims", c.state.witnesses.claims.Len(), 0)
 
-	crash := &api.TaskFact{TaskId: taskID, Exited: true, ExitCode: 137, Message: "killed"}
-	c.reportFact(&api.TaskFact{TaskId: taskID, Exited: true, ExitCode: 137, Message: "forged"}, 3)
-	c.reportFact(crash, 0)
+	crash := &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 137, Message: "killed"}
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 137, Message: "forged"}, 3)
+	c.reportStatusUpdate(crash, 0)
 	expectEqual(t, "state after unequal outcomes", c.findTask(taskID).State, api.TaskState_TASK_STATE_RUNNING)
-	c.reportFact(crash, 1)
+	c.reportStatusUpdate(crash, 1)
 	if task := c.findTask(taskID); task.State != api.TaskState_TASK_STATE_FAILED || task.ExitCode != 137 || task.Message != "killed" {
 		t.Fatalf("the task is %v", task)
 	}
@@ -87,15 +88,15 @@ func TestFactNeedsTwoWitnesses(t *testing.T) {
 func TestExitIsConfirmedWhenHonestManagersDisagree(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
 	for signer := range 3 {
-		c.reportFact(&api.TaskFact{TaskId: taskID, Exited: true, ExitCode: int32(signer)}, signer)
+		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: int32(signer)}, signer)
 	}
 	expectEqual(t, "message", c.findTask(taskID).Message, disputedExitMessage)
 }
 
 func TestStoppingTaskNeedsAnyTwoExitClaims(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
-	c.reportFact(&api.TaskFact{TaskId: taskID, Exited: true, ExitCode: 1}, 0)
-	c.reportFact(&api.TaskFact{TaskId: taskID, Exited: true, ExitCode: 2}, 1)
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 1}, 0)
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 2}, 1)
 	c.applyOperations(buildScale("web", 0))
 	c.advanceTime(500)
 	_, found := c.state.Fleet().GetTaskProgress(taskID)
@@ -104,14 +105,14 @@ func TestStoppingTaskNeedsAnyTwoExitClaims(t *testing.T) {
 
 func TestUnconfirmedClaimsAreBounded(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
-	flood := &api.Report{}
+	flood := &statepb.Report{}
 	for id := range uint64(5000) {
-		flood.Facts = append(flood.Facts, &api.TaskFact{TaskId: taskID + id, Exited: true, Message: strings.Repeat("€", 100)})
+		flood.StatusUpdates = append(flood.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: taskID + id, Exited: true, Message: strings.Repeat("€", 100)})
 	}
 	c.executeReports(flood, 3)
 	expectEqual(t, "stored claims", c.state.witnesses.claims.Len(), 1)
 	expectEqual(t, "stored message", c.state.witnesses.getClaims(taskID)[3].message, strings.Repeat("€", 85))
-	expectEqual(t, "need of the truncated fact", c.state.NeedsFact(3, 0, flood.Facts[0]), false)
+	expectEqual(t, "need of the truncated fact", c.state.NeedsStatusUpdate(3, 0, flood.StatusUpdates[0]), false)
 	c.applyOperations(buildRemoveWorker("w0"))
 	c.advanceTime(500)
 	expectEqual(t, "stored claims after the task is gone", c.state.witnesses.claims.Len(), 0)
@@ -119,10 +120,10 @@ func TestUnconfirmedClaimsAreBounded(t *testing.T) {
 
 func TestClaimOfAReplacedManagerDoesNotPairWithALaterOne(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
-	forged := &api.TaskFact{TaskId: taskID, Exited: true, ExitCode: 1}
-	c.reportFact(forged, 3)
+	forged := &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 1}
+	c.reportStatusUpdate(forged, 3)
 	c.replaceManager(3, "m4")
-	c.reportFact(forged, 0)
+	c.reportStatusUpdate(forged, 0)
 	expectEqual(t, "task state", c.findTask(taskID).State, api.TaskState_TASK_STATE_ASSIGNED)
 }
 
@@ -188,7 +189,7 @@ func TestReplayedSilenceReportsEvictNoWorker(t *testing.T) {
 			withheld = append(withheld, c.buildReports(silentClaim, 0, 1))
 		}
 		for _, reports := range withheld {
-			lie := c.buildReports(&api.Report{SilentWorkers: []uint32{0}, ClockMs: math.MaxInt64}, 3)
+			lie := c.buildReports(&statepb.Report{UnresponsiveWorkers: []uint32{0}, ClockMs: math.MaxInt64}, 3)
 			lie[0].Body.Height = math.MaxUint64
 			c.executeBlock(append(reports, lie...))
 			expectEqual(t, "down", c.state.Fleet().IsWorkerDown(0), false)

@@ -2,7 +2,7 @@
 //
 // guard.go decides which assignment is authorized, and only reconcile.go and launch.go stop or start a task.
 // The other files move messages: session.go those of one manager, heartbeat.go the lease and reads, status.go task
-// facts, secrets.go secret shares, directory.go endpoints, and logs.go log requests.
+// status updates, secrets.go secret shares, directory.go endpoints, and logs.go log requests.
 // peer.go bounds what each manager can cost the agent.
 //
 // An idle agent has one timer, and one goroutine per manager besides the caller of Run. Config.Endpoints adds one of each.
@@ -25,6 +25,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -60,7 +61,7 @@ type Config struct {
 // Agent connects one worker to its managers.
 type Agent struct {
 	config      Config
-	description *api.AgentDescription
+	description *workerpb.AgentDescription
 	// endRun makes Run return its argument.
 	endRun context.CancelCauseFunc
 	// background counts the goroutines that reconcile, that prepare or start a task, and that write the mark.
@@ -192,7 +193,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	return nil
 }
 
-// enterEpoch ends the old set's lease at once, and persists the handovers before the new set is dialed.
+// enterEpoch ends the old set's lease at once, and persists the reconfigurations before the new set is dialed.
 func (a *Agent) enterEpoch(trust *certificate.Trust) error {
 	a.mutex.Lock()
 	a.guard.setManagers(trust.Current())

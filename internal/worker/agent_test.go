@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // getMetric returns the sum of the samples of quorate_worker_<name>.
@@ -58,8 +59,8 @@ func TestOrderTakesEffectWithoutTimerAndIsVerifiedOnce(t *testing.T) {
 			t.Errorf("running_tasks is %d, expected 2", count)
 		}
 		for index := range certificate.ManagerCount {
-			if !c.getFact(index, 1).GetExited() || !c.getFact(index, 3).GetHealthy() {
-				t.Errorf("manager %d has facts %v and %v", index, c.getFact(index, 1), c.getFact(index, 3))
+			if !c.getStatusUpdate(index, 1).GetExited() || !c.getStatusUpdate(index, 3).GetHealthy() {
+				t.Errorf("manager %d has facts %v and %v", index, c.getStatusUpdate(index, 1), c.getStatusUpdate(index, 3))
 			}
 		}
 	})
@@ -72,7 +73,7 @@ func TestFloodOfForgedOrdersCostsOneCheckPerSecond(t *testing.T) {
 		forged := c.createOrder(100, 666)
 		forged.Certificate.Signatures[2].Signature[0] ^= 1
 		for range 1000 {
-			c.pushFromLiar(forged)
+			c.pushFromFaulty(forged)
 		}
 		advanceClock(10 * time.Second)
 		if count := c.getMetric("certificate_checks_total") - checkCount; count > 11 || c.getMetric("invalid_orders_total") != count {
@@ -93,7 +94,7 @@ func TestMissedPushIsNoticedThroughChangeCounter(t *testing.T) {
 }
 
 // inflateChangeCounter makes a heartbeat reply claim an assignment that does not exist.
-func inflateChangeCounter(response *api.WorkerResponse) bool {
+func inflateChangeCounter(response *workerpb.WorkerResponse) bool {
 	if response.Heartbeat != nil {
 		response.Heartbeat.ChangeCounter = 1 << 60
 	}
@@ -105,8 +106,8 @@ func TestFalseChangeCounterCausesNoReadOfOtherManagers(t *testing.T) {
 		c.managers[3].tamper = inflateChangeCounter
 		c.startAgent()
 		advanceClock(time.Minute)
-		if honest, liar := c.countReads(0), c.countReads(3); honest != 1 || liar > 36 {
-			t.Errorf("an honest manager got %d reads and the liar %d, expected 1 and one per heartbeat", honest, liar)
+		if honest, faulty := c.countReads(0), c.countReads(3); honest != 1 || faulty > 36 {
+			t.Errorf("an honest manager got %d reads and the liar %d, expected 1 and one per heartbeat", honest, faulty)
 		}
 		if count := c.getMetric("certificate_checks_total"); count != 1 {
 			t.Errorf("the agent checked %d certificates, expected 1", count)
@@ -118,9 +119,9 @@ func TestSpecsComeFromAnyStreamAndFromSkippedOrders(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
 		c.configure(func() {
-			c.managers[3].tamper = func(response *api.WorkerResponse) bool {
-				if response.Order != nil {
-					response.Order.Specs = [][]byte{api.Encode(&api.TaskSpec{Image: "forged"})}
+			c.managers[3].tamper = func(response *workerpb.WorkerResponse) bool {
+				if response.AssignmentUpdate != nil {
+					response.AssignmentUpdate.Specs = [][]byte{api.Encode(&api.TaskSpec{Image: "forged"})}
 				}
 				return true
 			}
@@ -128,7 +129,7 @@ func TestSpecsComeFromAnyStreamAndFromSkippedOrders(t *testing.T) {
 		first := c.commitTasks(createTasks(1), 3)
 		c.expectStarts()
 		// The agent drops this copy of the order, and needs its spec.
-		c.configure(func() { c.managers[0].send(&api.WorkerResponse{Order: first}) })
+		c.configure(func() { c.managers[0].send(&workerpb.WorkerResponse{AssignmentUpdate: first}) })
 		c.expectStarts(1)
 
 		// Manager 0 skips the assignment without the spec, so it does not send the spec again.
@@ -149,9 +150,9 @@ func TestRestartedAgentAdoptsTasksAndRunsNoneTwice(t *testing.T) {
 		c.startAgent()
 		c.expectRunning(1, 4)
 		c.expectStarts(1, 2, 3, 4)
-		fact := c.getFact(0, 2)
-		if fact.GetExitCode() != 7 || len(fact.Message) > api.MaxFactMessageBytes || !utf8.ValidString(fact.Message) {
-			t.Errorf("the fact of the task that exited meanwhile is %v", fact)
+		statusUpdate := c.getStatusUpdate(0, 2)
+		if statusUpdate.GetExitCode() != 7 || len(statusUpdate.Message) > api.MaxStatusUpdateMessageBytes || !utf8.ValidString(statusUpdate.Message) {
+			t.Errorf("the fact of the task that exited meanwhile is %v", statusUpdate)
 		}
 
 		c.commit()
@@ -184,8 +185,8 @@ func TestStatusNeverClaimsAssignmentThatOmitsStartInProgress(t *testing.T) {
 			var hasStarted, hasCounter bool
 			for _, request := range c.listRequests(index) {
 				hasStarted = hasStarted && !request.GetStatus().GetComplete()
-				for _, fact := range request.GetStatus().GetFacts() {
-					hasStarted = hasStarted || fact.TaskId == 1 && fact.Started
+				for _, statusUpdate := range request.GetStatus().GetStatusUpdates() {
+					hasStarted = hasStarted || statusUpdate.TaskId == 1 && statusUpdate.Started
 				}
 				if request.GetStatus().GetChangeCounter() == c.height {
 					if hasCounter = true; !hasStarted {
@@ -221,8 +222,8 @@ func TestExitIsReportedWithoutLease(t *testing.T) {
 		advanceClock(2 * api.LeaseDuration)
 		c.driver.CrashTasks()
 		advanceClock(0)
-		if fact := c.getFact(0, 1); !fact.GetExited() || fact.ExitCode == 0 {
-			t.Errorf("the fact is %v, expected a failure", fact)
+		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetExited() || statusUpdate.ExitCode == 0 {
+			t.Errorf("the fact is %v, expected a failure", statusUpdate)
 		}
 	})
 }
@@ -249,7 +250,7 @@ func TestHeartbeatsAreJittered(t *testing.T) {
 		advanceClock(time.Second)
 		var sentAt []time.Time
 		c.configure(func() {
-			c.managers[0].tamper = func(*api.WorkerResponse) bool { sentAt = append(sentAt, time.Now()); return true }
+			c.managers[0].tamper = func(*workerpb.WorkerResponse) bool { sentAt = append(sentAt, time.Now()); return true }
 		})
 		advanceClock(time.Minute)
 		intervals := map[time.Duration]bool{}

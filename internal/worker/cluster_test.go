@@ -243,10 +243,10 @@ func TestTasksSecretsAndLogsSurviveManagerReplacement(t *testing.T) {
 	c.WaitForService("web", 2)
 	taskIDs := slices.Concat(c.Workers[0].Driver.ListRunning(), c.Workers[1].Driver.ListRunning())
 
-	// One worker is connected during the handover, and the other misses it.
+	// One worker is connected during the reconfiguration, and the other misses it.
 	recoveryKey, err := bootstrap.LoadRecoveryKey(c.RecoveryKeyPath, c.Trust)
 	require.NoError(t, err)
-	options := client.ReplaceOptions{OldName: c.Managers[0].Identity.Name, Newcomer: c.AddNewcomer().Identity, RecoveryKey: recoveryKey}
+	options := client.ReplaceOptions{OldName: c.Managers[0].Identity.Name, Newcomer: c.AddLearner().Identity, RecoveryKey: recoveryKey}
 	c.Workers[1].Stop()
 	replaced := make(chan error, 1)
 	go func() { replaced <- c.Client.ReplaceManager(t.Context(), options) }()

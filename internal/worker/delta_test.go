@@ -7,15 +7,16 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/delta"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // sendDeltas makes manager index compress its orders, and passes each delta through edit.
-func (c *fakeCluster) sendDeltas(index int, edit func(*api.OrderDelta)) {
+func (c *fakeCluster) sendDeltas(index int, edit func(*workerpb.AssignmentDelta)) {
 	var base delta.Base
-	c.managers[index].tamper = func(response *api.WorkerResponse) bool {
-		if response.Order != nil {
-			if base.Compress(response); response.OrderDelta != nil {
-				edit(response.OrderDelta)
+	c.managers[index].tamper = func(response *workerpb.WorkerResponse) bool {
+		if response.AssignmentUpdate != nil {
+			if base.Compress(response); response.AssignmentDelta != nil {
+				edit(response.AssignmentDelta)
 			}
 		}
 		return true
@@ -24,18 +25,18 @@ func (c *fakeCluster) sendDeltas(index int, edit func(*api.OrderDelta)) {
 
 func TestRebuiltOrderIsVerifiedLikeAWholeOne(t *testing.T) {
 	for name, test := range map[string]struct {
-		edit         func(*api.OrderDelta)
+		edit         func(*workerpb.AssignmentDelta)
 		invalidCount int
 	}{
-		"genuine":        {func(*api.OrderDelta) {}, 0},
-		"forged task":    {func(delta *api.OrderDelta) { delta.AssignmentPatch[len(delta.AssignmentPatch)-1] ^= 1 }, 1},
-		"malformed":      {func(delta *api.OrderDelta) { delta.SiblingsPatch = []byte{0xff} }, 1},
-		"two signatures": {func(delta *api.OrderDelta) { delta.Signatures = delta.Signatures[:2] }, 1},
+		"genuine":        {func(*workerpb.AssignmentDelta) {}, 0},
+		"forged task":    {func(delta *workerpb.AssignmentDelta) { delta.AssignmentPatch[len(delta.AssignmentPatch)-1] ^= 1 }, 1},
+		"malformed":      {func(delta *workerpb.AssignmentDelta) { delta.SiblingsPatch = []byte{0xff} }, 1},
+		"two signatures": {func(delta *workerpb.AssignmentDelta) { delta.Signatures = delta.Signatures[:2] }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-				edit := func(*api.OrderDelta) {}
-				c.sendDeltas(3, func(delta *api.OrderDelta) { edit(delta) })
+				edit := func(*workerpb.AssignmentDelta) {}
+				c.sendDeltas(3, func(delta *workerpb.AssignmentDelta) { edit(delta) })
 				c.startAgent()
 				c.configure(func() { edit = test.edit })
 				c.commitTasks(createTasks(1), 3)
@@ -65,19 +66,19 @@ func TestFloodOfAnyMessageIsRateLimited(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 				if test.usesDeltas {
-					c.sendDeltas(3, func(*api.OrderDelta) {})
+					c.sendDeltas(3, func(*workerpb.AssignmentDelta) {})
 				}
 				c.startAgent()
-				response := &api.WorkerResponse{Probe: 7, Secret: &api.SecretReply{Share: make([]byte, test.paddingBytes)}}
+				response := &workerpb.WorkerResponse{Probe: 7, Secret: &workerpb.SecretReply{Share: make([]byte, test.paddingBytes)}}
 				if test.hasOrder {
-					response.Order = c.managers[3].order
+					response.AssignmentUpdate = c.managers[3].order
 				}
 				limit := budget/test.cost + 2
 				for range limit + 20 {
 					c.configure(func() { c.managers[3].send(response) })
 				}
 				advanceClock(100 * time.Millisecond)
-				replies := slices.DeleteFunc(c.listRequests(3), func(request *api.WorkerRequest) bool { return request.ProbeReply != 7 })
+				replies := slices.DeleteFunc(c.listRequests(3), func(request *workerpb.WorkerRequest) bool { return request.ProbeReply != 7 })
 				if len(replies) < limit/2 || len(replies) > limit {
 					t.Errorf("the agent handled %d messages in 100 ms, expected %d to %d", len(replies), limit/2, limit)
 				}
@@ -92,7 +93,7 @@ func TestCopiesOfChangesAreNotRateLimited(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
 		for range 4 * workBurstBytes / (messageOverheadBytes * unexpectedOrderCostFactor) {
-			c.pushFromLiar(c.commitTasks(nil, 0, 1, 2))
+			c.pushFromFaulty(c.commitTasks(nil, 0, 1, 2))
 		}
 		c.commitTasks(createTasks(1), 3)
 		c.expectStarts(1)
@@ -116,9 +117,9 @@ func TestOnlyAWorkerWithALeaseAcceptsAPushForItsRead(t *testing.T) {
 
 func TestStatusClaimsAllStartsOnlyIfNoTaskWaits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		c.managers[3].tamper = func(response *api.WorkerResponse) bool {
-			if response.Order != nil {
-				response.Order.Specs = nil
+		c.managers[3].tamper = func(response *workerpb.WorkerResponse) bool {
+			if response.AssignmentUpdate != nil {
+				response.AssignmentUpdate.Specs = nil
 			}
 			return true
 		}
@@ -141,21 +142,21 @@ func TestSupersededOrderIsNotRunUnderARenewedLease(t *testing.T) {
 		superseded := c.commitTasks(createTasks(1))
 		for _, manager := range c.managers {
 			c.configure(func() {
-				manager.tamper = func(response *api.WorkerResponse) bool {
-					response.Order = nil
+				manager.tamper = func(response *workerpb.WorkerResponse) bool {
+					response.AssignmentUpdate = nil
 					return true
 				}
 			})
 		}
 		newest := c.commitTasks(createTasks(2), 0, 1, 2)
 		advanceClock(api.LeaseDuration)
-		c.pushFromLiar(superseded)
+		c.pushFromFaulty(superseded)
 		advanceClock(api.LeaseDuration)
 		c.expectStarts()
 		if err := c.agent.CheckReady(); err != nil {
 			t.Error(err)
 		}
-		c.pushFromLiar(newest)
+		c.pushFromFaulty(newest)
 		c.expectStarts(2)
 	})
 }

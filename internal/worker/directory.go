@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/discovery"
 )
 
@@ -19,7 +19,7 @@ const directoryFileName = "endpoints.json"
 // directoryResponse is an unverified update with its stream.
 type directoryResponse struct {
 	sender *session
-	update *api.DirectoryUpdate
+	update *workerpb.DirectoryUpdate
 }
 
 // directoryPoller asks the managers in turn for changes of the directory, so a faulty one delays a change by one interval.
@@ -46,7 +46,7 @@ func (a *Agent) startDirectoryPoller(ctx context.Context) {
 }
 
 // queueDirectoryUpdate passes on one update for each request of s, and never blocks.
-func (a *Agent) queueDirectoryUpdate(s *session, update *api.DirectoryUpdate) {
+func (a *Agent) queueDirectoryUpdate(s *session, update *workerpb.DirectoryUpdate) {
 	if update != nil && s.awaitsDirectory.Swap(false) {
 		select {
 		case a.directoryResponses <- directoryResponse{s, update}:
@@ -100,7 +100,7 @@ func (p *directoryPoller) sendRequest() {
 	}
 	if s := p.selectNextSession(); s != nil && len(selections) > 0 {
 		s.awaitsDirectory.Store(true)
-		s.stream.Send(&api.WorkerRequest{Directory: p.mirror.CreateRequest()})
+		s.stream.Send(&workerpb.WorkerRequest{Directory: p.mirror.CreateRequest()})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // This file handles what ends an agent's right to its key, and the tasks that an earlier user of the key has started.
@@ -25,7 +26,7 @@ var (
 
 var errRecordLost = errors.New("the task has run before, and this worker has no record of it: its data directory was deleted, restored or copied")
 
-// GetInstanceID returns the api.AgentDescription.instance_id of an agent in dataDirectory. A copy of the directory has
+// GetInstanceID returns the workerpb.AgentDescription.instance_id of an agent in dataDirectory. A copy of the directory has
 // another path, or is on another machine or in another container.
 func GetInstanceID(dataDirectory string) (uint64, error) {
 	path, err := filepath.Abs(dataDirectory)
@@ -38,9 +39,9 @@ func GetInstanceID(dataDirectory string) (uint64, error) {
 	return binary.BigEndian.Uint64(hash[:]), errors.Join(err, bootError, namespaceError)
 }
 
-func describeAgent(config *Config) (*api.AgentDescription, error) {
+func describeAgent(config *Config) (*workerpb.AgentDescription, error) {
 	instanceID, err := GetInstanceID(config.DataDirectory)
-	return &api.AgentDescription{
+	return &workerpb.AgentDescription{
 		InstanceId: instanceID, CpuMillis: config.CPUMillis, MemoryMib: config.MemoryMiB, Address: config.Address,
 		Runtime: new(config.Driver.GetTraits().Runtime),
 	}, err

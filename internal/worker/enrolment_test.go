@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func TestOnlyACertifiedRemovalStopsTheTasksAndTheAgent(t *testing.T) {
@@ -20,14 +21,14 @@ func TestOnlyACertifiedRemovalStopsTheTasksAndTheAgent(t *testing.T) {
 		c.expectedRunError = ErrRemoved
 		c.startAgent()
 		commit, key := c.commit(1, 2).Certificate, workerKey.Public()
-		leaf := api.Encode(&api.Assignment{WorkerKey: key[:], ChangeCounter: math.MaxUint64, Removed: true})
-		c.pushFromLiar(&api.Order{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: commit})
+		leaf := api.Encode(&workerpb.Assignment{WorkerKey: key[:], ChangeCounter: math.MaxUint64, Removed: true})
+		c.pushFromFaulty(&workerpb.AssignmentUpdate{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: commit})
 		advanceClock(2 * invalidOrderPenalty)
 		c.expectRunning(1, 2)
 
 		checkpoint := c.createCheckpoint(c.height + 1)
 		checkpoint.AssignmentsRoot = certificate.HashLeaf(leaf)
-		c.pushFromLiar(&api.Order{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: c.certify(checkpoint)})
+		c.pushFromFaulty(&workerpb.AssignmentUpdate{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: c.certify(checkpoint)})
 		c.expectRunning()
 	})
 }
@@ -37,11 +38,11 @@ func TestAgentExitsOnlyIfTwoManagersKeepRefusingItAsADuplicate(t *testing.T) {
 		managerCount int
 		duration     time.Duration
 		expected     error
-	}{{1, time.Minute, nil}, {4, api.SilenceTimeout, nil}, {2, time.Minute, ErrDuplicateAgent}} {
+	}{{1, time.Minute, nil}, {4, api.HeartbeatTimeout, nil}, {2, time.Minute, ErrDuplicateAgent}} {
 		runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 			deadline := time.Now().Add(test.duration)
 			for _, manager := range c.managers[:test.managerCount] {
-				manager.tamper = func(response *api.WorkerResponse) bool {
+				manager.tamper = func(response *workerpb.WorkerResponse) bool {
 					response.IsDuplicateAgent = time.Now().Before(deadline)
 					return true
 				}
@@ -64,15 +65,15 @@ func TestTaskThatTwoManagersKnowAsStartedIsNotStartedAgain(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.commit(1, 2)
 		for index, startedIDs := range [][]uint64{{1}, {1}, {1}, {1, 2}} {
-			c.managers[index].tamper = func(response *api.WorkerResponse) bool {
+			c.managers[index].tamper = func(response *workerpb.WorkerResponse) bool {
 				response.StartedTaskIds = startedIDs
 				return true
 			}
 		}
 		c.startAgent()
 		c.expectStarts(2)
-		if fact := c.getFact(0, 1); !fact.GetExited() || !strings.Contains(fact.GetMessage(), "no record") {
-			t.Errorf("the fact of task 1 is %v, expected a failure", fact)
+		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetExited() || !strings.Contains(statusUpdate.GetMessage(), "no record") {
+			t.Errorf("the fact of task 1 is %v, expected a failure", statusUpdate)
 		}
 	})
 }

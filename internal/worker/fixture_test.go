@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func createKey(name string) *certificate.PrivateKey {
@@ -81,7 +82,7 @@ func (a authority) handOver(height uint64) authority {
 	checkpoint := a.createCheckpoint(height)
 	next := createManagerSet(a.name, checkpoint.Epoch+1)
 	checkpoint.NextManagersHash = certificate.HashManagerSet(next)
-	return authority{a.name, lo.Must(a.trust.Extend(&api.Handover{Certificate: a.certify(checkpoint), NextManagers: next}))}
+	return authority{a.name, lo.Must(a.trust.Extend(&api.Reconfiguration{Certificate: a.certify(checkpoint), NextManagers: next}))}
 }
 
 // testTask is an assigned task with its encoded spec.
@@ -100,12 +101,12 @@ func createTasks(ids ...uint64) []testTask {
 }
 
 // createOrders returns the orders, with all their specs, of the two workers of a cluster that gives both the same tasks.
-func (a authority) createOrders(checkpoint certificate.Checkpoint, counter uint64, tasks []testTask) (own, other *api.Order) {
-	assignment := &api.Assignment{ChangeCounter: counter}
+func (a authority) createOrders(checkpoint certificate.Checkpoint, counter uint64, tasks []testTask) (own, other *workerpb.AssignmentUpdate) {
+	assignment := &workerpb.Assignment{ChangeCounter: counter}
 	var specs, leaves [][]byte
 	for _, task := range tasks {
 		hash := certificate.HashTaskSpec(task.spec)
-		assignment.Tasks = append(assignment.Tasks, &api.AssignedTask{Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:]})
+		assignment.Tasks = append(assignment.Tasks, &workerpb.AssignedTask{Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:]})
 		if !slices.ContainsFunc(specs, func(spec []byte) bool { return slices.Equal(spec, task.spec) }) {
 			specs = append(specs, task.spec)
 		}
@@ -117,12 +118,12 @@ func (a authority) createOrders(checkpoint certificate.Checkpoint, counter uint6
 	tree := certificate.NewMerkleTree(leaves)
 	checkpoint.AssignmentsRoot = tree.Root()
 	commit := a.certify(checkpoint)
-	return &api.Order{Assignment: leaves[0], Path: tree.Prove(0), Certificate: commit, Specs: specs},
-		&api.Order{Assignment: leaves[1], Path: tree.Prove(1), Certificate: commit, Specs: specs}
+	return &workerpb.AssignmentUpdate{Assignment: leaves[0], Path: tree.Prove(0), Certificate: commit, Specs: specs},
+		&workerpb.AssignmentUpdate{Assignment: leaves[1], Path: tree.Prove(1), Certificate: commit, Specs: specs}
 }
 
 // createOrder returns a valid order whose change counter is its height.
-func (a authority) createOrder(height uint64, taskIDs ...uint64) *api.Order {
+func (a authority) createOrder(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
 	own, _ := a.createOrders(a.createCheckpoint(height), height, createTasks(taskIDs...))
 	return own
 }

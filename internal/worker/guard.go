@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // This file and package certificate are all that decides which tasks a worker runs. It does no I/O.
@@ -21,7 +22,7 @@ var (
 	errSuperseded = errors.New("fewer than three managers have confirmed the assignment within the lease duration")
 )
 
-// position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the handover
+// position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the reconfiguration
 // block, even if the old epoch committed descendants of it.
 type position struct{ epoch, height uint64 }
 
@@ -31,16 +32,16 @@ func (p position) isBefore(other position) bool {
 
 // unverifiedOrder is an order that has only been decoded.
 type unverifiedOrder struct {
-	*api.Order
-	assignment *api.Assignment
+	*workerpb.AssignmentUpdate
+	assignment *workerpb.Assignment
 	checkpoint certificate.Checkpoint
 }
 
-func decodeOrder(order *api.Order) (unverifiedOrder, error) {
+func decodeOrder(order *workerpb.AssignmentUpdate) (unverifiedOrder, error) {
 	if size := len(order.GetAssignment()); size > maxAssignmentBytes {
 		return unverifiedOrder{}, fmt.Errorf("assignment has %d bytes, limit %d", size, maxAssignmentBytes)
 	}
-	assignment := &api.Assignment{}
+	assignment := &workerpb.Assignment{}
 	err := api.CheckFieldCount(order.GetAssignment(), assignment, maxAssignmentFields)
 	if err == nil {
 		err = assignment.UnmarshalVT(order.GetAssignment())
@@ -54,7 +55,7 @@ func decodeOrder(order *api.Order) (unverifiedOrder, error) {
 		}
 	}
 	checkpoint, err := certificate.DecodeCheckpoint(order.GetCertificate().GetCheckpoint())
-	return unverifiedOrder{Order: order, assignment: assignment, checkpoint: checkpoint}, err
+	return unverifiedOrder{AssignmentUpdate: order, assignment: assignment, checkpoint: checkpoint}, err
 }
 
 // guard holds the newest verified assignment, and releases it only under a lease that began with a read.
@@ -64,7 +65,7 @@ type guard struct {
 	// mark is the position of the newest checkpoint verified for this worker's assignment. It survives restarts.
 	mark position
 	// assignment is the one at mark, or nil before the first order since the start.
-	assignment *api.Assignment
+	assignment *workerpb.Assignment
 	// verifiedCheckpoint is the last checkpoint whose signatures were verified.
 	verifiedCheckpoint certificate.Checkpoint
 	verifiedCount      uint64
@@ -89,7 +90,7 @@ func (g *guard) setManagers(managers *certificate.Managers) {
 
 // authorizeAction returns the assignment that the worker may act on at now. Every call of the driver depends on it.
 // Managers renew a lease while a newer order waits for their link, so the lease alone does not bound an order's age.
-func (g *guard) authorizeAction(now time.Time) (*api.Assignment, error) {
+func (g *guard) authorizeAction(now time.Time) (*workerpb.Assignment, error) {
 	if err := g.checkLease(now); err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ func (g *guard) updateCurrency() {
 }
 
 // recordHeartbeatReply records the reply of manager index to a heartbeat sent at sentAt.
-func (g *guard) recordHeartbeatReply(index int, reply *api.HeartbeatReply, sentAt, now time.Time) {
+func (g *guard) recordHeartbeatReply(index int, reply *workerpb.HeartbeatReply, sentAt, now time.Time) {
 	if !hasRecentQuorum(g.confirmedAt, now) {
 		g.hasRead = false
 	}

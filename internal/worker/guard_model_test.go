@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // This file explores every interleaving of heartbeat replies against the real guard, in ticks of 2 s. At tick 0,
-// managers 0 and 1 and the liar certify assignment 2, which never reaches the worker. Manager 2 never learns of it.
+// managers 0 and 1 and the faulty manager certify assignment 2, which never reaches the worker. Manager 2 never learns of it.
 
 const (
 	modelTick     = 2 * time.Second
@@ -35,12 +35,12 @@ func (s guardModelState) listSuccessors() (successors []guardModelState) {
 		for sentTick := range s.tick + 1 {
 			for counter := uint64(1); counter <= 2; counter++ {
 				isSigner := index < honestSignerCount
-				// Naming assignment 2 never helps the liar, and the lagging manager cannot.
+				// Naming assignment 2 never helps the faulty manager, and the lagging manager cannot.
 				if counter == 1 && isSigner && sentTick > lastStaleTick || counter == 2 && !isSigner {
 					continue
 				}
 				next := s
-				reply := &api.HeartbeatReply{Epoch: s.guard.managers.Epoch(), ChangeCounter: counter}
+				reply := &workerpb.HeartbeatReply{Epoch: s.guard.managers.Epoch(), ChangeCounter: counter}
 				next.guard.recordHeartbeatReply(index, reply, getTickTime(sentTick), getTickTime(s.tick))
 				successors = append(successors, next)
 			}
@@ -50,9 +50,9 @@ func (s guardModelState) listSuccessors() (successors []guardModelState) {
 }
 
 func TestNoInterleavingAuthorizesAnOrderEightSecondsAfterItsSuccessor(t *testing.T) {
-	initial := guardModelState{guard: guard{managers: newAuthority("model").trust.Current(), assignment: &api.Assignment{ChangeCounter: 1}}}
+	initial := guardModelState{guard: guard{managers: newAuthority("model").trust.Current(), assignment: &workerpb.Assignment{ChangeCounter: 1}}}
 	for index := range certificate.ManagerCount {
-		initial.guard.recordHeartbeatReply(index, &api.HeartbeatReply{Epoch: initial.guard.managers.Epoch(), ChangeCounter: 1}, getTickTime(0), getTickTime(0))
+		initial.guard.recordHeartbeatReply(index, &workerpb.HeartbeatReply{Epoch: initial.guard.managers.Epoch(), ChangeCounter: 1}, getTickTime(0), getTickTime(0))
 	}
 	initial.guard.hasRead = true
 

@@ -13,12 +13,13 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // listForgedOrders returns orders for task 666 that a worker of a must refuse, if it has verified height 5.
-func listForgedOrders(a authority) map[string]*api.Order {
+func listForgedOrders(a authority) map[string]*workerpb.AssignmentUpdate {
 	const height = 100
-	change := func(mutate func(*api.Order, []*api.Signature)) *api.Order {
+	change := func(mutate func(*workerpb.AssignmentUpdate, []*api.Signature)) *workerpb.AssignmentUpdate {
 		order := a.createOrder(height, 666)
 		mutate(order, order.Certificate.Signatures)
 		return order
@@ -32,14 +33,16 @@ func listForgedOrders(a authority) map[string]*api.Order {
 	for twin.trust.Current().Epoch() < a.trust.Current().Epoch() {
 		twin = twin.handOver(1)
 	}
-	return map[string]*api.Order{
-		"no certificate":  change(func(order *api.Order, _ []*api.Signature) { order.Certificate = nil }),
-		"two signatures":  change(func(order *api.Order, votes []*api.Signature) { order.Certificate.Signatures = votes[:2] }),
-		"repeated signer": change(func(_ *api.Order, votes []*api.Signature) { votes[2] = votes[0] }),
-		"one signature under two indexes": change(func(_ *api.Order, votes []*api.Signature) {
+	return map[string]*workerpb.AssignmentUpdate{
+		"no certificate": change(func(order *workerpb.AssignmentUpdate, _ []*api.Signature) { order.Certificate = nil }),
+		"two signatures": change(func(order *workerpb.AssignmentUpdate, votes []*api.Signature) {
+			order.Certificate.Signatures = votes[:2]
+		}),
+		"repeated signer": change(func(_ *workerpb.AssignmentUpdate, votes []*api.Signature) { votes[2] = votes[0] }),
+		"one signature under two indexes": change(func(_ *workerpb.AssignmentUpdate, votes []*api.Signature) {
 			votes[2].Signature = votes[0].Signature
 		}),
-		"lock certificate": change(func(order *api.Order, votes []*api.Signature) {
+		"lock certificate": change(func(order *workerpb.AssignmentUpdate, votes []*api.Signature) {
 			votes[2] = a.sign(certificate.DomainSkipVote, 2, order.Certificate.Checkpoint)
 			proposal := a.sign(certificate.DomainProposal, 3, order.Certificate.Checkpoint)
 			order.Certificate.Signatures = append(order.Certificate.Signatures, proposal)
@@ -48,8 +51,8 @@ func listForgedOrders(a authority) map[string]*api.Order {
 		"next epoch":             a.handOver(50).createOrder(height, 666),
 		"previous epoch":         newAuthority(a.name).createOrder(height, 666),
 		"another worker's order": otherWorkers,
-		"another worker's proof": change(func(order *api.Order, _ []*api.Signature) { order.Path = otherWorkers.Path }),
-		"another certificate": change(func(order *api.Order, _ []*api.Signature) {
+		"another worker's proof": change(func(order *workerpb.AssignmentUpdate, _ []*api.Signature) { order.Path = otherWorkers.Path }),
+		"another certificate": change(func(order *workerpb.AssignmentUpdate, _ []*api.Signature) {
 			order.Certificate = a.createOrder(height, 1).Certificate
 		}),
 		"older height": olderHeight,
@@ -64,13 +67,13 @@ func TestWorkerRefusesForgedOrders(t *testing.T) {
 				c.height = 4
 				c.commit(1)
 				c.startAgent()
-				c.pushFromLiar(forged)
+				c.pushFromFaulty(forged)
 				advanceClock(2 * invalidOrderPenalty)
 				c.expectRunning(1)
 
 				// The same forgery as the answer to a read.
 				c.configure(func() {
-					c.managers[3].tamper = func(response *api.WorkerResponse) bool { response.Order = forged; return true }
+					c.managers[3].tamper = func(response *workerpb.WorkerResponse) bool { response.AssignmentUpdate = forged; return true }
 				})
 				c.startAgent()
 				advanceClock(api.LeaseDuration)
@@ -118,20 +121,26 @@ func TestCutOffWorkerKeepsItsTasksAndRefusesOrders(t *testing.T) {
 }
 
 func TestInvalidHeartbeatRepliesGiveNoLease(t *testing.T) {
-	for name, tamper := range map[string]func(*fakeManager, *api.WorkerResponse) bool{
-		"another epoch":    func(_ *fakeManager, response *api.WorkerResponse) bool { response.Heartbeat.Epoch++; return true },
-		"unsent heartbeat": func(_ *fakeManager, response *api.WorkerResponse) bool { response.Heartbeat.Number += 8; return true },
-		"late reply": func(manager *fakeManager, response *api.WorkerResponse) bool {
+	for name, tamper := range map[string]func(*fakeManager, *workerpb.WorkerResponse) bool{
+		"another epoch": func(_ *fakeManager, response *workerpb.WorkerResponse) bool { response.Heartbeat.Epoch++; return true },
+		"unsent heartbeat": func(_ *fakeManager, response *workerpb.WorkerResponse) bool {
+			response.Heartbeat.Number += 8
+			return true
+		},
+		"late reply": func(manager *fakeManager, response *workerpb.WorkerResponse) bool {
 			time.AfterFunc(api.LeaseDuration, func() { manager.stream.Send(response) })
 			return false
 		},
-		"no answer to the read": func(_ *fakeManager, response *api.WorkerResponse) bool { response.Order = nil; return true },
+		"no answer to the read": func(_ *fakeManager, response *workerpb.WorkerResponse) bool {
+			response.AssignmentUpdate = nil
+			return true
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 				c.commit(1)
 				c.setReachable(false, 3)
-				c.managers[2].tamper = func(response *api.WorkerResponse) bool {
+				c.managers[2].tamper = func(response *workerpb.WorkerResponse) bool {
 					return response.Heartbeat == nil || tamper(c.managers[2], response)
 				}
 				c.startAgent()
@@ -146,7 +155,7 @@ func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		// Each manager delays its first reply by almost a lease, and sends no other.
 		for _, manager := range c.managers {
-			manager.tamper = func(response *api.WorkerResponse) bool {
+			manager.tamper = func(response *workerpb.WorkerResponse) bool {
 				if response.GetHeartbeat().GetNumber() == 1 {
 					time.AfterFunc(api.LeaseDuration-time.Millisecond, func() { manager.stream.Send(response) })
 				}
@@ -155,9 +164,9 @@ func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
 		}
 		c.startAgent()
 		advanceClock(api.LeaseDuration - time.Millisecond)
-		c.pushFromLiar(c.createOrder(2, 1))
+		c.pushFromFaulty(c.createOrder(2, 1))
 		advanceClock(time.Millisecond)
-		c.pushFromLiar(c.createOrder(3, 2))
+		c.pushFromFaulty(c.createOrder(3, 2))
 		c.expectRunning(1)
 	})
 }
@@ -168,7 +177,7 @@ func TestLeaseDoesNotCarryIntoTheNextEpoch(t *testing.T) {
 		// The new managers answer no heartbeat before their first commit.
 		replaceManagers(c, 1)
 		advanceClock(time.Second)
-		c.pushFromLiar(c.createOrder(5, 1))
+		c.pushFromFaulty(c.createOrder(5, 1))
 		c.expectStarts()
 	})
 }
@@ -203,13 +212,13 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 		c.commitTasks(createTasks(1), 0, 1)
 		advanceClock(2 * api.LeaseDuration)
 
-		// The liar and the manager that lags come first, and both present the order that adds the task.
+		// The faulty manager and the manager that lags come first, and both present the order that adds the task.
 		c.setReachable(true, 2, 3)
 		advanceClock(2 * api.HeartbeatInterval)
 		// The lease is complete before the read is. Without the read wait, the reply does not show the removal yet.
 		c.configure(func() {
-			c.managers[0].tamper = func(response *api.WorkerResponse) bool {
-				if response.Order = nil; response.Heartbeat != nil {
+			c.managers[0].tamper = func(response *workerpb.WorkerResponse) bool {
+				if response.AssignmentUpdate = nil; response.Heartbeat != nil {
 					response.Heartbeat.ChangeCounter--
 				}
 				return true
@@ -224,7 +233,7 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 		if err := c.agent.CheckReady(); err != nil {
 			c.t.Fatal(err)
 		}
-		c.pushFromLiar(added)
+		c.pushFromFaulty(added)
 		advanceClock(api.LeaseDuration)
 		c.expectStarts(1)
 	})
@@ -238,9 +247,9 @@ func TestReadThatChangesNothingRaisesTheMark(t *testing.T) {
 		c.configure(func() { c.managers[0].order = unchanged })
 		c.setReachable(true, 0)
 		advanceClock(api.HeartbeatInterval)
-		c.pushFromLiar(c.createOrder(8, 666))
+		c.pushFromFaulty(c.createOrder(8, 666))
 		c.expectStarts()
-		c.pushFromLiar(c.createOrder(10, 1))
+		c.pushFromFaulty(c.createOrder(10, 1))
 		c.expectStarts(1)
 	})
 }
@@ -253,7 +262,7 @@ func TestRestartedAgentNeverActsOnOlderState(t *testing.T) {
 		c.stopAgent()
 
 		// Even with all four managers rolled back, the stored mark holds.
-		setOrder := func(order *api.Order) {
+		setOrder := func(order *workerpb.AssignmentUpdate) {
 			c.configure(func() {
 				for _, manager := range c.managers {
 					manager.order = order
@@ -283,7 +292,7 @@ func TestCheckpointThatNamesNextManagersAnswersNoRead(t *testing.T) {
 		advanceClock(time.Minute)
 		c.expectStarts()
 
-		// The new epoch starts from the handover block, so its heights may repeat those of that block's descendants.
+		// The new epoch starts from the reconfiguration block, so its heights may repeat those of that block's descendants.
 		c.installManagers(c.handOver(5))
 		order, _ := c.createOrders(c.createCheckpoint(6), 8, createTasks(2))
 		c.configure(func() {
@@ -328,7 +337,7 @@ func TestWorkerThatReachesOnlyRetiredManagersDoesNothing(t *testing.T) {
 		replaceManagers(c, 4)
 		c.commit(1, 2)
 
-		// Two retired managers still serve their old epoch and hide the handovers. The other two are gone.
+		// Two retired managers still serve their old epoch and hide the reconfigurations. The other two are gone.
 		c.configure(func() {
 			for index, identity := range createManagerSet(c.name, 1).Managers {
 				c.byAddress[identity.Address], retired[index].isUnreachable = retired[index], index >= 2
@@ -339,7 +348,7 @@ func TestWorkerThatReachesOnlyRetiredManagersDoesNothing(t *testing.T) {
 		if c.agent.CheckReady() == nil || !strings.Contains(c.agent.CheckReady().Error(), "new join token") {
 			t.Fatalf("CheckReady returned %v, expected advice on how to rejoin", c.agent.CheckReady())
 		}
-		c.configure(func() { retired[0].stream.Send(&api.WorkerResponse{Order: missed}) })
+		c.configure(func() { retired[0].stream.Send(&workerpb.WorkerResponse{AssignmentUpdate: missed}) })
 		c.expectStarts(1)
 
 		c.stopAgent()
@@ -367,11 +376,11 @@ func TestWorkerMovesToRestoredClusterWithItsTasks(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.startAgent()
-		c.pushFromLiar(oldOrder)
+		c.pushFromFaulty(oldOrder)
 		c.expectRunning(1)
 		c.expectStarts(1, 2, 3)
-		if fact := c.getFact(0, 2); !fact.GetExited() {
-			t.Fatalf("the fact of the reused task ID is %v, expected an exit", fact)
+		if statusUpdate := c.getStatusUpdate(0, 2); !statusUpdate.GetExited() {
+			t.Fatalf("the fact of the reused task ID is %v, expected an exit", statusUpdate)
 		}
 	})
 }
@@ -393,7 +402,7 @@ func FuzzAcceptOrder(f *testing.F) {
 		if err := g.acceptOrder(&first, false); err != nil {
 			t.Fatal(err)
 		}
-		order := &api.Order{}
+		order := &workerpb.AssignmentUpdate{}
 		if order.UnmarshalVT(encoded) != nil {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // sentHeartbeat is a heartbeat that has not been answered.
@@ -14,14 +15,14 @@ type sentHeartbeat struct {
 	read   bool
 }
 
-func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *api.Heartbeat {
+func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *workerpb.Heartbeat {
 	s.lastHeartbeatNumber++
 	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{number: s.lastHeartbeatNumber, sentAt: now, read: read}
 	if s.waitingSince.IsZero() {
 		s.waitingSince = now
 	}
 	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), maxReportedReplyDelay)
-	heartbeat := &api.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
+	heartbeat := &workerpb.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
 	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
 		heartbeat.LacksEngine = lacksEngine.Load()
 	}
@@ -34,7 +35,7 @@ func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *api.Heart
 }
 
 // receiveHeartbeatReply returns the heartbeat that reply answers. Each can be answered once. reply may be nil.
-func (a *Agent) receiveHeartbeatReply(s *session, reply *api.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
+func (a *Agent) receiveHeartbeatReply(s *session, reply *workerpb.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
 	slot := &s.heartbeats[reply.GetNumber()%heartbeatWindow]
 	sent := *slot
 	if sent.number == 0 || sent.number != reply.GetNumber() {
@@ -64,7 +65,7 @@ func (a *Agent) sendHeartbeats() {
 		lacksOrder := s.claimedCounter > a.guard.assignment.GetChangeCounter()
 		heartbeat := a.createHeartbeat(s, lacksOrder || a.guard.needsRead(s.index, now), now)
 		heartbeat.AcceptsPush = lacksOrder && leaseError == nil
-		s.stream.Send(&api.WorkerRequest{Heartbeat: heartbeat})
+		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)
 

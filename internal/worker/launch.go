@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/spec/taskspec"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -28,7 +29,7 @@ type launcher struct {
 // startAssignedTasks prepares each new task whose spec and secrets have arrived, and starts each prepared task. A task
 // whose predecessor occupies its slot waits for that one's exit, so that a stop-first update needs only one order.
 // It reports whether assignment stayed authorized.
-func (a *Agent) startAssignedTasks(assignment *api.Assignment, occupiedSlots map[slotKey]bool) bool {
+func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlots map[slotKey]bool) bool {
 	a.lacksSpec = false
 	usedFetches := map[*secretFetch]bool{}
 	for _, assigned := range assignment.Tasks {
@@ -52,7 +53,7 @@ func (a *Agent) startAssignedTasks(assignment *api.Assignment, occupiedSlots map
 
 // admitTask gives a new task to the driver or, if it has to wait, adds its secrets to usedFetches. It reports whether
 // assignment stayed authorized.
-func (a *Agent) admitTask(assignment *api.Assignment, assigned *api.AssignedTask, isSlotOccupied bool, usedFetches map[*secretFetch]bool) bool {
+func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.AssignedTask, isSlotOccupied bool, usedFetches map[*secretFetch]bool) bool {
 	identity := getIdentity(assigned)
 	encodedSpec, found := a.findSpec(identity.SpecHash)
 	if !found {
@@ -120,7 +121,7 @@ func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (dri
 }
 
 // prepareTask runs Prepare in the background, and reports whether assignment stayed authorized.
-func (a *Agent) prepareTask(assignment *api.Assignment, t *task, request driver.Task) bool {
+func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request driver.Task) bool {
 	for index, value := range request.Secrets {
 		request.Secrets[index] = bytes.Clone(value)
 	}
@@ -143,7 +144,7 @@ func (a *Agent) prepareTask(assignment *api.Assignment, t *task, request driver.
 }
 
 // startTask runs Start in the background, unless too many are in progress. It reports whether assignment stayed authorized.
-func (a *Agent) startTask(assignment *api.Assignment, t *task) bool {
+func (a *Agent) startTask(assignment *workerpb.Assignment, t *task) bool {
 	if a.launcher.startingCount == maxConcurrentStarts {
 		return true
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -90,8 +91,8 @@ func TestOmissionCancelsPull(t *testing.T) {
 		pulling := c.startPullingAgent()
 		c.commitContainers(1)
 		c.commitContainers()
-		if pulling.finishPull(1, nil) || c.getFact(0, 1) != nil || len(c.agent.tasks) != 0 {
-			t.Errorf("the omitted task has the fact %v, or is still being prepared", c.getFact(0, 1))
+		if pulling.finishPull(1, nil) || c.getStatusUpdate(0, 1) != nil || len(c.agent.tasks) != 0 {
+			t.Errorf("the omitted task has the fact %v, or is still being prepared", c.getStatusUpdate(0, 1))
 		}
 		c.expectStarts()
 	})
@@ -145,15 +146,15 @@ func TestChangeCounterWaitsForBackgroundStartOfOmittedTask(t *testing.T) {
 		c.commitContainers(1)
 		pulling.finishPull(1, nil)
 		c.commitContainers()
-		hasFinalCounter := func(request *api.WorkerRequest) bool { return request.GetStatus().GetChangeCounter() == c.height }
+		hasFinalCounter := func(request *workerpb.WorkerRequest) bool { return request.GetStatus().GetChangeCounter() == c.height }
 		if slices.ContainsFunc(c.listRequests(0), hasFinalCounter) {
 			t.Error("the status claims an assignment that omits a start in progress")
 		}
 		close(release)
 		advanceClock(0)
 		c.expectRunning()
-		if fact := c.getFact(0, 1); !fact.GetStarted() || !fact.GetExited() || !slices.ContainsFunc(c.listRequests(0), hasFinalCounter) {
-			t.Errorf("the fact is %v, expected a start, an exit and the final change counter", fact)
+		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetStarted() || !statusUpdate.GetExited() || !slices.ContainsFunc(c.listRequests(0), hasFinalCounter) {
+			t.Errorf("the fact is %v, expected a start, an exit and the final change counter", statusUpdate)
 		}
 	})
 }
@@ -165,8 +166,8 @@ func TestTaskThatCannotBePreparedFailsWithTheCause(t *testing.T) {
 		c.commitTasks([]testTask{{1, 1, containerSpec}, {2, 2, testSpec}, {3, 3, laterSpec}}, 0, 1, 2, 3)
 		pulling.finishPull(1, errors.New("manifest unknown"))
 		for taskID, expected := range map[uint64]string{1: "manifest unknown", 2: "the task is a stand-in", 3: "a field of a later release"} {
-			if fact := c.getFact(0, taskID); fact.GetExitCode() == 0 || !strings.Contains(fact.GetMessage(), expected) {
-				t.Errorf("task %d has the fact %v, expected a failure with %q", taskID, fact, expected)
+			if statusUpdate := c.getStatusUpdate(0, taskID); statusUpdate.GetExitCode() == 0 || !strings.Contains(statusUpdate.GetMessage(), expected) {
+				t.Errorf("task %d has the fact %v, expected a failure with %q", taskID, statusUpdate, expected)
 			}
 		}
 		c.expectStarts()
@@ -178,8 +179,8 @@ func TestStandInDriverRefusesContainer(t *testing.T) {
 		c.startAgent()
 		c.commitContainers(1)
 		c.expectStarts()
-		if fact := c.getFact(0, 1); !strings.Contains(fact.GetMessage(), "this worker's driver runs stand-ins") {
-			t.Errorf("the fact is %v, expected a refusal", fact)
+		if statusUpdate := c.getStatusUpdate(0, 1); !strings.Contains(statusUpdate.GetMessage(), "this worker's driver runs stand-ins") {
+			t.Errorf("the fact is %v, expected a refusal", statusUpdate)
 		}
 	})
 }

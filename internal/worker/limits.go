@@ -32,7 +32,7 @@ const (
 	maxReportedReplyDelay = time.Hour
 	// minRetryInterval is the first heartbeat interval while a read or a secret is outstanding. It then doubles.
 	minRetryInterval = 250 * time.Millisecond
-	// maxStatusDelay is how long task facts are batched during a long sequence of driver calls.
+	// maxStatusDelay is how long task status updates are batched during a long sequence of driver calls.
 	maxStatusDelay = 5 * time.Millisecond
 	// directoryPollInterval is the time between directory requests. Two intervals and a round trip must fit into the
 	// default stop delay.
@@ -57,6 +57,6 @@ const (
 	// successionTimeout how long it waits for each manager.
 	successionInterval = 10 * time.Second
 	successionTimeout  = 3 * time.Second
-	// maxSuccessionBytes has room for the handovers of about 1,000 manager replacements.
+	// maxSuccessionBytes has room for the reconfigurations of about 1,000 manager replacements.
 	maxSuccessionBytes = 1 << 20
 )

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/tasklog"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // receiveLogRequest answers an operator's request that the manager of s has relayed. It runs on that stream's
@@ -18,7 +19,7 @@ func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) int {
 	if reply.Body, err = a.answerLogRequest(s, request.Body); err != nil {
 		reply.Error = err.Error()
 	}
-	s.stream.Send(&api.WorkerRequest{Relay: reply})
+	s.stream.Send(&workerpb.WorkerRequest{Relay: reply})
 	return reply.SizeVT()
 }
 

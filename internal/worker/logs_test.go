@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/wire/tasklog"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func (a authority) createLogGrant(expiresAt time.Time) *api.Receipt {
@@ -27,7 +28,9 @@ func (a authority) createLogGrant(expiresAt time.Time) *api.Receipt {
 // relayLogRequest returns the worker's refusal of a request with grant, which is empty if the worker answers.
 func (c *fakeCluster) relayLogRequest(grant *api.Receipt) string {
 	body := tasklog.EncodeRequest(grant, []*api.LogCursor{{TaskId: 1}})
-	c.configure(func() { c.managers[3].stream.Send(&api.WorkerResponse{Relay: &api.RelayMessage{Id: 1, Body: body}}) })
+	c.configure(func() {
+		c.managers[3].stream.Send(&workerpb.WorkerResponse{Relay: &api.RelayMessage{Id: 1, Body: body}})
+	})
 	requests := c.listRequests(3)
 	reply := requests[len(requests)-1].Relay
 	if (reply.GetError() == "") == (len(reply.GetBody()) == 0) {

@@ -11,10 +11,11 @@ import (
 
 	"github.com/samber/lo"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
 )
@@ -45,19 +46,19 @@ type fakeManager struct {
 	cluster *fakeCluster
 	key     *certificate.PrivateKey
 	trust   *certificate.Trust
-	order   *api.Order
+	order   *workerpb.AssignmentUpdate
 
 	isUnreachable bool
 	clockSkew     time.Duration
 	// tamper may change or, by returning false, drop each response.
-	tamper       func(*api.WorkerResponse) bool
-	answerSecret func(*api.SecretRequest) *api.SecretReply
+	tamper       func(*workerpb.WorkerResponse) bool
+	answerSecret func(*workerpb.SecretRequest) *workerpb.SecretReply
 	// pushedShares travel with each order of commitTasks.
-	pushedShares []*api.PushedShare
+	pushedShares []*workerpb.PushedShare
 
 	stream    transport.Stream
 	sentSpecs [][]byte
-	requests  []*api.WorkerRequest
+	requests  []*workerpb.WorkerRequest
 }
 
 // runWithCluster runs test with managers that have committed an empty assignment. The agent has not started.
@@ -116,26 +117,26 @@ func (c *fakeCluster) startAgent() {
 }
 
 // commit makes every manager commit and push an assignment.
-func (c *fakeCluster) commit(taskIDs ...uint64) *api.Order {
+func (c *fakeCluster) commit(taskIDs ...uint64) *workerpb.AssignmentUpdate {
 	return c.commitTasks(createTasks(taskIDs...), 0, 1, 2, 3)
 }
 
 // commitTasks makes only the managers with indexes commit and push an assignment.
-func (c *fakeCluster) commitTasks(tasks []testTask, indexes ...int) *api.Order {
+func (c *fakeCluster) commitTasks(tasks []testTask, indexes ...int) *workerpb.AssignmentUpdate {
 	c.height++
 	order, _ := c.createOrders(c.createCheckpoint(c.height), c.height, tasks)
 	c.configure(func() {
 		for _, index := range indexes {
 			c.managers[index].order = order
-			c.managers[index].send(&api.WorkerResponse{Order: order, Shares: c.managers[index].pushedShares})
+			c.managers[index].send(&workerpb.WorkerResponse{AssignmentUpdate: order, Shares: c.managers[index].pushedShares})
 		}
 	})
 	return order
 }
 
-// pushFromLiar sends order from manager 3, whatever that manager has committed.
-func (c *fakeCluster) pushFromLiar(order *api.Order) {
-	c.configure(func() { c.managers[3].stream.Send(&api.WorkerResponse{Order: order}) })
+// pushFromFaulty sends order from manager 3, whatever that manager has committed.
+func (c *fakeCluster) pushFromFaulty(order *workerpb.AssignmentUpdate) {
+	c.configure(func() { c.managers[3].stream.Send(&workerpb.WorkerResponse{AssignmentUpdate: order}) })
 }
 
 func (c *fakeCluster) setReachable(isReachable bool, indexes ...int) {
@@ -171,18 +172,18 @@ func (c *fakeCluster) expectStarts(taskIDs ...uint64) {
 	}
 }
 
-func (c *fakeCluster) listRequests(index int) []*api.WorkerRequest {
+func (c *fakeCluster) listRequests(index int) []*workerpb.WorkerRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clone(c.managers[index].requests)
 }
 
-// getFact returns the newest fact about taskID that manager index has received, or nil.
-func (c *fakeCluster) getFact(index int, taskID uint64) (newest *api.TaskFact) {
+// getStatusUpdate returns the newest status update about taskID that manager index has received, or nil.
+func (c *fakeCluster) getStatusUpdate(index int, taskID uint64) (newest *statepb.TaskStatusUpdate) {
 	for _, request := range c.listRequests(index) {
-		for _, fact := range request.GetStatus().GetFacts() {
-			if fact.TaskId == taskID {
-				newest = fact
+		for _, statusUpdate := range request.GetStatus().GetStatusUpdates() {
+			if statusUpdate.TaskId == taskID {
+				newest = statusUpdate
 			}
 		}
 	}
@@ -197,11 +198,11 @@ func (m *fakeManager) serve(stream transport.Stream) {
 	m.cluster.mutex.Lock()
 	if m.lastDialedStream == stream {
 		m.stream, m.sentSpecs = stream, nil
-		m.send(&api.WorkerResponse{Order: m.order})
+		m.send(&workerpb.WorkerResponse{AssignmentUpdate: m.order})
 	}
 	m.cluster.mutex.Unlock()
 	for {
-		request := &api.WorkerRequest{}
+		request := &workerpb.WorkerRequest{}
 		if stream.Receive(request) != nil {
 			return
 		}
@@ -211,37 +212,37 @@ func (m *fakeManager) serve(stream transport.Stream) {
 	}
 }
 
-func (m *fakeManager) handleRequest(request *api.WorkerRequest) {
+func (m *fakeManager) handleRequest(request *workerpb.WorkerRequest) {
 	m.requests = append(m.requests, request)
 	if heartbeat := request.Heartbeat; heartbeat != nil && m.order != nil {
-		response := &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{
+		response := &workerpb.WorkerResponse{Heartbeat: &workerpb.HeartbeatReply{
 			Number: heartbeat.Number, Epoch: m.trust.Current().Epoch(),
 			ChangeCounter: lo.Must(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
 		}}
 		if heartbeat.Read {
-			response.Order, m.sentSpecs = m.order, nil
+			response.AssignmentUpdate, m.sentSpecs = m.order, nil
 		}
 		m.send(response)
 	}
 	if request.Secret != nil && m.answerSecret != nil {
-		m.send(&api.WorkerResponse{Secret: m.answerSecret(request.Secret)})
+		m.send(&workerpb.WorkerResponse{Secret: m.answerSecret(request.Secret)})
 	}
 }
 
 // send omits the specs that the stream's previous order referred to.
-func (m *fakeManager) send(response *api.WorkerResponse) {
+func (m *fakeManager) send(response *workerpb.WorkerResponse) {
 	if m.stream == nil {
 		return
 	}
 	response = response.CloneVT()
-	specs := slices.Clone(response.GetOrder().GetSpecs())
-	if order := response.Order; order != nil {
+	specs := slices.Clone(response.GetAssignmentUpdate().GetSpecs())
+	if order := response.AssignmentUpdate; order != nil {
 		order.Specs = slices.DeleteFunc(order.Specs, func(spec []byte) bool {
 			return slices.ContainsFunc(m.sentSpecs, func(sent []byte) bool { return slices.Equal(sent, spec) })
 		})
 	}
 	if m.tamper == nil || m.tamper(response) {
-		if response.Order != nil {
+		if response.AssignmentUpdate != nil {
 			m.sentSpecs = specs
 		}
 		m.stream.Send(response)

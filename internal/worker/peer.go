@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // peer is what the agent keeps about one manager across its streams, so that a reconnection renews no allowance.
@@ -34,8 +35,8 @@ func newPeer() peer {
 }
 
 // estimateCost returns the work that response has caused. Its encoding had size bytes, before a delta was expanded.
-func estimateCost(response *api.WorkerResponse, size int) int {
-	order := response.GetOrder()
+func estimateCost(response *workerpb.WorkerResponse, size int) int {
+	order := response.GetAssignmentUpdate()
 	itemCount := len(order.GetSpecs()) + len(order.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
 	itemCount += len(response.Directory.GetProofs()) + len(response.Directory.GetCertificate().GetSignatures())
 	return messageOverheadBytes + api.EstimateMemory(max(size, order.SizeVT()), itemCount)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -43,15 +44,15 @@ type slotKey struct {
 
 func (t *task) getSlot() slotKey { return slotKey{t.Service, t.Slot} }
 
-func getIdentity(assigned *api.AssignedTask) driver.Identity {
+func getIdentity(assigned *workerpb.AssignedTask) driver.Identity {
 	return driver.Identity{
 		ID: assigned.Id, Service: assigned.Service, Slot: assigned.Slot, SpecHash: certificate.Hash(assigned.SpecHash),
 	}
 }
 
 // isAssigned compares the whole identity, because a cluster restored from a backup may reuse a task ID.
-func isAssigned(assignment *api.Assignment, identity driver.Identity) (hasID, hasIdentity bool) {
-	index, found := slices.BinarySearchFunc(assignment.Tasks, identity.ID, func(assigned *api.AssignedTask, id uint64) int {
+func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) (hasID, hasIdentity bool) {
+	index, found := slices.BinarySearchFunc(assignment.Tasks, identity.ID, func(assigned *workerpb.AssignedTask, id uint64) int {
 		return cmp.Compare(assigned.Id, id)
 	})
 	return found, found && getIdentity(assignment.Tasks[index]) == identity
@@ -100,7 +101,7 @@ func (a *Agent) reconcile() {
 
 // applyAssignment runs one pass, and reports whether the agent has acted on assignment: it stayed authorized, and no
 // task that it omits can start any more. Every later start is checked against this assignment or a newer one.
-func (a *Agent) applyAssignment(assignment *api.Assignment) bool {
+func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	if !a.stopOmittedTasks(assignment) {
 		return false
 	}
@@ -117,7 +118,7 @@ func (a *Agent) applyAssignment(assignment *api.Assignment) bool {
 
 // callDriver is the only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
 // only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new pass.
-func (a *Agent) callDriver(assignment *api.Assignment, call func(driver.Driver)) bool {
+func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Driver)) bool {
 	now := time.Now()
 	if authorized, err := a.guard.authorizeAction(now); err != nil || authorized != assignment || !a.running {
 		return false
@@ -131,7 +132,7 @@ func (a *Agent) callDriver(assignment *api.Assignment, call func(driver.Driver))
 
 // stopOmittedTasks reports whether assignment stayed authorized. Only the reconciling goroutine adds or deletes
 // entries of a.tasks once the agent runs, so the iteration may release the mutex.
-func (a *Agent) stopOmittedTasks(assignment *api.Assignment) bool {
+func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 	unpreparedSlots := a.getUnpreparedSlots(assignment)
 	for id, known := range a.tasks {
 		hasID, hasIdentity := isAssigned(assignment, known.Identity)
@@ -178,7 +179,7 @@ func (a *Agent) markOmitted(t *task) {
 
 // getUnpreparedSlots returns the slots whose assigned container is not ready to start. Its predecessor keeps running
 // meanwhile, so that the pull of an image is no part of a stop-first update's downtime.
-func (a *Agent) getUnpreparedSlots(assignment *api.Assignment) map[slotKey]bool {
+func (a *Agent) getUnpreparedSlots(assignment *workerpb.Assignment) map[slotKey]bool {
 	if a.launcher.traits.Runtime != api.Runtime_RUNTIME_CONTAINER {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // secretKey identifies a secret value. All of it comes from a certified spec.
@@ -80,7 +81,7 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 	if s == nil || fetch.isDone || fetch.shares[index] != nil {
 		return
 	}
-	if position := slices.IndexFunc(s.pushedShares, func(pushed *api.PushedShare) bool {
+	if position := slices.IndexFunc(s.pushedShares, func(pushed *workerpb.PushedShare) bool {
 		return pushed.Name == fetch.key.name && pushed.Version == fetch.key.version
 	}); position >= 0 {
 		a.addShare(fetch, index, s.pushedShares[position].Payload, s.pushedShares[position].Share)
@@ -90,7 +91,7 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 }
 
 // receivePushedShares handles the shares that came with an order on s, which may be none. It may release the mutex.
-func (a *Agent) receivePushedShares(s *session, shares []*api.PushedShare) {
+func (a *Agent) receivePushedShares(s *session, shares []*workerpb.PushedShare) {
 	s.pushedShares = shares
 	for _, fetch := range slices.Collect(maps.Values(a.fetches)) {
 		a.collectShare(fetch, s.index)
@@ -113,7 +114,7 @@ func (a *Agent) discardPushedShares() {
 func (s *session) requestShare(fetch *secretFetch, now time.Time) {
 	if fetch.shares[s.index] == nil && now.Sub(fetch.requestedAt[s.index]) >= secretReplyTimeout {
 		fetch.requestedAt[s.index] = now
-		s.stream.Send(&api.WorkerRequest{Secret: &api.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}})
+		s.stream.Send(&workerpb.WorkerRequest{Secret: &workerpb.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}})
 	}
 }
 
@@ -141,7 +142,7 @@ func (a *Agent) retryFetches(now time.Time) {
 }
 
 // receiveSecretReply accepts one reply per request.
-func (a *Agent) receiveSecretReply(s *session, reply *api.SecretReply) {
+func (a *Agent) receiveSecretReply(s *session, reply *workerpb.SecretReply) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	fetch := a.findOutstandingFetch(s.index, reply.Id)

@@ -11,38 +11,39 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // createSecret returns a spec that uses a secret with value, and each manager's honest answer.
-func (c *fakeCluster) createSecret(value string) ([]byte, [certificate.ManagerCount]func(*api.SecretRequest) *api.SecretReply) {
+func (c *fakeCluster) createSecret(value string) ([]byte, [certificate.ManagerCount]func(*workerpb.SecretRequest) *workerpb.SecretReply) {
 	managers := c.trust.Current()
 	payload, shares, err := secret.Seal("password", []byte(value), managers, lo.Must(secret.GenerateSealingKey()).PublicKey().Bytes())
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	digest := secret.Digest(payload)
-	var answers [certificate.ManagerCount]func(*api.SecretRequest) *api.SecretReply
+	var answers [certificate.ManagerCount]func(*workerpb.SecretRequest) *workerpb.SecretReply
 	for index := range answers {
 		key := lo.Must(secret.ParseSealingKey(getSealingKeyBytes(index)))
 		share := lo.Must(secret.OpenShare(key, managers, index, "password", digest, shares.SealedShares[index]))
-		answers[index] = func(request *api.SecretRequest) *api.SecretReply {
-			return &api.SecretReply{Id: request.Id, Payload: payload, Share: share}
+		answers[index] = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
+			return &workerpb.SecretReply{Id: request.Id, Payload: payload, Share: share}
 		}
 	}
 	return api.Encode(&api.TaskSpec{Secrets: []*api.SecretReference{{Name: "password", Version: 1, Digest: digest[:]}}}), answers
 }
 
-func refuseSecret(request *api.SecretRequest) *api.SecretReply {
-	return &api.SecretReply{Id: request.Id, Error: "no share"}
+func refuseSecret(request *workerpb.SecretRequest) *workerpb.SecretReply {
+	return &workerpb.SecretReply{Id: request.Id, Error: "no share"}
 }
 
-func TestSecretIsCombinedDespiteLiarAndDelaysNoOtherTask(t *testing.T) {
+func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) {
 	for _, lie := range []string{"false payload", "false share", "empty reply"} {
 		t.Run(lie, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 				spec, answers := c.createSecret("correct")
 				_, forgedAnswers := c.createSecret("forged")
-				c.managers[0].answerSecret = func(request *api.SecretRequest) *api.SecretReply {
+				c.managers[0].answerSecret = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
 					reply := forgedAnswers[0](request)
 					switch lie {
 					case "false share":
@@ -77,14 +78,14 @@ func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 		_, forgedAnswers := c.createSecret("forged")
 		answers[0] = forgedAnswers[0]
 		for index, answer := range answers {
-			reply := answer(&api.SecretRequest{})
-			c.managers[index].pushedShares = []*api.PushedShare{{Name: "password", Version: 1, Payload: reply.Payload, Share: reply.Share}}
+			reply := answer(&workerpb.SecretRequest{})
+			c.managers[index].pushedShares = []*workerpb.PushedShare{{Name: "password", Version: 1, Payload: reply.Payload, Share: reply.Share}}
 		}
 		c.startAgent()
 		order := c.commitTasks([]testTask{{1, 1, spec}}, 0, 1)
 		c.expectStarts()
 		for _, manager := range c.managers[2:] {
-			c.configure(func() { manager.send(&api.WorkerResponse{Order: order, Shares: manager.pushedShares}) })
+			c.configure(func() { manager.send(&workerpb.WorkerResponse{AssignmentUpdate: order, Shares: manager.pushedShares}) })
 			c.expectStarts(1)
 		}
 		if values := c.driver.secrets[1]; !slices.Equal(values, []string{"correct"}) {
@@ -93,7 +94,7 @@ func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 		c.agent.mutex.Lock()
 		defer c.agent.mutex.Unlock()
 		for index, s := range c.agent.sessions {
-			if slices.ContainsFunc(c.listRequests(index), func(request *api.WorkerRequest) bool { return request.Secret != nil }) {
+			if slices.ContainsFunc(c.listRequests(index), func(request *workerpb.WorkerRequest) bool { return request.Secret != nil }) {
 				t.Errorf("the agent asked manager %d for its share", index)
 			}
 			if s.pushedShares != nil {
@@ -113,13 +114,13 @@ func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
 		advanceClock(time.Hour)
 		c.setReachable(true, 2, 3)
 		advanceClock(secretTimeout / 2)
-		if fact := c.getFact(0, 1); fact != nil {
-			t.Fatalf("the outage gave the fact %v", fact)
+		if statusUpdate := c.getStatusUpdate(0, 1); statusUpdate != nil {
+			t.Fatalf("the outage gave the fact %v", statusUpdate)
 		}
 		advanceClock(secretTimeout)
-		fact := c.getFact(0, 1)
-		if !fact.GetExited() || fact.Started || fact.ExitCode == 0 || !strings.Contains(fact.Message, `secret "password"`) {
-			t.Errorf("the fact is %v, expected a failed start that names the secret", fact)
+		statusUpdate := c.getStatusUpdate(0, 1)
+		if !statusUpdate.GetExited() || statusUpdate.Started || statusUpdate.ExitCode == 0 || !strings.Contains(statusUpdate.Message, `secret "password"`) {
+			t.Errorf("the fact is %v, expected a failed start that names the secret", statusUpdate)
 		}
 		c.expectStarts()
 	})

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // session is one stream to one manager. Nothing in it is trusted. Agent.mutex guards its mutable fields.
@@ -26,7 +26,7 @@ type session struct {
 	// orderCounter is the change counter that the stream's last order claimed.
 	orderCounter uint64
 	// pushedShares came with an order that reconcile has yet to act on.
-	pushedShares []*api.PushedShare
+	pushedShares []*workerpb.PushedShare
 
 	lastHeartbeatNumber uint64
 	heartbeats          [heartbeatWindow]sentHeartbeat
@@ -53,7 +53,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 	a.openSession(s)
 	defer a.closeSession(s)
 	for {
-		response := &api.WorkerResponse{}
+		response := &workerpb.WorkerResponse{}
 		size, err := link.ReceiveBounded(stream, response)
 		if err != nil {
 			// A message that cannot be decoded is charged to the next stream.
@@ -84,7 +84,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		}
 		switch {
 		case errors.Is(err, errEpochEnded):
-			// The next greeting brings the handover.
+			// The next greeting brings the reconfiguration.
 			return
 		case err != nil:
 			a.recordInvalidOrder(s, err)
@@ -96,10 +96,10 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 }
 
 // receiveDeltaAndProbe replaces the delta of response with the whole order, and echoes its probe.
-func (s *session) receiveDeltaAndProbe(response *api.WorkerResponse) error {
+func (s *session) receiveDeltaAndProbe(response *workerpb.WorkerResponse) error {
 	err := s.deltaBase.Expand(response, maxAssignmentBytes)
 	if err == nil && response.Probe != 0 {
-		s.stream.Send(&api.WorkerRequest{ProbeReply: response.Probe})
+		s.stream.Send(&workerpb.WorkerRequest{ProbeReply: response.Probe})
 	}
 	return err
 }
@@ -108,13 +108,13 @@ func (a *Agent) openSession(s *session) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := time.Now()
-	// Batched facts go to the other streams first, so that this one gets none that its complete status already has.
+	// Batched status updates go to the other streams first, so that this one gets none that its complete status already has.
 	a.sendStatus()
 	// The refusal of a duplicate follows the opening of the stream, so only a heartbeat reply disproves it.
 	if a.sessions[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
 		a.dialErrors[s.index] = nil
 	}
-	s.stream.Send(&api.WorkerRequest{
+	s.stream.Send(&workerpb.WorkerRequest{
 		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true, Agent: a.description,
 	})
 	if err := a.guard.checkLease(now); err != nil {
@@ -133,11 +133,11 @@ func (a *Agent) closeSession(s *session) {
 
 // receiveOrderAndHeartbeat passes the order and the heartbeat reply of response to the guard.
 // It reports whether an honest manager could have sent response. The error is errEpochEnded, or why the order is invalid.
-func (a *Agent) receiveOrderAndHeartbeat(s *session, response *api.WorkerResponse) (isExpected bool, _ error) {
+func (a *Agent) receiveOrderAndHeartbeat(s *session, response *workerpb.WorkerResponse) (isExpected bool, _ error) {
 	var order *unverifiedOrder
 	specs := s.specs
-	if response.Order != nil {
-		decoded, err := decodeOrder(response.Order)
+	if response.AssignmentUpdate != nil {
+		decoded, err := decodeOrder(response.AssignmentUpdate)
 		if err != nil {
 			return false, err
 		}

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // statusBatch holds what the managers have not been told yet.
 type statusBatch struct {
-	facts []*api.TaskFact
-	// oldestAt is when the first of facts was added.
+	statusUpdates []*statepb.TaskStatusUpdate
+	// oldestAt is when the first of status updates was added.
 	oldestAt time.Time
 	// changeCounter is that of the assignment that the agent has acted on. It is 0 until the first read completes.
 	changeCounter, sentChangeCounter uint64
@@ -21,14 +23,14 @@ type statusBatch struct {
 	lastStartedTaskID uint64
 }
 
-func (b *statusBatch) createStatus(facts []*api.TaskFact) *api.WorkerStatus {
-	return &api.WorkerStatus{
-		ChangeCounter: b.changeCounter, Facts: facts, HasStartedAll: b.hasStartedAll, LastStartedTaskId: b.lastStartedTaskID,
+func (b *statusBatch) createStatus(statusUpdates []*statepb.TaskStatusUpdate) *workerpb.WorkerStatus {
+	return &workerpb.WorkerStatus{
+		ChangeCounter: b.changeCounter, StatusUpdates: statusUpdates, HasStartedAll: b.hasStartedAll, LastStartedTaskId: b.lastStartedTaskID,
 	}
 }
 
 // recordStarts notes whether every task of assignment has been started.
-func (a *Agent) recordStarts(assignment *api.Assignment) {
+func (a *Agent) recordStarts(assignment *workerpb.Assignment) {
 	var lastTaskID uint64
 	for _, assigned := range assignment.Tasks {
 		if known := a.tasks[assigned.Id]; known == nil || known.phase != phaseLaunched {
@@ -65,52 +67,52 @@ func (a *Agent) recordStatus(status driver.Status) {
 		a.counters.failures++
 	}
 	known.Status = merged
-	if len(a.status.facts) == 0 {
+	if len(a.status.statusUpdates) == 0 {
 		a.status.oldestAt = time.Now()
 	}
-	a.status.facts = append(a.status.facts, createFact(merged))
+	a.status.statusUpdates = append(a.status.statusUpdates, createStatusUpdate(merged))
 }
 
-func createFact(status driver.Status) *api.TaskFact {
+func createStatusUpdate(status driver.Status) *statepb.TaskStatusUpdate {
 	message := strings.ToValidUTF8(status.Message, "?")
-	if len(message) > api.MaxFactMessageBytes {
-		message = strings.ToValidUTF8(message[:api.MaxFactMessageBytes], "")
+	if len(message) > api.MaxStatusUpdateMessageBytes {
+		message = strings.ToValidUTF8(message[:api.MaxStatusUpdateMessageBytes], "")
 	}
-	return &api.TaskFact{
+	return &statepb.TaskStatusUpdate{
 		TaskId: status.TaskID, Prepared: status.Prepared, Started: status.Started, Healthy: status.Healthy, Exited: status.Exited,
 		ExitCode: status.ExitCode, Message: message,
 	}
 }
 
-// sendStatus sends the batch to every manager. The facts and the counter travel together, so no manager learns of an
+// sendStatus sends the batch to every manager. The status updates and the counter travel together, so no manager learns of an
 // assignment that omits a task before it learns that the task has started.
 func (a *Agent) sendStatus() {
 	batch := &a.status
-	if len(batch.facts) == 0 && batch.changeCounter == batch.sentChangeCounter {
+	if len(batch.statusUpdates) == 0 && batch.changeCounter == batch.sentChangeCounter {
 		return
 	}
-	request := &api.WorkerRequest{Status: batch.createStatus(batch.facts)}
+	request := &workerpb.WorkerRequest{Status: batch.createStatus(batch.statusUpdates)}
 	for _, s := range a.sessions {
 		if s != nil {
 			s.stream.Send(request)
 		}
 	}
-	batch.facts, batch.sentChangeCounter = nil, batch.changeCounter
+	batch.statusUpdates, batch.sentChangeCounter = nil, batch.changeCounter
 }
 
 func (a *Agent) sendOverdueStatus(now time.Time) {
-	if len(a.status.facts) > 0 && now.Sub(a.status.oldestAt) >= maxStatusDelay {
+	if len(a.status.statusUpdates) > 0 && now.Sub(a.status.oldestAt) >= maxStatusDelay {
 		a.sendStatus()
 	}
 }
 
-// getCompleteStatus returns the first status of a stream. A task to which nothing has happened yet has no fact.
-func (a *Agent) getCompleteStatus() *api.WorkerStatus {
+// getCompleteStatus returns the first status of a stream. A task to which nothing has happened yet has no status update.
+func (a *Agent) getCompleteStatus() *workerpb.WorkerStatus {
 	status := a.status.createStatus(nil)
 	status.Complete = true
 	for _, known := range a.tasks {
 		if known.Status.Prepared || known.Status.Started || known.Status.Exited {
-			status.Facts = append(status.Facts, createFact(known.Status))
+			status.StatusUpdates = append(status.StatusUpdates, createStatusUpdate(known.Status))
 		}
 	}
 	return status

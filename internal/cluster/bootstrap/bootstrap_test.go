@@ -60,9 +60,9 @@ func TestRefusedInitializationLeavesKeysUnbound(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireError(t, InitializeManager(keyDirectory, dataDirectory, cluster.Trust, ""), "manager join")
-	requireError(t, InitializeNewcomer(keyDirectory, cluster.RecoveryKeyPath, cluster.Trust), "not a directory")
-	requireError(t, InitializeNewcomer(keyDirectory, cluster.KeyDirectories[0], cluster.Trust), "expected an empty directory")
-	if err := InitializeNewcomer(keyDirectory, dataDirectory, cluster.Trust); err != nil {
+	requireError(t, InitializeLearner(keyDirectory, cluster.RecoveryKeyPath, cluster.Trust), "not a directory")
+	requireError(t, InitializeLearner(keyDirectory, cluster.KeyDirectories[0], cluster.Trust), "expected an empty directory")
+	if err := InitializeLearner(keyDirectory, dataDirectory, cluster.Trust); err != nil {
 		t.Fatal(err)
 	}
 	keys, err := keystore.Open(keyDirectory)

@@ -83,7 +83,7 @@ func SaveTrust(path string, trust *certificate.Trust) error {
 	return renameio.WriteFile(path, EncodeTrust(trust), 0o644)
 }
 
-// LoadTrust reads a trust file and verifies its handovers.
+// LoadTrust reads a trust file and verifies its reconfigurations.
 func LoadTrust(path string) (*certificate.Trust, error) {
 	return loadText(path, trustFormat, certificate.DecodeTrust)
 }

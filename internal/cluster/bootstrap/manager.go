@@ -49,8 +49,8 @@ func InitializeManager(keyDirectory, dataDirectory string, trust *certificate.Tr
 	return manager.Init(keyDirectory, dataDirectory, snapshotPath)
 }
 
-// InitializeNewcomer binds a manager that will replace another one to the cluster of trust.
-func InitializeNewcomer(keyDirectory, dataDirectory string, trust *certificate.Trust) error {
+// InitializeLearner binds a manager that will replace another one to the cluster of trust.
+func InitializeLearner(keyDirectory, dataDirectory string, trust *certificate.Trust) error {
 	keys, err := openUnboundKeys(keyDirectory, dataDirectory)
 	if err != nil {
 		return err

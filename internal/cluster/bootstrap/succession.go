@@ -59,7 +59,7 @@ func EndorseSuccession(path string, successorID certificate.Hash, keys *keystore
 		if own.ClusterID() != predecessor.ClusterID() {
 			return 0, fmt.Errorf("%s is for cluster %s, and this manager belongs to %s", path, predecessor.ClusterID(), own.ClusterID())
 		}
-		if predecessor, err = own.Extend(predecessor.ListHandoversSince(1)...); err != nil {
+		if predecessor, err = own.Extend(predecessor.ListReconfigurationsSince(1)...); err != nil {
 			return 0, err
 		}
 		index, signingKeys, found := keys.FindKeys(predecessor.Current().Set())

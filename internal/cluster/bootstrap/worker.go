@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker"
 )
 
@@ -145,13 +146,13 @@ func probeEnrolment(ctx context.Context, identity worker.Identity, instanceID ui
 		GetKey:  func() *certificate.PrivateKey { return identity.Key },
 		Trust:   identity.Trust,
 		Serve: func(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
-			stream.Send(&api.WorkerRequest{
-				Agent:     &api.AgentDescription{InstanceId: instanceID},
-				Heartbeat: &api.Heartbeat{Number: 1, UnresponsiveManagers: 1<<certificate.ManagerCount - 1},
+			stream.Send(&workerpb.WorkerRequest{
+				Agent:     &workerpb.AgentDescription{InstanceId: instanceID},
+				Heartbeat: &workerpb.Heartbeat{Number: 1, UnresponsiveManagers: 1<<certificate.ManagerCount - 1},
 			})
 			// A manager that is not current drops the heartbeat, so the next stream repeats it.
 			defer time.AfterFunc(time.Second, stream.Close).Stop()
-			response, status := &api.WorkerResponse{}, statusEnrolled
+			response, status := &workerpb.WorkerResponse{}, statusEnrolled
 			if _, err := link.ReceiveBounded(stream, response); err != nil {
 				return
 			}
@@ -188,5 +189,5 @@ func selectTrust(pinned, given *certificate.Trust) (*certificate.Trust, error) {
 	if given.ClusterID() != pinned.ClusterID() {
 		return given, nil
 	}
-	return pinned.Extend(given.ListHandoversSince(1)...)
+	return pinned.Extend(given.ListReconfigurationsSince(1)...)
 }

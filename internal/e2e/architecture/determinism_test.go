@@ -26,7 +26,7 @@ var (
 	unicodeSymbols = regexp.MustCompile(`^(strings|bytes)\.(To(Lower|Upper|Title).*|Title|EqualFold|TrimSpace|Fields|FieldsSeq)$`)
 	formatVerb     = regexp.MustCompile(`%[-+# 0-9.]*[a-zA-Z]`)
 	// uncheckedPackages have tests that pin what the state machine uses of them.
-	uncheckedPackages = []string{"api", "certificate", "internal/secret", "internal/state/stable"}
+	uncheckedPackages = []string{"api", "internal/wire/statepb", "internal/wire/workerpb", "certificate", "internal/secret", "internal/state/stable"}
 	// uncheckedFiles reach no hash: the first reports errors of reading a snapshot, and the state machine does not call the second.
 	uncheckedFiles = []string{"table/stream.go", "taskspec/placeholders.go"}
 )

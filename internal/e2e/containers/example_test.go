@@ -30,6 +30,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // redisProgram is in Debian's package redis-tools. Under the name redis-server, it is the server.
@@ -124,13 +125,13 @@ func (n faultyNetwork) Serve(ctx context.Context, listener net.Listener, getKey 
 type faultyStream struct {
 	transport.Stream
 	isFaulty                  *atomic.Bool
-	lastHonest                *api.WorkerResponse
+	lastHonest                *workerpb.WorkerResponse
 	receivedCount, faultCount int
 }
 
 // Receive makes the manager respond to every directory request, with proofs that need no base.
 func (s *faultyStream) Receive(message api.Message) error {
-	var request api.WorkerRequest
+	var request workerpb.WorkerRequest
 	// The first message is the greeting.
 	if s.receivedCount++; s.receivedCount == 1 {
 		return s.Stream.Receive(message)
@@ -144,7 +145,7 @@ func (s *faultyStream) Receive(message api.Message) error {
 }
 
 func (s *faultyStream) Send(message api.Message) {
-	if response, _ := message.(*api.WorkerResponse); response.GetDirectory() != nil && !s.isFaulty.Load() {
+	if response, _ := message.(*workerpb.WorkerResponse); response.GetDirectory() != nil && !s.isFaulty.Load() {
 		s.lastHonest = response
 	} else if response.GetDirectory() != nil {
 		switch s.faultCount++; s.faultCount % 3 {

@@ -68,7 +68,7 @@ func TestGenerateFixture(t *testing.T) {
 	require.NoError(t, err)
 	replaced := cluster.Managers[3]
 	require.NoError(t, cluster.Client.ReplaceManager(t.Context(), client.ReplaceOptions{
-		OldName: replaced.Identity.Name, Newcomer: cluster.AddNewcomer().Identity, RecoveryKey: recoveryKey,
+		OldName: replaced.Identity.Name, Newcomer: cluster.AddLearner().Identity, RecoveryKey: recoveryKey,
 	}))
 	replaced.Stop()
 	require.NoError(t, os.RemoveAll(filepath.Dir(replaced.KeyDirectory)))

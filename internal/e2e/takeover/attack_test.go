@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -61,7 +62,7 @@ func newScaleOperation(replicas uint32) *api.Operation {
 // those blocks and found it invalid for a reason that contains expectedReason.
 func (s *scenario) proposeCommands(expectedReason string, commands ...*api.SignedCommand) {
 	s.t.Helper()
-	s.forgedPayload.Store(&api.Payload{Commands: commands})
+	s.forgedPayload.Store(&statepb.Payload{Commands: commands})
 	defer s.forgedPayload.Store(nil)
 	s.WaitUntil(func(context.Context) error {
 		var restartedManagers []int
@@ -141,13 +142,13 @@ func (s *scenario) enrolNode() {
 	s.requireUnharmed(1)
 }
 
-// scaleUnderLie scales a service up and down, and reads it back, until the liar has taken action minCount times.
+// scaleUnderLie scales a service up and down, and reads it back, until the faulty manager has taken action minCount times.
 func (s *scenario) scaleUnderLie(behavior string, action byzantine.Action, minCount uint64) {
 	s.t.Helper()
-	require.NoError(s.t, s.liar.SetBehavior(byzantine.Behavior{Name: behavior}))
+	require.NoError(s.t, s.faulty.SetBehavior(byzantine.Behavior{Name: behavior}))
 	s.WaitUntil(func(ctx context.Context) error {
 		// The count is read first, so that commands commit after the last counted action.
-		count := s.liar.GetCounts()[action]
+		count := s.faulty.GetCounts()[action]
 		for _, replicas := range []uint32{3, 2} {
 			s.Apply(newScaleOperation(replicas))
 			service, err := s.Client.GetService(ctx, scaledService)

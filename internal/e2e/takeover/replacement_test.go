@@ -28,7 +28,7 @@ func TestReplacedManagerHasUselessKeysAndShares(t *testing.T) {
 	s := startScenario(t)
 	s.populate()
 	stored := s.findRecordedSecret()
-	require.NoError(t, s.liar.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}))
+	require.NoError(t, s.faulty.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}))
 	members := slices.Clone(s.Managers)
 	members[stolenIndex] = s.replaceManager(members[stolenIndex])
 	s.requireUnharmed(1)

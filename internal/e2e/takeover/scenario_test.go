@@ -27,6 +27,8 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -45,10 +47,10 @@ type scenario struct {
 	*testcluster.Cluster
 	t           *testing.T
 	trafficPath string
-	liar        *byzantine.Liar
+	faulty      *byzantine.Controller
 	stolenKeys  *keystore.Keys
 	// forgedPayload, if set, replaces the payload of the stolen manager's proposals, and is gossiped to its peers.
-	forgedPayload atomic.Pointer[api.Payload]
+	forgedPayload atomic.Pointer[statepb.Payload]
 
 	// What populate creates.
 	secretValue      []byte
@@ -74,18 +76,18 @@ func startScenario(t *testing.T) *scenario {
 		require.NoError(t, err)
 		s.stolenKeys = store.GetOldestKeys()
 		signer := consensus.NewSigner(trust.Current(), stolenIndex, s.stolenKeys.Signing)
-		tapped := &tappedNetwork{Network: config.Network, traffic: traffic, rewrite: func(message *api.PeerMessage) *api.PeerMessage {
+		tapped := &tappedNetwork{Network: config.Network, traffic: traffic, rewrite: func(message *peerpb.PeerMessage) *peerpb.PeerMessage {
 			return forgeMessage(signer, s.forgedPayload.Load(), message)
 		}}
-		s.liar, err = byzantine.New(byzantine.Config{Network: tapped, KeyDirectory: config.KeyDirectory})
+		s.faulty, err = byzantine.New(byzantine.Config{Network: tapped, KeyDirectory: config.KeyDirectory})
 		require.NoError(t, err)
-		config.Network, config.Now = s.liar.Network(), s.liar.Now
+		config.Network, config.Now = s.faulty.Network(), s.faulty.Now
 	}})
 	return s
 }
 
 // forgeMessage puts payload into the stolen manager's proposals and gossip, and drops its votes for the true ones.
-func forgeMessage(signer *consensus.Signer, payload *api.Payload, message *api.PeerMessage) *api.PeerMessage {
+func forgeMessage(signer *consensus.Signer, payload *statepb.Payload, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 	if payload == nil {
 		return message
 	}
@@ -97,7 +99,7 @@ func forgeMessage(signer *consensus.Signer, payload *api.Payload, message *api.P
 		message.Vote = nil
 	}
 	if len(message.Gossip) > 0 {
-		message.Gossip = api.AppendEncoded(message.Gossip, &api.Gossip{Commands: payload.Commands})
+		message.Gossip = api.AppendEncoded(message.Gossip, &statepb.Gossip{Commands: payload.Commands})
 	}
 	return message
 }
@@ -276,9 +278,9 @@ func (s *scenario) replaceManager(member *testcluster.Manager) *testcluster.Mana
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
 	defer cancel()
-	newcomer := s.AddNewcomer()
+	learner := s.AddLearner()
 	require.NoError(s.t, s.Client.ReplaceManager(ctx, client.ReplaceOptions{
-		OldName: member.Identity.Name, Newcomer: newcomer.Identity, RecoveryKey: s.loadRecoveryKey(),
+		OldName: member.Identity.Name, Newcomer: learner.Identity, RecoveryKey: s.loadRecoveryKey(),
 	}))
-	return newcomer
+	return learner
 }

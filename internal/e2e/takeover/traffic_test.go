@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -31,7 +32,7 @@ type tappedNetwork struct {
 	transport.Network
 	traffic *os.File
 	// rewrite, if set, returns the message to send in place of one to a peer.
-	rewrite func(*api.PeerMessage) *api.PeerMessage
+	rewrite func(*peerpb.PeerMessage) *peerpb.PeerMessage
 }
 
 func (n *tappedNetwork) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
@@ -60,7 +61,7 @@ func (s *tappedStream) recordMessage(direction string, encoded []byte) {
 }
 
 func (s *tappedStream) Send(message api.Message) {
-	if peerMessage, isPeerMessage := message.(*api.PeerMessage); isPeerMessage && s.network.rewrite != nil {
+	if peerMessage, isPeerMessage := message.(*peerpb.PeerMessage); isPeerMessage && s.network.rewrite != nil {
 		message = s.network.rewrite(peerMessage)
 	}
 	s.recordMessage(directionSent, api.Encode(message))

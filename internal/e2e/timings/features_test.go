@@ -181,9 +181,9 @@ func (c *cluster) listAdministrationFeatures() []feature {
 			require.NoError(tb, outcome.Err)
 		}},
 		{"backup/cli", func(tb testing.TB) { c.runCLI(tb, "backup", "create", filepath.Join(c.directory, c.newName("backup"))) }},
-		// The stub workers do not reconnect after the handover, so this is the last feature.
+		// The stub workers do not reconnect after the reconfiguration, so this is the last feature.
 		{"replace-manager/cli", func(tb testing.TB) {
-			identityPath := c.writeFile(tb, string(bootstrap.EncodeIdentity(c.AddNewcomer().Identity)))
+			identityPath := c.writeFile(tb, string(bootstrap.EncodeIdentity(c.AddLearner().Identity)))
 			retired := c.Managers[len(c.Managers)-2]
 			c.runCLI(tb, "manager", "replace", retired.Identity.Name, identityPath, "--recovery-key", c.RecoveryKeyPath)
 			retired.Stop()

@@ -10,7 +10,9 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // stubNetwork is a manager's network that also connects stub workers. They need no sockets, of which one process
@@ -68,8 +70,8 @@ func (*stubStream) ExportChannelBinding() ([]byte, error) { return nil, net.ErrC
 func (s *stubStream) Close() { s.cancel() }
 
 func (s *stubStream) Send(message api.Message) {
-	if response, _ := message.(*api.WorkerResponse); response.GetOrder() != nil {
-		s.assignment.Store(&response.Order.Assignment)
+	if response, _ := message.(*workerpb.WorkerResponse); response.GetAssignmentUpdate() != nil {
+		s.assignment.Store(&response.AssignmentUpdate.Assignment)
 		select {
 		case s.ordered <- struct{}{}:
 		default:
@@ -82,7 +84,7 @@ func (s *stubStream) Receive(message api.Message) error {
 		s.heartbeats = time.NewTicker(api.HeartbeatInterval)
 		return message.UnmarshalVT(api.Encode(&api.Hello{ProtocolVersion: link.ProtocolVersion, ClusterId: s.clusterID[:]}))
 	}
-	request := &api.WorkerRequest{Heartbeat: &api.Heartbeat{}}
+	request := &workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{}}
 	if !s.isRegistered {
 		s.isRegistered, request.Heartbeat.Read = true, true
 		return message.UnmarshalVT(api.Encode(request))
@@ -92,13 +94,13 @@ func (s *stubStream) Receive(message api.Message) error {
 		return net.ErrClosed
 	case <-s.heartbeats.C:
 	case <-s.ordered:
-		var assignment api.Assignment
+		var assignment workerpb.Assignment
 		if err := assignment.UnmarshalVT(*s.assignment.Load()); err != nil {
 			return err
 		}
-		request.Status = &api.WorkerStatus{Complete: true, ChangeCounter: assignment.ChangeCounter}
+		request.Status = &workerpb.WorkerStatus{Complete: true, ChangeCounter: assignment.ChangeCounter}
 		for _, task := range assignment.Tasks {
-			request.Status.Facts = append(request.Status.Facts, &api.TaskFact{TaskId: task.Id, Started: true, Healthy: true})
+			request.Status.StatusUpdates = append(request.Status.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: task.Id, Started: true, Healthy: true})
 		}
 	}
 	return message.UnmarshalVT(api.Encode(request))

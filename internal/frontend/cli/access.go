@@ -79,7 +79,7 @@ func (a *app) newTrustCommand() *cobra.Command {
 		Short: "Print the trust file: the genesis and all handovers",
 		Args:  cobra.NoArgs,
 		RunE: a.withSession(func(ctx context.Context, s *session, _ []string) error {
-			// The read follows any handover that the configuration lacks.
+			// The read follows any reconfiguration that the configuration lacks.
 			if _, err := s.getCluster(ctx); err != nil {
 				return fmt.Errorf("the current manager set is unknown: %w", err)
 			}

@@ -53,8 +53,8 @@ func TestUnknownOutcomeIsResolvedByCommandStatus(t *testing.T) {
 	}
 }
 
-// signConflictingVotes returns evidence against manager culprit that manager signer has signed.
-func signConflictingVotes(t *testing.T, cluster *testcluster.Cluster, signer int, culprit uint32) []byte {
+// signConflictingVotes returns evidence against manager faulty signer that manager signer has signed.
+func signConflictingVotes(t *testing.T, cluster *testcluster.Cluster, signer int, faultySigner uint32) []byte {
 	t.Helper()
 	keys, err := keystore.Open(cluster.KeyDirectories[signer])
 	if err != nil {
@@ -65,7 +65,7 @@ func signConflictingVotes(t *testing.T, cluster *testcluster.Cluster, signer int
 		signature := keys.GetOldestKeys().Signing.Sign(cluster.Trust.Current().Scope(certificate.DomainBlockVote), vote)
 		return &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote, Signature: signature}
 	}
-	return api.Encode(&api.Evidence{FormatVersion: certificate.EvidenceVersion, Epoch: 1, Signer: culprit, First: signVote(1), Second: signVote(2)})
+	return api.Encode(&api.Evidence{FormatVersion: certificate.EvidenceVersion, Epoch: 1, Signer: faultySigner, First: signVote(1), Second: signVote(2)})
 }
 
 func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {

@@ -169,7 +169,7 @@ func (a *app) newManagerJoinCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := bootstrap.InitializeNewcomer(*keyDirectory, *dataDirectory, trust); err != nil {
+		if err := bootstrap.InitializeLearner(*keyDirectory, *dataDirectory, trust); err != nil {
 			return err
 		}
 		return a.printLines(object{"cluster_id": trust.ClusterID()},

@@ -109,32 +109,32 @@ func verifyReceipt(trust *certificate.Trust, encoded []byte) (any, string, error
 
 // verifiedEvidence is misbehavior that a manager's own signatures prove.
 type verifiedEvidence struct {
-	Manager     string          `json:"manager"`
-	Epoch       uint64          `json:"epoch"`
-	View        uint64          `json:"view"`
-	Description string          `json:"description"`
-	Standing    culpritStanding `json:"standing"`
+	Manager     string               `json:"manager"`
+	Epoch       uint64               `json:"epoch"`
+	View        uint64               `json:"view"`
+	Description string               `json:"description"`
+	Standing    faultySignerStanding `json:"standing"`
 	encoded     []byte
 }
 
-// culpritStanding says whether the signer of evidence is in the current manager set.
-type culpritStanding string
+// faultySignerStanding says whether the signer of evidence is in the current manager set.
+type faultySignerStanding string
 
 const (
-	standingCurrent  culpritStanding = "current"
-	standingReplaced culpritStanding = "replaced"
-	// standingUnknown follows a handover whose newcomer took the name and the address of the manager that left.
-	// All four get new keys, so the handover does not show which one that was.
-	standingUnknown culpritStanding = "unknown"
+	standingCurrent  faultySignerStanding = "current"
+	standingReplaced faultySignerStanding = "replaced"
+	// standingUnknown follows a reconfiguration whose learner took the name and the address of the manager that left.
+	// All four get new keys, so the reconfiguration does not show which one that was.
+	standingUnknown faultySignerStanding = "unknown"
 )
 
-var standingRemarks = map[culpritStanding]string{
+var standingRemarks = map[faultySignerStanding]string{
 	standingReplaced: "; that manager has since been replaced",
 	standingUnknown:  "; a manager has since been replaced under its own name and address, which may have been this one",
 }
 
 // findStanding follows manager index of the first of sets, which are those of consecutive epochs, to the last.
-func findStanding(sets []*api.ManagerSet, index int) culpritStanding {
+func findStanding(sets []*api.ManagerSet, index int) faultySignerStanding {
 	isSame := func(before, after *api.Manager) bool {
 		return before.Name == after.Name && before.Address == after.Address
 	}
@@ -167,12 +167,12 @@ func verifyEvidence(trust *certificate.Trust, encoded []byte) (verifiedEvidence,
 	if err != nil {
 		return verifiedEvidence{}, err
 	}
-	name := managers.Set().Managers[misbehavior.Culprit].Name
+	name := managers.Set().Managers[misbehavior.FaultySigner].Name
 	sets := []*api.ManagerSet{managers.Set()}
-	for _, handover := range trust.ListHandoversSince(misbehavior.Epoch) {
-		sets = append(sets, handover.NextManagers)
+	for _, reconfiguration := range trust.ListReconfigurationsSince(misbehavior.Epoch) {
+		sets = append(sets, reconfiguration.NextManagers)
 	}
-	return verifiedEvidence{name, misbehavior.Epoch, misbehavior.View, misbehavior.Description, findStanding(sets, misbehavior.Culprit), encoded}, nil
+	return verifiedEvidence{name, misbehavior.Epoch, misbehavior.View, misbehavior.Description, findStanding(sets, misbehavior.FaultySigner), encoded}, nil
 }
 
 func saveEvidence(directory string, items []verifiedEvidence) error {

@@ -6,7 +6,7 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-func TestEvidenceSaysWhetherItsCulpritIsStillAManager(t *testing.T) {
+func TestEvidenceSaysWhetherItsFaultySignerIsStillAManager(t *testing.T) {
 	buildSet := func(names string) *api.ManagerSet {
 		set := &api.ManagerSet{}
 		for _, name := range names {
@@ -16,7 +16,7 @@ func TestEvidenceSaysWhetherItsCulpritIsStillAManager(t *testing.T) {
 	}
 	for _, test := range []struct {
 		sets     []string
-		expected culpritStanding
+		expected faultySignerStanding
 	}{
 		{[]string{"abcd"}, standingCurrent},
 		{[]string{"abcd", "aecd"}, standingCurrent},

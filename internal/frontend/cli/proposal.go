@@ -72,14 +72,14 @@ func describeChange(change *api.AccessChange, operators []*api.Operator, cluster
 			mapItems(kind.UpdateGrant.AddPermissions, func(permission string) string { return "add: " + permission }),
 			mapItems(kind.UpdateGrant.RemovePermissions, func(permission string) string { return "remove: " + permission }))
 	case *api.AccessChange_BeginReplacement:
-		index, newcomer := int(kind.BeginReplacement.Index), kind.BeginReplacement.Newcomer
+		index, learner := int(kind.BeginReplacement.Index), kind.BeginReplacement.Newcomer
 		old := fmt.Sprintf("at index %d", index)
 		if managers := cluster.GetManagers().GetManagers(); index < len(managers) {
 			old = managers[index].Name
 		}
 		return []string{
-			fmt.Sprintf("replace manager %s by %s", old, newcomer.GetName()), "address: " + newcomer.GetAddress(),
-			"signing key: " + formatKey(newcomer.GetSigningKey()), "sealing key: " + formatKey(newcomer.GetSealingKey()),
+			fmt.Sprintf("replace manager %s by %s", old, learner.GetName()), "address: " + learner.GetAddress(),
+			"signing key: " + formatKey(learner.GetSigningKey()), "sealing key: " + formatKey(learner.GetSealingKey()),
 		}
 	case *api.AccessChange_CancelReplacement:
 		return []string{"cancel the manager replacement", "new manager: " + cluster.GetReplacement().GetNewcomer().GetName()}

@@ -137,7 +137,7 @@ func (s *session) deployStack(ctx context.Context, stack *compose.Stack, options
 	if err := s.applyImageOptionsToStack(ctx, options.image, stack, current); err != nil {
 		return err
 	}
-	// The reads have followed any handover, so the client's trust names the current managers.
+	// The reads have followed any reconfiguration, so the client's trust names the current managers.
 	plan, err := stack.PlanDeploy(current.Services, current.Secrets, compose.Sealer{Trust: s.client.Trust(), OperatorKey: s.config.Key}, options.prune)
 	if err != nil {
 		return err

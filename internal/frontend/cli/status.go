@@ -47,7 +47,7 @@ func (a *app) newStatusCommand() *cobra.Command {
 	}
 	evidenceDirectory := command.Flags().String("evidence-dir", "", "`directory` in which to save verified evidence")
 	command.RunE = a.withSession(func(ctx context.Context, s *session, _ []string) error {
-		// The read comes first, because it follows handovers.
+		// The read comes first, because it follows reconfigurations.
 		cluster, readErr := s.getCluster(ctx)
 		status := newClusterStatus(cluster, s.client.GetManagerStatuses(ctx), s.client.Trust())
 		if *evidenceDirectory != "" {
@@ -66,7 +66,7 @@ func (a *app) newStatusCommand() *cobra.Command {
 func newClusterStatus(cluster *api.ClusterInfo, reports []client.ManagerReport, trust *certificate.Trust) *clusterStatus {
 	status := &clusterStatus{trust: trust, cluster: cluster, reports: reports, suspicions: []suspicion{}, evidence: []verifiedEvidence{}}
 	for _, report := range reports {
-		// An honest manager suspects at most one peer, so a liar gets one line too.
+		// An honest manager suspects at most one peer, so a faulty manager gets one line too.
 		peers := report.Status.GetPeers()
 		if index := slices.IndexFunc(peers, func(peer *api.PeerStatus) bool {
 			return peer.GetSuspicion() != "" && int(peer.Index) < len(reports)

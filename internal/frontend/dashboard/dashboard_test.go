@@ -42,9 +42,9 @@ func newDeployOperation(spec *api.ServiceSpec) *api.Operation {
 	return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
 }
 
-func TestPageFollowsClusterWithLiar(t *testing.T) {
+func TestPageFollowsClusterWithFaultyManager(t *testing.T) {
 	t.Parallel()
-	var faultyManager *byzantine.Liar
+	var faultyManager *byzantine.Controller
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 2, ConfigureManager: func(index int, config *manager.Config) {
 		if index != 2 {
 			return

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // DirectoryName is the name of the archive in a manager's data directory.
@@ -52,11 +53,11 @@ func New(directory string) *Archive {
 	return &Archive{Missing: wait.NewSignal(), directory: directory, added: wait.NewSignal()}
 }
 
-func getFileName(record *api.SegmentRecord) string {
+func getFileName(record *statepb.SegmentRecord) string {
 	return fmt.Sprintf(fileNameFormat, int32(record.Stream), record.Last.GetNumber())
 }
 
-func (a *Archive) getPath(record *api.SegmentRecord) string {
+func (a *Archive) getPath(record *statepb.SegmentRecord) string {
 	return filepath.Join(a.directory, getFileName(record))
 }
 
@@ -77,7 +78,7 @@ func (a *Archive) listPending() []*history.Segment {
 	return slices.Clone(a.pending)
 }
 
-func (a *Archive) isPending(record *api.SegmentRecord) bool {
+func (a *Archive) isPending(record *statepb.SegmentRecord) bool {
 	return slices.ContainsFunc(a.listPending(), func(segment *history.Segment) bool { return segment.Record.EqualVT(record) })
 }
 
@@ -108,7 +109,7 @@ func (a *Archive) Flush() error {
 	return nil
 }
 
-func (a *Archive) writeFile(record *api.SegmentRecord, encoded []byte) error {
+func (a *Archive) writeFile(record *statepb.SegmentRecord, encoded []byte) error {
 	err := storage.CreateDirectory(vfs.Default, a.directory)
 	if err == nil {
 		err = storage.WriteFile(vfs.Default, a.getPath(record), encodeFile(record, encoded))
@@ -120,7 +121,7 @@ func (a *Archive) writeFile(record *api.SegmentRecord, encoded []byte) error {
 }
 
 // AddCompressed stores what an untrusted peer's ReadCompressed has returned, if it is the segment of record.
-func (a *Archive) AddCompressed(record *api.SegmentRecord, compressed []byte) error {
+func (a *Archive) AddCompressed(record *statepb.SegmentRecord, compressed []byte) error {
 	encoded, err := decompressSegment(record, compressed, nil)
 	if err == nil {
 		err = history.VerifySegment(record, encoded)
@@ -133,7 +134,7 @@ func (a *Archive) AddCompressed(record *api.SegmentRecord, compressed []byte) er
 	return a.writeFile(record, encoded)
 }
 
-func decompressSegment(record *api.SegmentRecord, compressed, buffer []byte) ([]byte, error) {
+func decompressSegment(record *statepb.SegmentRecord, compressed, buffer []byte) ([]byte, error) {
 	if size, err := s2.DecodedLen(compressed); err != nil || size != history.GetEncodedSize(record) {
 		return nil, fmt.Errorf("the compressed data does not hold %d bytes", history.GetEncodedSize(record))
 	}
@@ -141,7 +142,7 @@ func decompressSegment(record *api.SegmentRecord, compressed, buffer []byte) ([]
 }
 
 // readFile calls read with the segment's file. It removes a damaged file, so that ListMissing lists it.
-func (a *Archive) readFile(record *api.SegmentRecord, read func(*os.File) ([]byte, error)) (data []byte, err error) {
+func (a *Archive) readFile(record *statepb.SegmentRecord, read func(*os.File) ([]byte, error)) (data []byte, err error) {
 	if a.isPending(record) {
 		err = a.Flush()
 	}
@@ -165,19 +166,19 @@ func (a *Archive) readFile(record *api.SegmentRecord, read func(*os.File) ([]byt
 }
 
 // ReadFilterBlock implements history.Archive.
-func (a *Archive) ReadFilterBlock(record *api.SegmentRecord, index int) ([]byte, error) {
+func (a *Archive) ReadFilterBlock(record *statepb.SegmentRecord, index int) ([]byte, error) {
 	return a.readFile(record, func(file *os.File) ([]byte, error) { return readFilterBlock(file, record, index) })
 }
 
 // ReadCompressed returns the segment of record in the block format of S2, in buffer if that is large enough.
-func (a *Archive) ReadCompressed(record *api.SegmentRecord, buffer []byte) ([]byte, error) {
+func (a *Archive) ReadCompressed(record *statepb.SegmentRecord, buffer []byte) ([]byte, error) {
 	return a.readFile(record, func(file *os.File) ([]byte, error) { return readBody(file, record, buffer) })
 }
 
 var compressedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // ReadSegment implements history.Archive.
-func (a *Archive) ReadSegment(record *api.SegmentRecord, buffer []byte) ([]byte, error) {
+func (a *Archive) ReadSegment(record *statepb.SegmentRecord, buffer []byte) ([]byte, error) {
 	compressed := compressedBuffers.Get().(*[]byte)
 	defer compressedBuffers.Put(compressed)
 	return a.readFile(record, func(file *os.File) (_ []byte, err error) {
@@ -189,7 +190,7 @@ func (a *Archive) ReadSegment(record *api.SegmentRecord, buffer []byte) ([]byte,
 }
 
 // HasSegment reports whether the segment of record is pending or has a file.
-func (a *Archive) HasSegment(record *api.SegmentRecord) bool {
+func (a *Archive) HasSegment(record *statepb.SegmentRecord) bool {
 	if a.isPending(record) {
 		return true
 	}
@@ -207,7 +208,7 @@ func (a *Archive) listFiles() ([]string, error) {
 }
 
 // ListMissing returns those of records for which HasSegment is false, the one with the newest event first.
-func (a *Archive) ListMissing(records iter.Seq[*api.SegmentRecord]) (missing []*api.SegmentRecord, err error) {
+func (a *Archive) ListMissing(records iter.Seq[*statepb.SegmentRecord]) (missing []*statepb.SegmentRecord, err error) {
 	names, err := a.listFiles()
 	if err != nil {
 		return nil, err
@@ -217,7 +218,7 @@ func (a *Archive) ListMissing(records iter.Seq[*api.SegmentRecord]) (missing []*
 			missing = append(missing, record)
 		}
 	}
-	slices.SortFunc(missing, func(left, right *api.SegmentRecord) int { return cmp.Compare(right.Last.Number, left.Last.Number) })
+	slices.SortFunc(missing, func(left, right *statepb.SegmentRecord) int { return cmp.Compare(right.Last.Number, left.Last.Number) })
 	return missing, nil
 }
 

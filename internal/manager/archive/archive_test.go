@@ -19,12 +19,13 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const stream = api.EventStream_EVENT_STREAM_COMMANDS
 
 // buildArchive returns an archive with three pending segments.
-func buildArchive(t *testing.T) (*Archive, []*history.Segment, []*api.SegmentRecord) {
+func buildArchive(t *testing.T) (*Archive, []*history.Segment, []*statepb.SegmentRecord) {
 	events, archive := history.New(), New(filepath.Join(t.TempDir(), DirectoryName))
 	var segments []*history.Segment
 	for number := uint64(1); len(segments) < 3; number++ {
@@ -35,7 +36,7 @@ func buildArchive(t *testing.T) (*Archive, []*history.Segment, []*api.SegmentRec
 	return archive, segments, slices.Collect(events.ListSegments())
 }
 
-func expectMissing(t *testing.T, archive *Archive, records []*api.SegmentRecord, expected ...*api.SegmentRecord) {
+func expectMissing(t *testing.T, archive *Archive, records []*statepb.SegmentRecord, expected ...*statepb.SegmentRecord) {
 	t.Helper()
 	missing, err := archive.ListMissing(slices.Values(records))
 	if require.NoError(t, err); !slices.Equal(missing, expected) {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // A file is fileMagic, the blocks of the Bloom filter, and the segment in the block format of S2. Each block and the
@@ -27,12 +27,12 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func computeChecksum(record *api.SegmentRecord, offset int, part []byte) uint32 {
+func computeChecksum(record *statepb.SegmentRecord, offset int, part []byte) uint32 {
 	scope := binary.BigEndian.AppendUint32(append([]byte(fileMagic), record.Last.GetChainHash()...), uint32(offset))
 	return crc32.Update(crc32.Checksum(scope, castagnoli), castagnoli, part)
 }
 
-func encodeFile(record *api.SegmentRecord, encoded []byte) []byte {
+func encodeFile(record *statepb.SegmentRecord, encoded []byte) []byte {
 	compressed := s2.EncodeBetter(nil, encoded)
 	content := append(make([]byte, 0, bodyOffset+len(compressed)+crc32.Size), fileMagic...)
 	for _, part := range append(slices.Collect(slices.Chunk(history.BuildFilter(encoded), history.FilterBlockBytes)), compressed) {
@@ -42,7 +42,7 @@ func encodeFile(record *api.SegmentRecord, encoded []byte) []byte {
 }
 
 // readPart fills buffer from offset, and returns it without the checksum.
-func readPart(file *os.File, record *api.SegmentRecord, offset int, buffer []byte) ([]byte, error) {
+func readPart(file *os.File, record *statepb.SegmentRecord, offset int, buffer []byte) ([]byte, error) {
 	if _, err := file.ReadAt(buffer, int64(offset)); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: %s ends before offset %d", storage.ErrDamaged, file.Name(), offset+len(buffer))
 	} else if err != nil {
@@ -55,11 +55,11 @@ func readPart(file *os.File, record *api.SegmentRecord, offset int, buffer []byt
 	return part, nil
 }
 
-func readFilterBlock(file *os.File, record *api.SegmentRecord, index int) ([]byte, error) {
+func readFilterBlock(file *os.File, record *statepb.SegmentRecord, index int) ([]byte, error) {
 	return readPart(file, record, len(fileMagic)+index*storedBlockBytes, make([]byte, storedBlockBytes))
 }
 
-func readBody(file *os.File, record *api.SegmentRecord, buffer []byte) ([]byte, error) {
+func readBody(file *os.File, record *statepb.SegmentRecord, buffer []byte) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const startTimeMs = 1_800_000_000_000
@@ -43,7 +44,7 @@ func NewChain(t testing.TB) *Chain {
 		key, name := chain.ManagerKeys[index].Public(), fmt.Sprint("manager-", index)
 		genesis.Managers.Managers = append(genesis.Managers.Managers,
 			&api.Manager{Name: name, Address: name + ":7000", SigningKey: key[:], SealingKey: generateSealingKey()})
-		reports = append(reports, state.Report{Signer: index, Body: &api.Report{Sequence: 1, ClockMs: startTimeMs}})
+		reports = append(reports, state.Report{Signer: index, Body: &statepb.Report{Sequence: 1, ClockMs: startTimeMs}})
 	}
 	for index := range chain.Keys {
 		chain.Keys[index] = certificate.GenerateKey()

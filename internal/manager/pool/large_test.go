@@ -12,6 +12,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func signLargeCommand(chain *managertest.Chain, sequence uint64, size int) *state.Command {
@@ -81,7 +83,7 @@ func TestLargeCommandThatCanCommitIsForwardedOnlyIfItDoesNot(t *testing.T) {
 func TestRestoreCommandsUndoesOmitCommands(t *testing.T) {
 	chain := managertest.NewChain(t)
 	rapid.Check(t, func(t *rapid.T) {
-		pool, payload, expectedCount := New(), &api.Payload{Reports: []*api.SignedReport{{Report: make([]byte, MinLargeCommandBytes)}, {Signer: 1}}}, 0
+		pool, payload, expectedCount := New(), &statepb.Payload{Reports: []*statepb.SignedReport{{Report: make([]byte, MinLargeCommandBytes)}, {Signer: 1}}}, 0
 		pool.Install(chain.State)
 		for index, size := range rapid.SliceOfN(rapid.SampledFrom([]int{1, MinLargeCommandBytes, 1 << 14}), 0, 6).Draw(t, "sizes") {
 			command := signLargeCommand(chain, uint64(index+1), size)
@@ -104,7 +106,7 @@ func TestMissingCommandIsSentWholeTheNextTime(t *testing.T) {
 	large := signLargeCommand(chain, 1, MinLargeCommandBytes)
 	leader.Add([]*state.Command{large}, nil, time.Now())
 	leader.RecordAnnouncements(1, []certificate.Hash{large.ID}, nil)
-	payload := api.Encode(&api.Payload{Commands: []*api.SignedCommand{large.Signed}})
+	payload := api.Encode(&statepb.Payload{Commands: []*api.SignedCommand{large.Signed}})
 	shortened, omitted := leader.OmitCommands(1, payload)
 	restored, missing, err := New().RestoreCommands(0, shortened, omitted)
 	if restored != nil || len(missing) != 1 || err != nil {
@@ -120,15 +122,15 @@ func TestRestoreCommandsBoundsAFaultyPeer(t *testing.T) {
 	pool, chain := newPool(t)
 	large := signLargeCommand(chain, 1, api.MaxCommandBytes-1024)
 	pool.Add([]*state.Command{large}, nil, time.Now())
-	reference := &api.OmittedCommand{Id: large.ID[:]}
-	for peer, omitted := range [][]*api.OmittedCommand{
+	reference := &peerpb.OmittedCommand{Id: large.ID[:]}
+	for peer, omitted := range [][]*peerpb.OmittedCommand{
 		{{Id: []byte{1}}}, {{Offset: 3, Id: large.ID[:]}}, {{Offset: 2, Id: large.ID[:]}, reference}, {reference, reference, reference, reference},
 	} {
 		if _, _, err := pool.RestoreCommands(peer, []byte{1, 2}, omitted); err == nil {
 			t.Errorf("case %d: got no error", peer)
 		}
 	}
-	if payload, missing, _ := pool.RestoreCommands(3, nil, []*api.OmittedCommand{reference}); payload != nil || len(missing) != 1 {
+	if payload, missing, _ := pool.RestoreCommands(3, nil, []*peerpb.OmittedCommand{reference}); payload != nil || len(missing) != 1 {
 		t.Errorf("a command was restored more than %d times for one peer", maxRestoreCount)
 	}
 }

@@ -7,10 +7,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // OmitCommands returns payload without the pending commands that peer has announced, and their positions.
-func (p *Pool) OmitCommands(peer int, payload []byte) (shortened []byte, omitted []*api.OmittedCommand) {
+func (p *Pool) OmitCommands(peer int, payload []byte) (shortened []byte, omitted []*peerpb.OmittedCommand) {
 	copiedBytes := 0
 	for offset := 0; len(payload)-offset > MinLargeCommandBytes; {
 		signed, signedEnd := readBytesField(payload[offset:])
@@ -26,7 +27,7 @@ func (p *Pool) OmitCommands(peer int, payload []byte) (shortened []byte, omitted
 		if id := certificate.HashCommand(command); p.isPendingAndAnnounced(peer, id) {
 			end := offset - len(signed) + commandEnd
 			shortened, copiedBytes = append(shortened, payload[copiedBytes:end-len(command)]...), end
-			omitted = append(omitted, &api.OmittedCommand{Offset: uint32(len(shortened)), Id: id[:]})
+			omitted = append(omitted, &peerpb.OmittedCommand{Offset: uint32(len(shortened)), Id: id[:]})
 		}
 	}
 	if omitted == nil {
@@ -57,7 +58,7 @@ func (p *Pool) isPendingAndAnnounced(peer int, id certificate.Hash) bool {
 
 // RestoreCommands undoes the OmitCommands of peer. If the pool lacks commands, it returns their IDs and no payload.
 // A command counts as lacking after maxRestoreCount uses, so that a peer pays in bytes for the work that it causes.
-func (p *Pool) RestoreCommands(peer int, shortened []byte, omitted []*api.OmittedCommand) (payload []byte, missing [][]byte, err error) {
+func (p *Pool) RestoreCommands(peer int, shortened []byte, omitted []*peerpb.OmittedCommand) (payload []byte, missing [][]byte, err error) {
 	commands, size, previousOffset := make([][]byte, len(omitted)), len(shortened), uint32(0)
 	for index, reference := range omitted {
 		if len(reference.Id) != len(certificate.Hash{}) || reference.Offset < previousOffset || uint64(reference.Offset) > uint64(len(shortened)) {

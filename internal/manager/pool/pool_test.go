@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 type recorder struct{ responses []*api.ClientResponse }
@@ -325,7 +326,7 @@ func TestCommandPastItsDeadlineWaitsForClusterTimeAndExpires(t *testing.T) {
 		t.Fatal("a manager whose clock is known to be ahead withholds the command")
 	}
 	pool.SetClockLead(0)
-	report := &api.Report{Sequence: 2, ClockMs: nowMs}
+	report := &statepb.Report{Sequence: 2, ClockMs: nowMs}
 	chain.Execute(state.Block{Reports: []state.Report{{Signer: 0, Body: report}, {Signer: 1, Body: report}}})
 	if len(pool.Select(chain.State, api.MaxPayloadBytes)) != 1 {
 		t.Fatal("the command is withheld after cluster time has advanced")

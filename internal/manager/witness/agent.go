@@ -8,6 +8,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // A manager answers the heartbeats of one agent for each key, and of another only after the first one's confirmations
@@ -34,7 +36,7 @@ type agentObservation struct {
 	// reachedQuorumAt is the last scan at which the worker was not known to lack a lease by its own fault.
 	reachedQuorumAt time.Time
 
-	condition api.WorkerCondition
+	condition statepb.WorkerCondition
 	// isConditionReported is set while condition differs from the state, and conditionAppliedAt is when that last ended.
 	isConditionReported bool
 	conditionAppliedAt  time.Time
@@ -45,7 +47,7 @@ func (o *agentObservation) isBoundTo(instanceID uint64) bool {
 }
 
 // BindAgent admits the agent of a new stream with key, or returns why it does not. agent may be nil.
-func (w *Witness) BindAgent(key certificate.PublicKey, agent *api.AgentDescription, now time.Time) error {
+func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDescription, now time.Time) error {
 	if size := agent.SizeVT(); size > maxAgentDescriptionBytes {
 		return fmt.Errorf("the agent's description has %d bytes, limit %d", size, maxAgentDescriptionBytes)
 	}
@@ -68,7 +70,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *api.AgentDescripti
 		return ErrDuplicateAgent
 	}
 	o.instanceID, o.boundAt = instanceID, now
-	o.condition = api.WorkerCondition{WorkerKey: o.key[:], LacksEngine: o.condition.LacksEngine}
+	o.condition = statepb.WorkerCondition{WorkerKey: o.key[:], LacksEngine: o.condition.LacksEngine}
 	if agent != nil {
 		o.condition.CpuMillis, o.condition.MemoryMib = agent.CpuMillis, agent.MemoryMib
 		o.condition.Address, o.condition.Runtime = agent.Address, agent.Runtime
@@ -77,7 +79,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *api.AgentDescripti
 }
 
 // RecordHeartbeat notes that the worker with key is up, unless its key is now bound to another agent than instanceID.
-func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, heartbeat *api.Heartbeat, now time.Time) error {
+func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, heartbeat *workerpb.Heartbeat, now time.Time) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	o := w.getObservation(key)
@@ -94,7 +96,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 }
 
 // findNewCondition returns the condition of the worker with index if a report should carry it, and otherwise nil.
-func (o *agentObservation) findNewCondition(workers *fleet.Fleet, index uint32, lacksLease bool, now time.Time) *api.WorkerCondition {
+func (o *agentObservation) findNewCondition(workers *fleet.Fleet, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
 	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {

@@ -7,32 +7,32 @@ import (
 )
 
 const (
-	// MaxReportFacts bounds the execution time of one report.
-	MaxReportFacts = 4096
+	// MaxReportStatusUpdates bounds the execution time of one report.
+	MaxReportStatusUpdates = 4096
 	// MaxReportWorkers bounds each list of workers in a report. The lowest indexes come first, so that the
 	// truncated lists of different managers agree.
 	MaxReportWorkers = 16384
-	// maxReportFactBytes leaves room in api.MaxReportBytes for both lists of workers.
-	maxReportFactBytes = api.MaxReportBytes / 2
-	// smallReportFactBytes replaces maxReportFactBytes in a small report, which every honest leader proposes.
-	smallReportFactBytes = 16 << 10
-	// reportCostPerByte and reportCostPerFact are what a leader is charged for its own reports.
-	reportCostPerByte = 12 * time.Nanosecond
-	reportCostPerFact = 2 * time.Microsecond
-	// factFramingBytes covers the tag and the length of a fact in a report.
-	factFramingBytes = 3
+	// maxReportStatusUpdateBytes leaves room in api.MaxReportBytes for both lists of workers.
+	maxReportStatusUpdateBytes = api.MaxReportBytes / 2
+	// smallReportStatusUpdateBytes replaces maxReportStatusUpdateBytes in a small report, which every honest leader proposes.
+	smallReportStatusUpdateBytes = 16 << 10
+	// reportCostPerByte and reportCostPerStatusUpdate are what a leader is charged for its own reports.
+	reportCostPerByte         = 12 * time.Nanosecond
+	reportCostPerStatusUpdate = 2 * time.Microsecond
+	// statusUpdateFramingBytes covers the tag and the length of a status update in a report.
+	statusUpdateFramingBytes = 3
 
-	// maxWorkerTasks bounds the facts and the live task IDs held for one worker.
+	// maxWorkerTasks bounds the status updates and the live task IDs held for one worker.
 	maxWorkerTasks = 1 << 15
-	// factCost limits a worker to 4,000 facts a second, after a burst of maxWorkerTasks.
-	factCost = 250 * time.Microsecond
+	// statusUpdateCost limits a worker to 4,000 status updates a second, after a burst of maxWorkerTasks.
+	statusUpdateCost = 250 * time.Microsecond
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
 	recentHeartbeatAge = 2 * api.HeartbeatInterval
 	// scanBatchWorkers is the number of workers that a scan visits between two calls of yieldMutex.
 	scanBatchWorkers = 256
 	// A heartbeat reply that takes lateReplyDelay is late. While the last reply to most workers was,
-	// overloadSilenceTimeout replaces api.SilenceTimeout. While that to minLateWorkers, and 1/lateWorkerDivisor of the
+	// overloadSilenceTimeout replaces api.HeartbeatTimeout. While that to minLateWorkers, and 1/lateWorkerDivisor of the
 	// fleet, was, lateGroupSilenceTimeout replaces it for those workers.
 	lateReplyDelay          = time.Second
 	overloadSilenceTimeout  = 10 * time.Minute

@@ -7,13 +7,14 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Liveness is what a report says about workers.
 type Liveness struct {
-	// SilentWorkers are up and cannot act, and HeardWorkers are down and can.
-	SilentWorkers, HeardWorkers []uint32
-	Conditions                  []*api.WorkerCondition
+	// UnresponsiveWorkers are up and cannot act, and ResponsiveWorkers are down and can.
+	UnresponsiveWorkers, ResponsiveWorkers []uint32
+	Conditions                             []*statepb.WorkerCondition
 }
 
 type scannedWorker struct {
@@ -52,14 +53,14 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		timeout := w.overload.getSilenceTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
-			if silence <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.HeardWorkers) < MaxReportWorkers {
-				result.HeardWorkers = append(result.HeardWorkers, index)
+			if silence <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < MaxReportWorkers {
+				result.ResponsiveWorkers = append(result.ResponsiveWorkers, index)
 			}
-		} else if min(observedAge, max(silence, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.SilentWorkers) < MaxReportWorkers {
-			result.SilentWorkers = append(result.SilentWorkers, index)
+		} else if min(observedAge, max(silence, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < MaxReportWorkers {
+			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
 		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < api.MaxReportConditions {
-			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == api.SilenceTimeout &&
+			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == api.HeartbeatTimeout &&
 				min(observedAge, observed.heardAt.Sub(observed.leaseLostAt), observed.heardAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
 				result.Conditions = append(result.Conditions, condition)

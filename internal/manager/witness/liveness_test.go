@@ -13,6 +13,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // scannedFleet is a witness of workers whose agents all have instance ID 5.
@@ -28,13 +30,13 @@ func newScannedFleet(t *testing.T, workerCount int) *scannedFleet {
 	f := &scannedFleet{Witness: New(), t: t, chain: managertest.NewChain(t), now: time.Now()}
 	for index := range workerCount {
 		f.keys = append(f.keys, addWorker(f.chain, fmt.Sprint("north-", index)))
-		require.NoError(t, f.BindAgent(f.keys[index], &api.AgentDescription{InstanceId: 5}, f.now))
+		require.NoError(t, f.BindAgent(f.keys[index], &workerpb.AgentDescription{InstanceId: 5}, f.now))
 	}
 	return f
 }
 
 // runSecond records the heartbeats that getHeartbeat returns, and scans.
-func (f *scannedFleet) runSecond(getHeartbeat func(index int) *api.Heartbeat) Liveness {
+func (f *scannedFleet) runSecond(getHeartbeat func(index int) *workerpb.Heartbeat) Liveness {
 	f.now = f.now.Add(time.Second)
 	for index, key := range f.keys {
 		if heartbeat := getHeartbeat(index); heartbeat != nil {
@@ -46,11 +48,11 @@ func (f *scannedFleet) runSecond(getHeartbeat func(index int) *api.Heartbeat) Li
 }
 
 // executeReports runs a block, one second later, in which the first signerCount managers report conditions.
-func (f *scannedFleet) executeReports(signerCount int, conditions []*api.WorkerCondition) {
+func (f *scannedFleet) executeReports(signerCount int, conditions []*statepb.WorkerCondition) {
 	var reports []state.Report
 	for signer := range signerCount {
 		committed := f.chain.State
-		reports = append(reports, state.Report{Signer: signer, Body: &api.Report{
+		reports = append(reports, state.Report{Signer: signer, Body: &statepb.Report{
 			Sequence: committed.Height() + 1, Height: committed.Height(), ClockMs: committed.TimeMs() + 1000, WorkerConditions: conditions,
 		}})
 	}
@@ -63,24 +65,24 @@ func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
 		firstLate, lastLate         int
 		lateDuration, expectedDelay time.Duration
 	}{
-		{0, 0, time.Hour, api.SilenceTimeout},
-		{1, 2, time.Hour, api.SilenceTimeout},
-		{1, 8, time.Hour, api.SilenceTimeout},
+		{0, 0, time.Hour, api.HeartbeatTimeout},
+		{1, 2, time.Hour, api.HeartbeatTimeout},
+		{1, 8, time.Hour, api.HeartbeatTimeout},
 		{0, 1, time.Hour, lateGroupSilenceTimeout},
-		{1, 9, time.Minute, time.Minute + api.SilenceTimeout},
+		{1, 9, time.Minute, time.Minute + api.HeartbeatTimeout},
 		{1, 9, time.Hour, overloadSilenceTimeout},
 	} {
 		f := newScannedFleet(t, 16)
 		for delay := time.Duration(0); delay <= test.expectedDelay; delay += time.Second {
-			silent := f.runSecond(func(index int) *api.Heartbeat {
+			silent := f.runSecond(func(index int) *workerpb.Heartbeat {
 				switch {
 				case index == 0 && delay > 0:
 					return nil
 				case test.firstLate <= index && index <= test.lastLate && delay <= test.lateDuration:
-					return &api.Heartbeat{ReplyDelayMs: 1000}
+					return &workerpb.Heartbeat{ReplyDelayMs: 1000}
 				}
-				return &api.Heartbeat{ReplyDelayMs: 999}
-			}).SilentWorkers
+				return &workerpb.Heartbeat{ReplyDelayMs: 999}
+			}).UnresponsiveWorkers
 			if slices.Equal(silent, []uint32{0}) != (delay == test.expectedDelay) {
 				t.Fatalf("%+v: workers %v are silent after %v", test, silent, delay)
 			}
@@ -94,11 +96,11 @@ func TestWorkerWithoutALeaseIsExcludedAndSilentOnlyIfTheMissingManagersReport(t 
 		var liveness Liveness
 		for range 12 {
 			f.executeReports(reporterCount, liveness.Conditions)
-			liveness = f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{UnresponsiveManagers: 0b1100} })
+			liveness = f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{UnresponsiveManagers: 0b1100} })
 		}
-		isSchedulable := f.chain.State.Fleet().NeedsCondition(0, &api.WorkerCondition{LacksLease: true})
-		if len(liveness.SilentWorkers) != expectedSilentCount || isSchedulable != (expectedSilentCount == 0) {
-			t.Errorf("with %d reporting managers, workers %v are silent, and isSchedulable is %v", reporterCount, liveness.SilentWorkers, isSchedulable)
+		isSchedulable := f.chain.State.Fleet().NeedsCondition(0, &statepb.WorkerCondition{LacksLease: true})
+		if len(liveness.UnresponsiveWorkers) != expectedSilentCount || isSchedulable != (expectedSilentCount == 0) {
+			t.Errorf("with %d reporting managers, workers %v are silent, and isSchedulable is %v", reporterCount, liveness.UnresponsiveWorkers, isSchedulable)
 		}
 	}
 }
@@ -107,13 +109,13 @@ func TestOnlyAHeartbeatAfterTheTimeoutShowsAMissingLease(t *testing.T) {
 	f := newScannedFleet(t, 1)
 	f.executeReports(certificate.ManagerCount, nil)
 	for second := range 5 {
-		conditions := f.runSecond(func(int) *api.Heartbeat {
+		conditions := f.runSecond(func(int) *workerpb.Heartbeat {
 			if second%2 == 1 {
 				return nil
 			}
-			return &api.Heartbeat{UnresponsiveManagers: 0b1100}
+			return &workerpb.Heartbeat{UnresponsiveManagers: 0b1100}
 		}).Conditions
-		if lacksLease := slices.ContainsFunc(conditions, (*api.WorkerCondition).GetLacksLease); lacksLease != (second == 4) {
+		if lacksLease := slices.ContainsFunc(conditions, (*statepb.WorkerCondition).GetLacksLease); lacksLease != (second == 4) {
 			t.Errorf("after %d s, lacksLease is %v", second, lacksLease)
 		}
 	}
@@ -124,8 +126,8 @@ func TestWorkerHasTimeToReconnectToAReturningManager(t *testing.T) {
 	f := newScannedFleet(t, 1)
 	for second := range returnSecond + 3 {
 		f.executeReports(min(certificate.Quorum+second/returnSecond, certificate.ManagerCount), nil)
-		conditions := f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{UnresponsiveManagers: 0b1010} }).Conditions
-		if lacksLease := slices.ContainsFunc(conditions, (*api.WorkerCondition).GetLacksLease); lacksLease != (second == returnSecond+2) {
+		conditions := f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{UnresponsiveManagers: 0b1010} }).Conditions
+		if lacksLease := slices.ContainsFunc(conditions, (*statepb.WorkerCondition).GetLacksLease); lacksLease != (second == returnSecond+2) {
 			t.Errorf("after %d s, lacksLease is %v", second, lacksLease)
 		}
 	}
@@ -133,9 +135,9 @@ func TestWorkerHasTimeToReconnectToAReturningManager(t *testing.T) {
 
 func TestCapacityNeedsTwoWitnesses(t *testing.T) {
 	f := newScannedFleet(t, 1)
-	require.NoError(t, f.BindAgent(f.keys[0], &api.AgentDescription{InstanceId: 5, MemoryMib: 8192}, f.now))
+	require.NoError(t, f.BindAgent(f.keys[0], &workerpb.AgentDescription{InstanceId: 5, MemoryMib: 8192}, f.now))
 	for signerCount, expected := range []uint32{1000, 1000, 8192} {
-		f.executeReports(signerCount, f.runSecond(func(int) *api.Heartbeat { return &api.Heartbeat{} }).Conditions)
+		f.executeReports(signerCount, f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} }).Conditions)
 		if spec := f.chain.State.Fleet().GetWorkerSpec(0); spec.MemoryMib != expected || spec.CpuMillis != 1000 {
 			t.Errorf("after %d reports the spec is %v, expected %d MiB", signerCount, spec, expected)
 		}
@@ -145,16 +147,16 @@ func TestCapacityNeedsTwoWitnesses(t *testing.T) {
 func TestSecondAgentIsAdmittedOnlyAfterTheFirstOnesLeaseHasExpired(t *testing.T) {
 	const never = time.Minute
 	for name, test := range map[string]struct {
-		heartbeat     *api.Heartbeat
+		heartbeat     *workerpb.Heartbeat
 		instanceID    uint64
 		expectedDelay time.Duration
 		isDuplicate   bool
 	}{
 		"restart":                 {nil, 5, time.Second, false},
 		"reboot":                  {nil, 9, agentTakeoverDelay, false},
-		"copy":                    {&api.Heartbeat{}, 1, never, true},
-		"tie, with the higher ID": {&api.Heartbeat{UnresponsiveManagers: 0b1100}, 9, never, true},
-		"tie, with the lower ID":  {&api.Heartbeat{UnresponsiveManagers: 0b1100}, 1, time.Second + missingLeaseTimeout + api.LeaseDuration, true},
+		"copy":                    {&workerpb.Heartbeat{}, 1, never, true},
+		"tie, with the higher ID": {&workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, 9, never, true},
+		"tie, with the lower ID":  {&workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, 1, time.Second + missingLeaseTimeout + api.LeaseDuration, true},
 	} {
 		f, delay := newScannedFleet(t, 1), time.Second
 		for confirmedAt := f.now; delay < never; delay += time.Second {
@@ -162,7 +164,7 @@ func TestSecondAgentIsAdmittedOnlyAfterTheFirstOnesLeaseHasExpired(t *testing.T)
 			if test.heartbeat != nil && f.RecordHeartbeat(f.keys[0], 5, test.heartbeat, now) == nil {
 				confirmedAt = now
 			}
-			if err := f.BindAgent(f.keys[0], &api.AgentDescription{InstanceId: test.instanceID}, now); !errors.Is(err, ErrDuplicateAgent) {
+			if err := f.BindAgent(f.keys[0], &workerpb.AgentDescription{InstanceId: test.instanceID}, now); !errors.Is(err, ErrDuplicateAgent) {
 				if test.instanceID != 5 && now.Sub(confirmedAt) < api.LeaseDuration {
 					t.Errorf("%s: admitted %v after the last confirmation of the first agent", name, now.Sub(confirmedAt))
 				}

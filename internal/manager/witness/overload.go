@@ -27,10 +27,10 @@ func (o *overload) recordLateWorkers(lateCount, workerCount int, now time.Time) 
 // getSilenceTimeout is finite during an overload too, because the evidence for one comes from workers.
 func (o *overload) getSilenceTimeout(observed *observation, now time.Time) time.Duration {
 	switch {
-	case now.Sub(o.majorityLateAt) < api.SilenceTimeout:
+	case now.Sub(o.majorityLateAt) < api.HeartbeatTimeout:
 		return overloadSilenceTimeout
-	case observed.hasLateReply && now.Sub(o.groupLateAt) < api.SilenceTimeout:
+	case observed.hasLateReply && now.Sub(o.groupLateAt) < api.HeartbeatTimeout:
 		return lateGroupSilenceTimeout
 	}
-	return api.SilenceTimeout
+	return api.HeartbeatTimeout
 }

@@ -11,20 +11,22 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// pendingFact is a fact that the committed state may still need.
-type pendingFact struct {
-	fact *api.TaskFact
-	// changeCounter is the worker's when it sent the fact. Until the committed state has reached it, the state
+// pendingStatusUpdate is a status update that the committed state may still need.
+type pendingStatusUpdate struct {
+	statusUpdate *statepb.TaskStatusUpdate
+	// changeCounter is the worker's when it sent the status update. Until the committed state has reached it, the state
 	// may not know the task.
 	changeCounter uint64
-	// sequence is that of the report that carries the fact, or 0.
+	// sequence is that of the report that carries the status update, or 0.
 	sequence uint64
-	// isQueued is set while the task is in observation.queuedTasks. A fact that is neither queued nor in a report is
+	// isQueued is set while the task is in observation.queuedTasks. A status update that is neither queued nor in a report is
 	// deferred until the committed change counter rises.
 	isQueued bool
-	// isRepeated is set once a proposed report with the fact has failed to commit.
+	// isRepeated is set once a proposed report with the status update has failed to commit.
 	isRepeated bool
 }
 
@@ -36,8 +38,8 @@ type observation struct {
 	firstScanAt   time.Time
 	changeCounter uint64
 	liveTasks     map[uint64]struct{}
-	facts         map[uint64]pendingFact
-	// queuedTasks holds the keys of the facts that the next report examines.
+	statusUpdates map[uint64]pendingStatusUpdate
+	// queuedTasks holds the keys of the status updates that the next report examines.
 	queuedTasks []uint64
 	// examinedCounter is the committed change counter at the last examination.
 	examinedCounter uint64
@@ -45,7 +47,7 @@ type observation struct {
 	isQueued bool
 	// index is the worker's index at the last lookup.
 	index uint32
-	// chargedUntil is the state of the rate limiter. Each fact advances it by factCost, from the current time if that is later.
+	// chargedUntil is the state of the rate limiter. Each status update advances it by statusUpdateCost, from the current time if that is later.
 	chargedUntil time.Time
 }
 
@@ -53,9 +55,9 @@ type observation struct {
 type Witness struct {
 	mutex        sync.Mutex
 	observations map[certificate.PublicKey]*observation
-	// queue holds, in order of arrival, the workers that have queued facts or are ahead of the committed state.
+	// queue holds, in order of arrival, the workers that have queued status updates or are ahead of the committed state.
 	queue []*observation
-	// reports holds the uncommitted reports that carry facts, in rising order of sequence.
+	// reports holds the uncommitted reports that carry status updates, in rising order of sequence.
 	reports []sentReport
 
 	scannedAt, graceStartedAt time.Time
@@ -86,71 +88,71 @@ func (w *Witness) getObservation(key certificate.PublicKey) *observation {
 }
 
 // GetStatusDelay returns how long the manager must not read from the worker with key, which has exceeded its rate of
-// facts. The delay outlasts a reconnection.
+// status updates. The delay outlasts a reconnection.
 func (w *Witness) GetStatusDelay(key certificate.PublicKey, now time.Time) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return max(0, w.getObservation(key).chargedUntil.Add(-maxWorkerTasks*factCost).Sub(now))
+	return max(0, w.getObservation(key).chargedUntil.Add(-maxWorkerTasks*statusUpdateCost).Sub(now))
 }
 
-// RecordStatus stores the facts of the worker with key. A status past a limit is only charged to the worker's rate.
-func (w *Witness) RecordStatus(key certificate.PublicKey, status *api.WorkerStatus, now time.Time) error {
+// RecordStatus stores the status updates of the worker with key. A status past a limit is only charged to the worker's rate.
+func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.WorkerStatus, now time.Time) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	observed := w.getObservation(key)
 	if observed.chargedUntil.Before(now) {
 		observed.chargedUntil = now
 	}
-	observed.chargedUntil = observed.chargedUntil.Add(time.Duration(len(status.Facts)) * factCost)
-	for _, fact := range status.Facts {
-		if len(fact.Message) > api.MaxFactMessageBytes {
-			return fmt.Errorf("fact of task %d has a message of %d bytes, limit %d", fact.TaskId, len(fact.Message), api.MaxFactMessageBytes)
+	observed.chargedUntil = observed.chargedUntil.Add(time.Duration(len(status.StatusUpdates)) * statusUpdateCost)
+	for _, statusUpdate := range status.StatusUpdates {
+		if len(statusUpdate.Message) > api.MaxStatusUpdateMessageBytes {
+			return fmt.Errorf("fact of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), api.MaxStatusUpdateMessageBytes)
 		}
 	}
-	isFirst := status.Complete || observed.facts == nil
-	taskCount := len(status.Facts)
+	isFirst := status.Complete || observed.statusUpdates == nil
+	taskCount := len(status.StatusUpdates)
 	if !isFirst {
-		taskCount += max(len(observed.facts), len(observed.liveTasks))
+		taskCount += max(len(observed.statusUpdates), len(observed.liveTasks))
 	}
 	if taskCount > maxWorkerTasks {
 		return fmt.Errorf("worker reports %d tasks, limit %d", taskCount, maxWorkerTasks)
 	}
 	if isFirst {
-		observed.facts, observed.liveTasks = map[uint64]pendingFact{}, map[uint64]struct{}{}
+		observed.statusUpdates, observed.liveTasks = map[uint64]pendingStatusUpdate{}, map[uint64]struct{}{}
 		observed.queuedTasks = nil
 	}
 	observed.changeCounter = status.ChangeCounter
-	for _, fact := range status.Facts {
+	for _, statusUpdate := range status.StatusUpdates {
 		// The copy drops unknown fields, through which a worker could inflate the report.
 		// Prepared counts only on its own, so that it enters no report at feature level 1, where no task is held.
-		observed.addFact(&api.TaskFact{
-			Prepared: fact.Prepared && !fact.Started && !fact.Healthy && !fact.Exited,
-			TaskId:   fact.TaskId, Started: fact.Started, Healthy: fact.Healthy,
-			Exited: fact.Exited, ExitCode: fact.ExitCode, Message: fact.Message,
+		observed.addStatusUpdate(&statepb.TaskStatusUpdate{
+			Prepared: statusUpdate.Prepared && !statusUpdate.Started && !statusUpdate.Healthy && !statusUpdate.Exited,
+			TaskId:   statusUpdate.TaskId, Started: statusUpdate.Started, Healthy: statusUpdate.Healthy,
+			Exited: statusUpdate.Exited, ExitCode: statusUpdate.ExitCode, Message: statusUpdate.Message,
 		})
-		if fact.Started && !fact.Exited {
-			observed.liveTasks[fact.TaskId] = struct{}{}
+		if statusUpdate.Started && !statusUpdate.Exited {
+			observed.liveTasks[statusUpdate.TaskId] = struct{}{}
 		} else {
-			delete(observed.liveTasks, fact.TaskId)
+			delete(observed.liveTasks, statusUpdate.TaskId)
 		}
 	}
 	w.enqueueWorker(observed)
 	return nil
 }
 
-// addFact replaces the pending fact of a task. Facts are cumulative, so the newest one suffices.
-func (o *observation) addFact(fact *api.TaskFact) {
-	pending := o.facts[fact.TaskId]
-	pending.fact, pending.changeCounter = fact, o.changeCounter
-	o.enqueueFact(pending)
+// addStatusUpdate replaces the pending status update of a task. Status updates are cumulative, so the newest one suffices.
+func (o *observation) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
+	pending := o.statusUpdates[statusUpdate.TaskId]
+	pending.statusUpdate, pending.changeCounter = statusUpdate, o.changeCounter
+	o.enqueueStatusUpdate(pending)
 }
 
-func (o *observation) enqueueFact(pending pendingFact) {
+func (o *observation) enqueueStatusUpdate(pending pendingStatusUpdate) {
 	if !pending.isQueued {
-		o.queuedTasks = append(o.queuedTasks, pending.fact.TaskId)
+		o.queuedTasks = append(o.queuedTasks, pending.statusUpdate.TaskId)
 	}
 	pending.isQueued, pending.sequence = true, 0
-	o.facts[pending.fact.TaskId] = pending
+	o.statusUpdates[pending.statusUpdate.TaskId] = pending
 }
 
 func (w *Witness) enqueueWorker(observed *observation) {

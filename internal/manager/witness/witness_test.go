@@ -12,6 +12,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func addWorker(chain *managertest.Chain, name string) certificate.PublicKey {
@@ -26,9 +28,9 @@ func deployService(chain *managertest.Chain, replicas uint32) *state.Effects {
 	return chain.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
 }
 
-func recordStatus(t *testing.T, witness *Witness, key certificate.PublicKey, changeCounter uint64, facts ...*api.TaskFact) {
+func recordStatus(t *testing.T, witness *Witness, key certificate.PublicKey, changeCounter uint64, statusUpdates ...*statepb.TaskStatusUpdate) {
 	t.Helper()
-	if err := witness.RecordStatus(key, &api.WorkerStatus{ChangeCounter: changeCounter, Facts: facts}, time.Now()); err != nil {
+	if err := witness.RecordStatus(key, &workerpb.WorkerStatus{ChangeCounter: changeCounter, StatusUpdates: statusUpdates}, time.Now()); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -38,13 +40,13 @@ func TestExitIsInferredOnlyForARemovedTaskThatDoesNotRun(t *testing.T) {
 	key := addWorker(chain, "north-0")
 	changes := deployService(chain, 2).TaskChanges
 	running, neverSeen := changes[0].TaskID, changes[1].TaskID
-	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0), &api.TaskFact{TaskId: running, Started: true})
+	recordStatus(t, witness, key, chain.State.Fleet().GetChangeCounter(0), &statepb.TaskStatusUpdate{TaskId: running, Started: true})
 	deployService(chain, 0)
 	listExits := func() (taskIDs []uint64) {
-		facts := witness.CollectFacts(Draft{Committed: chain.State, Sequence: 2})
-		for _, fact := range facts {
-			if fact.Exited {
-				taskIDs = append(taskIDs, fact.TaskId)
+		statusUpdates := witness.CollectStatusUpdates(Draft{Committed: chain.State, Sequence: 2})
+		for _, statusUpdate := range statusUpdates {
+			if statusUpdate.Exited {
+				taskIDs = append(taskIDs, statusUpdate.TaskId)
 			}
 		}
 		return taskIDs
@@ -59,12 +61,12 @@ func TestExitIsInferredOnlyForARemovedTaskThatDoesNotRun(t *testing.T) {
 }
 
 func TestOversizedStatusChangesNothing(t *testing.T) {
-	for name, facts := range map[string][]*api.TaskFact{
-		"long message":   {{Message: strings.Repeat("x", api.MaxFactMessageBytes+1)}},
-		"too many tasks": slices.Repeat([]*api.TaskFact{{}}, maxWorkerTasks+1),
+	for name, statusUpdates := range map[string][]*statepb.TaskStatusUpdate{
+		"long message":   {{Message: strings.Repeat("x", api.MaxStatusUpdateMessageBytes+1)}},
+		"too many tasks": slices.Repeat([]*statepb.TaskStatusUpdate{{}}, maxWorkerTasks+1),
 	} {
 		witness := New()
-		if err := witness.RecordStatus(certificate.PublicKey{}, &api.WorkerStatus{Facts: facts}, time.Now()); err == nil || witness.HasUnsettledWorkers() {
+		if err := witness.RecordStatus(certificate.PublicKey{}, &workerpb.WorkerStatus{StatusUpdates: statusUpdates}, time.Now()); err == nil || witness.HasUnsettledWorkers() {
 			t.Errorf("%s: got error %v, expected a refusal that stores nothing", name, err)
 		}
 	}
@@ -81,17 +83,17 @@ func TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
 			require.NoError(t, witness.RecordHeartbeat(heard, 0, nil, now))
 			witness.ScanWorkers(chain.State, now)
 		}
-		return witness.GetLiveness(now).SilentWorkers
+		return witness.GetLiveness(now).UnresponsiveWorkers
 	}
 	for _, phase := range []string{"start", "pause"} {
-		if silent := scanFor(api.SilenceTimeout); len(silent) != 0 {
+		if silent := scanFor(api.HeartbeatTimeout); len(silent) != 0 {
 			t.Errorf("after a %s: workers %v are silent within the grace period", phase, silent)
 		}
 		if silent := scanFor(time.Second); !slices.Equal(silent, []uint32{1}) {
 			t.Errorf("after a %s: workers %v are silent, expected only 1", phase, silent)
 		}
 		now = now.Add(time.Minute)
-		if silent := witness.GetLiveness(now).SilentWorkers; len(silent) != 0 {
+		if silent := witness.GetLiveness(now).UnresponsiveWorkers; len(silent) != 0 {
 			t.Errorf("an outdated scan still claims workers %v", silent)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // batchReader verifies the catch-up entries of one peer as they arrive, so the manager holds only final blocks that
@@ -23,7 +24,7 @@ type batchReader struct {
 // responseSize measures a response, or the part of it that was new.
 type responseSize struct{ entryCount, payloadBytes int }
 
-func (s *responseSize) addEntries(entries ...*api.SyncEntry) {
+func (s *responseSize) addEntries(entries ...*peerpb.SyncEntry) {
 	for _, entry := range entries {
 		s.entryCount, s.payloadBytes = s.entryCount+1, s.payloadBytes+len(entry.GetBlock().GetPayload())
 	}
@@ -39,7 +40,7 @@ func (s *responseSize) isHalfFull() bool {
 
 // readEntries queues the batches of response that the manager lacks, up to the first invalid entry, and returns their
 // size. It leaves a batch in the reader only if the next response is to continue it.
-func (n *Node) readEntries(source *syncSource, response *api.SyncResponse) (queued responseSize) {
+func (n *Node) readEntries(source *syncSource, response *peerpb.SyncResponse) (queued responseSize) {
 	reader := &source.reader
 	isContinuation := reader.batch != nil
 	var received responseSize
@@ -75,12 +76,12 @@ func (n *Node) startBatch(reader *batchReader, commit *api.CommitCertificate) bo
 	if err == nil {
 		commit, _, err = consensus.VerifyCommit(n.config.Scheme, managers, commit)
 	}
-	reader.batch, reader.expectedHash = &finalBatch{checkpoint: checkpoint, entries: []*api.SyncEntry{{Commit: commit}}}, checkpoint.BlockHash
+	reader.batch, reader.expectedHash = &finalBatch{checkpoint: checkpoint, entries: []*peerpb.SyncEntry{{Commit: commit}}}, checkpoint.BlockHash
 	return err == nil
 }
 
 // readBlock reports whether block is the next one of the reader's batch, or is one that the manager has.
-func (n *Node) readBlock(reader *batchReader, block *api.Block) bool {
+func (n *Node) readBlock(reader *batchReader, block *peerpb.Block) bool {
 	signed, batch := block.GetHeader(), reader.batch
 	header, err := certificate.DecodeHeader(signed.GetHeader())
 	if err != nil || header.Height <= n.getFetchedHeight() {
@@ -93,8 +94,8 @@ func (n *Node) readBlock(reader *batchReader, block *api.Block) bool {
 		return false
 	}
 	// The copy drops the fields that no hash covers.
-	verified := &api.Block{Header: &api.SignedHeader{Header: signed.Header, Signature: signed.Signature}, Payload: block.Payload}
-	batch.entries, batch.firstHeight = append(batch.entries, &api.SyncEntry{Block: verified}), header.Height
+	verified := &peerpb.Block{Header: &peerpb.SignedHeader{Header: signed.Header, Signature: signed.Signature}, Payload: block.Payload}
+	batch.entries, batch.firstHeight = append(batch.entries, &peerpb.SyncEntry{Block: verified}), header.Height
 	batch.weight, reader.expectedHash = batch.weight+len(block.Payload)+speculativeStateBytes, header.ParentHash
 	return true
 }

@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // syncSource is a peer from which this manager may catch up.
@@ -78,12 +78,12 @@ func (n *Node) requestSync() {
 		}
 		if request := n.buildSyncRequest(peer); request != nil {
 			source.requestedAt = n.now
-			n.config.Environment.Send(peer, &api.PeerMessage{SyncRequest: request})
+			n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncRequest: request})
 		}
 	}
 }
 
-func (n *Node) buildSyncRequest(peer int) *api.SyncRequest {
+func (n *Node) buildSyncRequest(peer int) *peerpb.SyncRequest {
 	source := &n.peers[peer].source
 	if n.installingHeight != 0 || !n.isDue(source.retryAt) {
 		return nil
@@ -111,10 +111,10 @@ func (n *Node) buildSyncRequest(peer int) *api.SyncRequest {
 	if reader.isUnlimited = !reader.refusedAt.IsZero(); reader.isUnlimited && !n.isHeavyBatchNeeded(reader) {
 		return nil
 	}
-	return &api.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
+	return &peerpb.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
 }
 
-func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *api.SyncResponse) {
+func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peerpb.SyncResponse) {
 	source := &n.peers[peer].source
 	isContinuation := len(response.Entries) > 0 && response.Entries[0].GetCommit() == nil
 	if source.requestedAt.IsZero() || len(response.Entries) > maxResponseEntries+1 || isContinuation && source.reader.batch == nil {

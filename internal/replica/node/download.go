@@ -9,10 +9,11 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // snapshotDownload collects a snapshot for which two managers vouch. One is honest, so the manifest is right, and
-// each chunk is verified alone: a liar wastes only its own requests, and a broken stream loses one chunk.
+// each chunk is verified alone: a faulty manager wastes only its own requests, and a broken stream loses one chunk.
 type snapshotDownload struct {
 	info         *snapshotInfo
 	chunks       [][]byte
@@ -27,7 +28,7 @@ func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
 
 // verifyOffers returns the offers above the committed height, with proofs that hold nothing else. It stops at the
 // first invalid proof. An offer needs none, because its honest voucher knows that the checkpoint is final.
-func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
+func (n *Node) verifyOffers(offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 	var verified []*snapshotInfo
 	// Rising heights keep the comparison of one peer's manifests with each other cheap.
 	previousHeight := n.getCommittedHeight()
@@ -40,7 +41,7 @@ func (n *Node) verifyOffers(offers []*api.SnapshotOffer) []*snapshotInfo {
 		if err != nil {
 			continue
 		}
-		info := &snapshotInfo{offer: &api.SnapshotOffer{Manifest: offer.Manifest}, checkpoint: checkpoint}
+		info := &snapshotInfo{offer: &peerpb.SnapshotOffer{Manifest: offer.Manifest}, checkpoint: checkpoint}
 		if proof := offer.Proof; proof != nil && len(proof.Ancestors) <= maxOfferAncestors {
 			commit, certified, err := consensus.VerifyCommit(n.config.Scheme, managers, proof.Certificate)
 			if err != nil {
@@ -101,16 +102,16 @@ func (n *Node) discardObsoleteDownloads() {
 	}
 }
 
-func (d *snapshotDownload) requestChunk() *api.SyncRequest {
+func (d *snapshotDownload) requestChunk() *peerpb.SyncRequest {
 	for d.chunks[d.cursor%len(d.chunks)] != nil {
 		d.cursor++
 	}
 	d.cursor++
-	return &api.SyncRequest{SnapshotHeight: d.info.checkpoint.Height, ChunkIndex: uint64((d.cursor - 1) % len(d.chunks))}
+	return &peerpb.SyncRequest{SnapshotHeight: d.info.checkpoint.Height, ChunkIndex: uint64((d.cursor - 1) % len(d.chunks))}
 }
 
 // receiveChunk reports whether the sender still serves the snapshot.
-func (n *Node) receiveChunk(download *snapshotDownload, response *api.SyncResponse) bool {
+func (n *Node) receiveChunk(download *snapshotDownload, response *peerpb.SyncResponse) bool {
 	index := response.ChunkIndex
 	if download == nil || n.installingHeight != 0 || download.info.checkpoint.Height != response.SnapshotHeight {
 		return true

@@ -8,10 +8,11 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // ExtendTrust adopts a longer trust chain, which a peer has shown. The manager stops signing in the old epoch at once,
-// and votes in the new one when its state has reached the handover.
+// and votes in the new one when its state has reached the reconfiguration.
 func (n *Node) ExtendTrust(trust *certificate.Trust) {
 	if n.failure != nil || trust.Current().Epoch() <= n.trust.Current().Epoch() {
 		return
@@ -22,7 +23,7 @@ func (n *Node) ExtendTrust(trust *certificate.Trust) {
 	n.adoptTrust(trust)
 	if n.core != nil {
 		n.core.SetVoting(false)
-		n.offerHandover()
+		n.offerReconfiguration()
 	}
 	n.publishStatus()
 }
@@ -47,13 +48,13 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 	n.pingAt = time.Time{}
 }
 
-// offerHandover gives the core the certificate that ends its epoch. The core may hold the only copy of the block.
-func (n *Node) offerHandover() {
+// offerReconfiguration gives the core the certificate that ends its epoch. The core may hold the only copy of the block.
+func (n *Node) offerReconfiguration() {
 	epoch := n.core.Managers().Epoch()
-	if handovers := n.trust.ListHandoversSince(epoch); len(handovers) > 0 && !n.recovery.isReplaying {
-		commit, _, err := consensus.VerifyCommit(n.config.Scheme, n.core.Managers(), handovers[0].Certificate)
+	if reconfigurations := n.trust.ListReconfigurationsSince(epoch); len(reconfigurations) > 0 && !n.recovery.isReplaying {
+		commit, _, err := consensus.VerifyCommit(n.config.Scheme, n.core.Managers(), reconfigurations[0].Certificate)
 		if !n.stopOnError(err) {
-			n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: epoch, Commit: commit})
+			n.core.Receive(n.now, consensus.FromLog, &peerpb.PeerMessage{Epoch: epoch, Commit: commit})
 		}
 	}
 }
@@ -70,19 +71,19 @@ func (n *Node) startCore(managers *certificate.Managers, root consensus.Root) {
 	if n.journal.pendingSignedCount = 0; !n.recovery.isReplaying {
 		n.restoreSignatures()
 	}
-	n.offerHandover()
+	n.offerReconfiguration()
 }
 
 // enterNextEpoch follows the committed block that names the next manager set.
 func (n *Node) enterNextEpoch(last *consensus.Committed) {
 	commit := last.Proof.Certificate
-	trust, err := n.trust.Extend(&api.Handover{Certificate: commit, NextManagers: last.Execution.NextManagers})
+	trust, err := n.trust.Extend(&api.Reconfiguration{Certificate: commit, NextManagers: last.Execution.NextManagers})
 	if err != nil {
 		n.stopOnError(fmt.Errorf("the committed handover of epoch %d is unusable: %w", last.Checkpoint.Epoch, err))
 		return
 	}
 	if trust != n.trust {
-		n.sendMessage(consensus.AllManagers, &api.PeerMessage{Epoch: last.Checkpoint.Epoch, Commit: commit})
+		n.sendMessage(consensus.AllManagers, &peerpb.PeerMessage{Epoch: last.Checkpoint.Epoch, Commit: commit})
 		if n.stopOnError(n.config.Keys.SaveTrust(trust)) {
 			return
 		}

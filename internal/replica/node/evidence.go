@@ -6,6 +6,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 func (n *Node) hasEvidence(evidence *api.Evidence) bool {
@@ -29,7 +30,7 @@ func (n *Node) storeEvidence(evidence *api.Evidence) {
 	}
 	n.config.Logger.Error("a manager signed conflicting messages", "signer_index", evidence.Signer, "epoch", evidence.Epoch)
 	n.log.appendEvidence(evidence)
-	n.sendMessage(consensus.AllManagers, &api.PeerMessage{Evidence: evidence})
+	n.sendMessage(consensus.AllManagers, &peerpb.PeerMessage{Evidence: evidence})
 }
 
 func (n *Node) receiveEvidence(received *api.Evidence) {
@@ -43,7 +44,7 @@ func (n *Node) receiveEvidence(received *api.Evidence) {
 	if err != nil {
 		return
 	}
-	// The copy drops unknown fields, with which a liar could pad real evidence.
+	// The copy drops unknown fields, with which a faulty manager could pad real evidence.
 	copyStatement := func(statement *api.SignedStatement) *api.SignedStatement {
 		return &api.SignedStatement{Domain: statement.Domain, Message: statement.Message, Signature: statement.Signature}
 	}
@@ -51,5 +52,5 @@ func (n *Node) receiveEvidence(received *api.Evidence) {
 		FormatVersion: received.FormatVersion, Epoch: received.Epoch, Signer: received.Signer,
 		First: copyStatement(received.First), Second: copyStatement(received.Second),
 	})
-	n.policy.Accuse(n.now, misbehavior.Culprit, misbehavior.Description)
+	n.policy.Accuse(n.now, misbehavior.FaultySigner, misbehavior.Description)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const keyDirectoryPath, dataDirectoryPath = "/keys", "/data"
@@ -26,7 +27,7 @@ type testManager struct {
 	trust   *certificate.Trust
 	signers [certificate.ManagerCount]*consensus.Signer
 	jobs    []func() func()
-	votes   []*api.Vote
+	votes   []*peerpb.Vote
 }
 
 func newTestManager() *testManager {
@@ -60,7 +61,7 @@ func (m *testManager) FindSigningKey(*api.ManagerSet) (int, *certificate.Private
 	return 0, m.signers[0].Key
 }
 
-func (m *testManager) Send(_ int, message *api.PeerMessage) {
+func (m *testManager) Send(_ int, message *peerpb.PeerMessage) {
 	if len(message.Vote.GetCheckpoint()) != 0 {
 		m.votes = append(m.votes, message.Vote)
 	}
@@ -89,18 +90,18 @@ func (m *testManager) runUntilIdle() {
 func (m *testManager) passStartupCheck() {
 	for peer := 1; peer < certificate.ManagerCount; peer++ {
 		m.SetConnected(peer, true)
-		m.Receive(m.now, peer, &api.PeerMessage{StartupReply: &api.StartupReply{}})
+		m.Receive(m.now, peer, &peerpb.PeerMessage{StartupReply: &peerpb.StartupReply{}})
 	}
 	m.runUntilIdle()
 }
 
 // signFirstBlock returns a proposal for view 1 with one command, and its checkpoint.
-func (m *testManager) signFirstBlock(body string) (*api.Block, certificate.Checkpoint) {
+func (m *testManager) signFirstBlock(body string) (*peerpb.Block, certificate.Checkpoint) {
 	application, managers := &ledger.Ledger{}, m.trust.Current()
 	application.Submit(time.Time{}, ledger.Command{Number: 1, Body: []byte(body)})
 	clusterID, managersHash := managers.ClusterID(), managers.Hash()
 	parentHash := certificate.HashTagged("quorate/epoch-start/v1", clusterID[:], managersHash[:], make([]byte, 8), make([]byte, 32), make([]byte, 32))
-	block := m.signers[1].SignProposal(certificate.Header{View: 1, Height: 1, ParentHash: parentHash}, application.BuildPayload(&ledger.State{}), &api.Justification{View: 1})
+	block := m.signers[1].SignProposal(certificate.Header{View: 1, Height: 1, ParentHash: parentHash}, application.BuildPayload(&ledger.State{}), &peerpb.Justification{View: 1})
 	return block, certificate.Checkpoint{
 		ClusterID: clusterID, Epoch: 1, View: 1, Height: 1, BlockHash: certificate.HashHeader(block.Header.Header), ParentHash: parentHash,
 		StateHash: lo.Must(application.Execute(&ledger.State{}, managers, 1, block.Payload)).StateHash,

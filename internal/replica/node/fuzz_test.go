@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // recordSeparator joins the records of a fuzzed file, which the target frames with valid checksums.
@@ -39,7 +40,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add([]byte{}, readLogRecords(f, fs), []byte{})
 	require.NoError(f, manager.openNode(fs))
 	_, checkpoint := manager.signFirstBlock("voted")
-	manager.Receive(manager.now, 1, &api.PeerMessage{Epoch: 1, Commit: manager.certify(checkpoint)})
+	manager.Receive(manager.now, 1, &peerpb.PeerMessage{Epoch: 1, Commit: manager.certify(checkpoint)})
 	manager.passStartupCheck()
 	require.NoError(f, manager.Close())
 	var journalRecords []byte
@@ -70,8 +71,8 @@ func FuzzOpen(f *testing.F) {
 		if manager.openNode(fs) != nil {
 			return
 		}
-		manager.Receive(manager.now, 1, &api.PeerMessage{SyncRequest: &api.SyncRequest{}})
-		manager.Receive(manager.now, 2, &api.PeerMessage{SyncRequest: &api.SyncRequest{SnapshotHeight: 1}})
+		manager.Receive(manager.now, 1, &peerpb.PeerMessage{SyncRequest: &peerpb.SyncRequest{}})
+		manager.Receive(manager.now, 2, &peerpb.PeerMessage{SyncRequest: &peerpb.SyncRequest{SnapshotHeight: 1}})
 		if manager.passStartupCheck(); manager.Err() != nil {
 			return
 		}
@@ -87,18 +88,18 @@ func FuzzOpen(f *testing.F) {
 func FuzzSyncResponse(f *testing.F) {
 	block, checkpoint := newTestManager().signFirstBlock("final")
 	commit := newTestManager().certify(checkpoint)
-	f.Add(api.Encode(&api.SyncResponse{Entries: []*api.SyncEntry{{Commit: commit}, {Block: block}}}))
-	f.Add(api.Encode(&api.SyncResponse{SnapshotHeight: 1, Chunk: []byte{1}}))
-	f.Add(api.Encode(&api.SyncResponse{Offers: []*api.SnapshotOffer{{
-		Manifest: &api.SnapshotManifest{FormatVersion: snapshotFormatVersion, Checkpoint: commit.Checkpoint}, Proof: &api.CheckpointProof{Certificate: commit},
+	f.Add(api.Encode(&peerpb.SyncResponse{Entries: []*peerpb.SyncEntry{{Commit: commit}, {Block: block}}}))
+	f.Add(api.Encode(&peerpb.SyncResponse{SnapshotHeight: 1, Chunk: []byte{1}}))
+	f.Add(api.Encode(&peerpb.SyncResponse{Offers: []*peerpb.SnapshotOffer{{
+		Manifest: &peerpb.SnapshotManifest{FormatVersion: snapshotFormatVersion, Checkpoint: commit.Checkpoint}, Proof: &api.CheckpointProof{Certificate: commit},
 	}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		response := &api.SyncResponse{}
+		response := &peerpb.SyncResponse{}
 		if response.UnmarshalVT(encoded) != nil {
 			return
 		}
 		manager := newRequestingManager(t)
-		manager.Receive(manager.now, 1, &api.PeerMessage{SyncResponse: response})
+		manager.Receive(manager.now, 1, &peerpb.PeerMessage{SyncResponse: response})
 		manager.runUntilIdle()
 		if require.NoError(t, manager.Err()); manager.selectDownload(&manager.peers[1].source) || manager.getCommittedHeight() != 0 && manager.snapshots.tip.Checkpoint != checkpoint {
 			t.Fatalf("the manager trusts the peer's snapshot, or has committed %+v", manager.snapshots.tip.Checkpoint)

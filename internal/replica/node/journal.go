@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const journalFormatVersion = 1
@@ -28,10 +29,10 @@ type signingJournal struct {
 	// sequence is that of the last record. While syncedSequence is lower, file belongs to the background job.
 	sequence, syncedSequence uint64
 	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
-	// It has signed nothing in a later epoch, so a handover ends a rejoin too.
+	// It has signed nothing in a later epoch, so a reconfiguration ends a rejoin too.
 	rejoinEpoch uint64
 	// manifests describe the newest snapshots that the manager has stored.
-	manifests []*api.SnapshotManifest
+	manifests []*peerpb.SnapshotManifest
 
 	// pending is the encoding of the next record, and spareBuffer that of the last one.
 	pending, spareBuffer []byte
@@ -45,12 +46,12 @@ type signingJournal struct {
 	rotationSync syncTicket
 
 	// restoredBlocks and restoredRecords are the content found at the start, until the core of its epoch has it.
-	restoredBlocks  []*api.Block
-	restoredRecords []*api.SigningRecord
+	restoredBlocks  []*peerpb.Block
+	restoredRecords []*peerpb.SigningRecord
 }
 
 func (j *signingJournal) readRecord(encoded []byte) error {
-	record := &api.JournalRecord{}
+	record := &peerpb.JournalRecord{}
 	switch err := record.UnmarshalVT(encoded); {
 	case err != nil:
 		return err
@@ -69,42 +70,42 @@ func (j *signingJournal) readRecord(encoded []byte) error {
 
 // resetFile replaces the journal with one that holds the restored content.
 func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
-	j.appendPending(&api.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords, Snapshots: j.manifests})
+	j.appendPending(&peerpb.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords, Snapshots: j.manifests})
 	j.file, err = storage.ResetJournal(fs, GetJournalPath(fs, keyDirectory), j.takePending())
 	return err
 }
 
 // appendPending adds the lists of part to the next record. Concatenated encodings decode as one message.
-func (j *signingJournal) appendPending(part *api.JournalRecord) {
+func (j *signingJournal) appendPending(part *peerpb.JournalRecord) {
 	j.pending = api.AppendEncoded(j.pending, part)
 }
 
 func (j *signingJournal) takePending() []byte {
 	j.sequence++
-	j.appendPending(&api.JournalRecord{FormatVersion: journalFormatVersion, Sequence: j.sequence, ClusterId: j.clusterID[:], RejoinEpoch: j.rejoinEpoch})
+	j.appendPending(&peerpb.JournalRecord{FormatVersion: journalFormatVersion, Sequence: j.sequence, ClusterId: j.clusterID[:], RejoinEpoch: j.rejoinEpoch})
 	encoded := j.pending
 	j.pending, j.spareBuffer, j.mustWrite, j.pendingSignedCount = j.spareBuffer[:0], encoded, false, 0
 	return encoded
 }
 
 // appendOutput queues what one Step of the core has asked to store. signed may be nil.
-func (j *signingJournal) appendOutput(blocks []*api.Block, signed *api.SigningRecord) {
+func (j *signingJournal) appendOutput(blocks []*peerpb.Block, signed *peerpb.SigningRecord) {
 	if len(blocks) > 0 {
-		j.appendPending(&api.JournalRecord{Blocks: blocks})
+		j.appendPending(&peerpb.JournalRecord{Blocks: blocks})
 	}
 	if signed != nil {
-		j.appendPending(&api.JournalRecord{Signing: []*api.SigningRecord{signed}})
+		j.appendPending(&peerpb.JournalRecord{Signing: []*peerpb.SigningRecord{signed}})
 		j.pendingSignedCount++
 	}
 	j.mustWrite = j.mustWrite || signed != nil || len(j.pending) >= consensus.OverlapSyncBytes
 }
 
-func (j *signingJournal) hasManifest(manifest *api.SnapshotManifest) bool {
+func (j *signingJournal) hasManifest(manifest *peerpb.SnapshotManifest) bool {
 	return slices.ContainsFunc(j.manifests, manifest.EqualVT)
 }
 
 // addManifest reports whether manifest is new.
-func (j *signingJournal) addManifest(manifest *api.SnapshotManifest) bool {
+func (j *signingJournal) addManifest(manifest *peerpb.SnapshotManifest) bool {
 	if j.hasManifest(manifest) {
 		return false
 	}
@@ -112,15 +113,15 @@ func (j *signingJournal) addManifest(manifest *api.SnapshotManifest) bool {
 	return true
 }
 
-func (j *signingJournal) storeManifest(manifest *api.SnapshotManifest) {
+func (j *signingJournal) storeManifest(manifest *peerpb.SnapshotManifest) {
 	if j.addManifest(manifest) {
-		j.appendPending(&api.JournalRecord{Snapshots: []*api.SnapshotManifest{manifest}})
+		j.appendPending(&peerpb.JournalRecord{Snapshots: []*peerpb.SnapshotManifest{manifest}})
 		j.mustWrite = true
 	}
 }
 
 // getRestoredHistory returns the newest history that no core has taken yet, or nil.
-func (j *signingJournal) getRestoredHistory() *api.SigningHistory {
+func (j *signingJournal) getRestoredHistory() *peerpb.SigningHistory {
 	if len(j.restoredRecords) == 0 {
 		return nil
 	}
@@ -140,7 +141,7 @@ func (n *Node) restoreSignatures() {
 // appendSummary queues a record that replaces all earlier ones, given the blocks that have committed.
 func (n *Node) appendSummary() {
 	blocks, summary := n.core.Summarize()
-	n.journal.appendPending(&api.JournalRecord{Blocks: blocks, Signing: []*api.SigningRecord{summary}, Snapshots: n.journal.manifests})
+	n.journal.appendPending(&peerpb.JournalRecord{Blocks: blocks, Signing: []*peerpb.SigningRecord{summary}, Snapshots: n.journal.manifests})
 	n.journal.mustWrite = true
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // A mark of version 1 is: version (1) | epoch (8) | sequence (8) | view (8). A retired mark is only its version.
@@ -74,16 +75,16 @@ func retireMark(fs vfs.FS, keyDirectory string) error {
 
 // version1Content holds the signing records of a log, from the newest summary on, and its last certificate.
 type version1Content struct {
-	records []*api.SigningRecord
+	records []*peerpb.SigningRecord
 	commit  *api.CommitCertificate
 }
 
-func (c *version1Content) readSigningRecord(clusterID certificate.Hash, record *api.SigningRecord) error {
+func (c *version1Content) readSigningRecord(clusterID certificate.Hash, record *peerpb.SigningRecord) error {
 	switch {
 	case record.FormatVersion != 1:
 		return fmt.Errorf("a signing record in the log has format version %d, expected 1", record.FormatVersion)
 	case bytes.Equal(record.ClusterId, clusterID[:]):
-		c.records = []*api.SigningRecord{record}
+		c.records = []*peerpb.SigningRecord{record}
 	case len(record.ClusterId) != 0:
 		return fmt.Errorf("the data directory belongs to cluster %.32x, and the key directory to cluster %s", record.ClusterId, clusterID)
 	case len(c.records) > 0:
@@ -106,7 +107,7 @@ func (j *signingJournal) adoptVersion1(content *logContent, mark highWaterMark) 
 	if checkpoint, err := certificate.DecodeCheckpoint(content.version1.commit.GetCheckpoint()); err == nil && checkpoint.Epoch == last.History.GetEpoch() {
 		last.Commit = content.version1.commit
 	}
-	j.restoredRecords = slices.DeleteFunc(records, func(record *api.SigningRecord) bool { return record.History == nil })
+	j.restoredRecords = slices.DeleteFunc(records, func(record *peerpb.SigningRecord) bool { return record.History == nil })
 	for _, logged := range slices.SortedFunc(maps.Values(content.uncommitted), func(first, second loggedBlock) int {
 		return first.location.position.Compare(second.location.position)
 	}) {

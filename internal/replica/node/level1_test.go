@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 func writeLog(t testing.TB, fs vfs.FS, records ...[]byte) {
@@ -28,27 +29,27 @@ func writeLog(t testing.TB, fs vfs.FS, records ...[]byte) {
 
 // writeVersion1Files writes the files of a manager that has voted for an uncommitted block with body, and returns that
 // vote. Its log ends at sequence 2.
-func (m *testManager) writeVersion1Files(t testing.TB, fs vfs.FS, body string, markSequence uint64) *api.Vote {
+func (m *testManager) writeVersion1Files(t testing.TB, fs vfs.FS, body string, markSequence uint64) *peerpb.Vote {
 	block, checkpoint := m.signFirstBlock(body)
 	vote := m.signers[0].SignBlockVote(checkpoint, block.Header)
 	writeLog(t, fs,
-		api.Encode(&api.LogRecord{Version1Signing: &api.SigningRecord{FormatVersion: 1, Sequence: 1, ClusterId: checkpoint.ClusterID[:], History: &api.SigningHistory{Epoch: 1}}}),
-		api.Encode(&api.LogRecord{Block: block}),
-		api.Encode(&api.LogRecord{Version1Signing: &api.SigningRecord{FormatVersion: 1, Sequence: 2, Votes: []*api.Vote{vote}, History: &api.SigningHistory{Epoch: 1, LastBlockVoteView: 1}}}))
+		api.Encode(&peerpb.LogRecord{Version1Signing: &peerpb.SigningRecord{FormatVersion: 1, Sequence: 1, ClusterId: checkpoint.ClusterID[:], History: &peerpb.SigningHistory{Epoch: 1}}}),
+		api.Encode(&peerpb.LogRecord{Block: block}),
+		api.Encode(&peerpb.LogRecord{Version1Signing: &peerpb.SigningRecord{FormatVersion: 1, Sequence: 2, Votes: []*peerpb.Vote{vote}, History: &peerpb.SigningHistory{Epoch: 1, LastBlockVoteView: 1}}}))
 	mark := lo.Must(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
 	require.NoError(t, errors.Join(mark.Store(lo.Must(binary.Append([]byte{1}, binary.BigEndian, [3]uint64{1, markSequence, 1}))), mark.Close()))
 	return vote
 }
 
 // expectOnlyVote starts a manager, offers it a rival block, and expects it to repeat vote.
-func expectOnlyVote(t *testing.T, fs vfs.FS, vote *api.Vote) {
+func expectOnlyVote(t *testing.T, fs vfs.FS, vote *peerpb.Vote) {
 	t.Helper()
 	manager := newTestManager()
 	require.NoError(t, manager.openNode(fs))
 	rival, _ := manager.signFirstBlock("rival")
-	manager.Receive(manager.now, 1, &api.PeerMessage{Epoch: 1, Block: rival})
+	manager.Receive(manager.now, 1, &peerpb.PeerMessage{Epoch: 1, Block: rival})
 	manager.passStartupCheck()
-	if manager.getPhase() != PhaseVoting || len(manager.votes) == 0 || slices.ContainsFunc(manager.votes, func(sent *api.Vote) bool { return !sent.EqualVT(vote) }) {
+	if manager.getPhase() != PhaseVoting || len(manager.votes) == 0 || slices.ContainsFunc(manager.votes, func(sent *peerpb.Vote) bool { return !sent.EqualVT(vote) }) {
 		t.Fatalf("the manager is %s and has sent %d votes, expected it to send only its old one", manager.getPhase(), len(manager.votes))
 	}
 	// A release of format version 1 accepts only a mark that is empty or starts with 1.
@@ -82,8 +83,8 @@ func TestManagerThatLosesItsDataAfterTheMigrationWaitsForItsLastCommit(t *testin
 	manager, fs := newTestManager(), newTestDisk(t)
 	manager.writeVersion1Files(t, fs, "voted", 2)
 	_, checkpoint := manager.signFirstBlock("voted")
-	commit := &api.CommitRecord{Certificate: manager.certify(checkpoint), BlockHashes: [][]byte{checkpoint.BlockHash[:]}}
-	writeLog(t, fs, append(splitRecords(readLogRecords(t, fs)), api.Encode(&api.LogRecord{Version1Commit: commit}))...)
+	commit := &peerpb.CommitRecord{Certificate: manager.certify(checkpoint), BlockHashes: [][]byte{checkpoint.BlockHash[:]}}
+	writeLog(t, fs, append(splitRecords(readLogRecords(t, fs)), api.Encode(&peerpb.LogRecord{Version1Commit: commit}))...)
 	require.NoError(t, manager.openNode(fs))
 	require.NoError(t, errors.Join(manager.Close(), fs.RemoveAll(dataDirectoryPath), manager.openNode(fs)))
 	if manager.passStartupCheck(); manager.getCommittedHeight() != 1 && manager.getPhase() == PhaseVoting {

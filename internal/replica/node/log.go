@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const logFormatVersion = 2
@@ -27,9 +28,9 @@ func (l *blockLocation) isCertified() bool { return l.commit != storage.Position
 
 // queuedBatch is consecutive final blocks with the certificate of the last, before they are written.
 type queuedBatch struct {
-	blocks    []*api.Block
+	blocks    []*peerpb.Block
 	locations []blockLocation
-	commit    *api.CommitRecord
+	commit    *peerpb.CommitRecord
 	size      int
 }
 
@@ -81,13 +82,13 @@ func (l *blockLog) appendCommits(now time.Time, commits []consensus.Committed) (
 	certified, batches := &commits[len(commits)-1], l.next.batches
 	if count := len(batches); count == 0 || l.last.Epoch != certified.Checkpoint.Epoch || l.last.Height+1 != commits[0].Checkpoint.Height ||
 		len(batches[count-1].blocks)+len(commits) > maxMergedBlocks || batches[count-1].size >= maxMergedBytes {
-		l.next.batches = append(l.next.batches, &queuedBatch{commit: &api.CommitRecord{FormatVersion: logFormatVersion}})
+		l.next.batches = append(l.next.batches, &queuedBatch{commit: &peerpb.CommitRecord{FormatVersion: logFormatVersion}})
 	}
 	batch := l.next.batches[len(l.next.batches)-1]
 	for index := range commits {
 		// The copy of the hash keeps the batch from retaining the states in commits.
 		committed, hash := &commits[index], commits[index].Checkpoint.BlockHash
-		block := &api.Block{Header: committed.Block.Header, Payload: committed.Block.Payload}
+		block := &peerpb.Block{Header: committed.Block.Header, Payload: committed.Block.Payload}
 		location := blockLocation{height: committed.Checkpoint.Height, size: block.SizeVT()}
 		batch.blocks, batch.locations = append(batch.blocks, block), append(batch.locations, location)
 		batch.commit.BlockHashes, size = append(batch.commit.BlockHashes, hash[:]), size+location.size
@@ -163,7 +164,7 @@ func (j *logJob) writeRecords(records *storage.Log) (err error) {
 		err = records.Rotate()
 	}
 	var buffer []byte
-	appendRecord := func(record *api.LogRecord) (position storage.Position) {
+	appendRecord := func(record *peerpb.LogRecord) (position storage.Position) {
 		if err == nil {
 			buffer = api.AppendEncoded(buffer[:0], record)
 			position, err = records.Append(buffer)
@@ -172,12 +173,12 @@ func (j *logJob) writeRecords(records *storage.Log) (err error) {
 	}
 	for _, batch := range j.batches {
 		for index, block := range batch.blocks {
-			batch.locations[index].position = appendRecord(&api.LogRecord{Block: block})
+			batch.locations[index].position = appendRecord(&peerpb.LogRecord{Block: block})
 		}
-		batch.locations[len(batch.blocks)-1].commit = appendRecord(&api.LogRecord{Commit: batch.commit})
+		batch.locations[len(batch.blocks)-1].commit = appendRecord(&peerpb.LogRecord{Commit: batch.commit})
 	}
 	for _, evidence := range j.evidence {
-		appendRecord(&api.LogRecord{Evidence: evidence})
+		appendRecord(&peerpb.LogRecord{Evidence: evidence})
 	}
 	if err == nil && j.mustSync {
 		err = records.RemoveBefore(storage.Position{Segment: j.firstSegment})
@@ -232,7 +233,7 @@ func (n *Node) compactLog(height uint64) {
 }
 
 // readRecord is safe beside the other methods.
-func (l *blockLog) readRecord(position storage.Position) (*api.LogRecord, error) {
+func (l *blockLog) readRecord(position storage.Position) (*peerpb.LogRecord, error) {
 	encoded, err := l.records.Read(position)
 	if err != nil {
 		return nil, err
@@ -240,8 +241,8 @@ func (l *blockLog) readRecord(position storage.Position) (*api.LogRecord, error)
 	return decodeLogRecord(encoded)
 }
 
-func decodeLogRecord(encoded []byte) (*api.LogRecord, error) {
-	record := &api.LogRecord{}
+func decodeLogRecord(encoded []byte) (*peerpb.LogRecord, error) {
+	record := &peerpb.LogRecord{}
 	if err := record.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("log record: %w", err)
 	}

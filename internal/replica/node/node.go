@@ -1,5 +1,5 @@
 // Package node is all of a replica that is deterministic: it runs a consensus.Core on a signing journal and a log, and
-// adds the start-up check, rejoin, catch-up, snapshots, compaction and handovers.
+// adds the start-up check, rejoin, catch-up, snapshots, compaction and reconfigurations.
 //
 // A Node has no goroutine, clock or socket, and reaches the disk through a vfs.FS. Production and the simulator
 // therefore run the same code.
@@ -16,10 +16,11 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const (
-	// ObserverSlot is the peer index of the newcomer of a replacement, which sends only sync requests.
+	// ObserverSlot is the peer index of the learner of a replacement, which sends only sync requests.
 	ObserverSlot = certificate.ManagerCount
 	peerSlots    = ObserverSlot + 1
 )
@@ -39,7 +40,7 @@ type KeyDirectory interface {
 // Environment is what a Node acts on. No method may block or call the Node.
 type Environment interface {
 	// Send queues message for peer, on the Sync channel if IsSyncMessage.
-	Send(peer int, message *api.PeerMessage)
+	Send(peer int, message *peerpb.PeerMessage)
 	// RunInBackground runs job concurrently, and then the function that it returns like any other call on the Node.
 	RunInBackground(job func() (finish func()))
 	// PublishStatus is called before the vote that changed the status is sent. After a change of Status.Trust, the
@@ -48,7 +49,7 @@ type Environment interface {
 }
 
 // IsSyncMessage reports whether message travels on the Sync channel.
-func IsSyncMessage(message *api.PeerMessage) bool {
+func IsSyncMessage(message *peerpb.PeerMessage) bool {
 	return message.SyncRequest != nil || message.SyncResponse != nil
 }
 
@@ -135,13 +136,13 @@ func (n *Node) SetConnected(peer int, isConnected bool) {
 }
 
 // Receive handles a message that arrived from peer at arrivedAt. The Node keeps parts of it.
-func (n *Node) Receive(arrivedAt time.Time, peer int, message *api.PeerMessage) {
+func (n *Node) Receive(arrivedAt time.Time, peer int, message *peerpb.PeerMessage) {
 	if n.failure != nil {
 		return
 	}
 	if request := message.SyncRequest; request != nil {
 		// The copy drops unknown fields.
-		n.peers[peer].client.request = &api.SyncRequest{
+		n.peers[peer].client.request = &peerpb.SyncRequest{
 			Height: request.Height, NeedsSnapshot: request.NeedsSnapshot, SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex,
 		}
 	}
@@ -231,7 +232,7 @@ func (n *Node) stepCore() bool {
 	return output.WakeAt.Equal(n.now)
 }
 
-func (n *Node) sendMessage(to consensus.PeerSet, message *api.PeerMessage) {
+func (n *Node) sendMessage(to consensus.PeerSet, message *peerpb.PeerMessage) {
 	for peer := range certificate.ManagerCount {
 		if to.Contains(peer) && n.peers[peer].isConnected && n.failure == nil {
 			n.config.Environment.Send(peer, message)

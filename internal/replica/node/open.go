@@ -69,7 +69,7 @@ func Open(config Config, now time.Time) (*Node, error) {
 	node.recovery.isReplaying = false
 	if node.core != nil {
 		node.restoreSignatures()
-		node.offerHandover()
+		node.offerReconfiguration()
 	}
 	node.publishStatus()
 	return node, nil

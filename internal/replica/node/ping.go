@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // getPingClock returns a positive time in microseconds.
@@ -41,9 +41,9 @@ func (n *Node) greetPeers() {
 	}
 }
 
-func (n *Node) buildPing(peer int) *api.PeerMessage {
+func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 	phase := n.getPhase()
-	ping := &api.Ping{
+	ping := &peerpb.Ping{
 		SentAtUs: n.getPingClock(n.now), Height: n.getCommittedHeight(), Voting: phase == PhaseVoting,
 		Starting: !n.recovery.isChecked && !n.recovery.check.replied.Contains(peer),
 	}
@@ -56,13 +56,13 @@ func (n *Node) buildPing(peer int) *api.PeerMessage {
 		ping.RejoinNonce = nonce[:]
 	}
 	if n.core == nil {
-		return &api.PeerMessage{Ping: ping}
+		return &peerpb.PeerMessage{Ping: ping}
 	}
 	n.core.FillPing(ping)
-	return &api.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
+	return &peerpb.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
 }
 
-func (n *Node) receivePing(arrivedAt time.Time, peer int, message *api.PeerMessage) {
+func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMessage) {
 	ping, state := message.Ping, &n.peers[peer]
 	var roundTrip time.Duration
 	if clock := n.getPingClock(arrivedAt); ping.EchoUs > 0 && ping.EchoUs < clock {
@@ -76,10 +76,10 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *api.PeerMessa
 	}
 	if ping.Starting && !arrivedAt.Before(state.startupReplyAt) {
 		state.startupReplyAt = arrivedAt.Add(minResendInterval / 2)
-		reply := &api.StartupReply{}
+		reply := &peerpb.StartupReply{}
 		if n.isCoreCurrent() {
 			reply = n.core.BuildStartupReply(peer)
 		}
-		n.sendMessage(consensus.SelectPeer(peer), &api.PeerMessage{StartupReply: reply})
+		n.sendMessage(consensus.SelectPeer(peer), &peerpb.PeerMessage{StartupReply: reply})
 	}
 }

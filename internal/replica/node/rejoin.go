@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // recoveryState decides when a manager that has started may sign.
@@ -41,7 +42,7 @@ func (n *Node) isFinishingRejoin() bool {
 	return n.recovery.floorSequence != 0 && (n.journal.syncedSequence < n.recovery.floorSequence || n.core.IsRecovering())
 }
 
-func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
+func (n *Node) receiveStartupReply(peer int, reply *peerpb.StartupReply) {
 	check := &n.recovery.check
 	if n.signer.Index < 0 || check.replied.Contains(peer) {
 		return
@@ -67,7 +68,7 @@ func (n *Node) receiveStartupReply(peer int, reply *api.StartupReply) {
 func (n *Node) advanceRecovery() {
 	if check := &n.recovery.check; !n.recovery.isChecked {
 		if check.commit != nil && n.isCoreCurrent() {
-			n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: n.trust.Current().Epoch(), Commit: check.commit})
+			n.core.Receive(n.now, consensus.FromLog, &peerpb.PeerMessage{Epoch: n.trust.Current().Epoch(), Commit: check.commit})
 			check.commit = nil
 		}
 		replyCount := bits.OnesCount8(uint8(check.replied))

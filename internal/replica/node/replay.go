@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // logContent is what a start finds in the log.
@@ -27,7 +27,7 @@ type logContent struct {
 }
 
 type loggedBlock struct {
-	block    *api.Block
+	block    *peerpb.Block
 	position Position
 	location blockLocation
 }
@@ -35,7 +35,7 @@ type loggedBlock struct {
 // finalBatch is a verified commit certificate followed by its blocks, newest first.
 type finalBatch struct {
 	checkpoint certificate.Checkpoint
-	entries    []*api.SyncEntry
+	entries    []*peerpb.SyncEntry
 	// firstHeight is that of the oldest block.
 	firstHeight uint64
 	// weight estimates the memory that a batch from a peer takes until it has committed.
@@ -96,7 +96,7 @@ func (n *Node) checkClusterID(stored certificate.Hash) error {
 	return nil
 }
 
-func (n *Node) readCommit(content *logContent, position storage.Position, record *api.CommitRecord) error {
+func (n *Node) readCommit(content *logContent, position storage.Position, record *peerpb.CommitRecord) error {
 	checkpoint, err := certificate.DecodeCheckpoint(record.Certificate.GetCheckpoint())
 	if err != nil {
 		return err
@@ -104,7 +104,7 @@ func (n *Node) readCommit(content *logContent, position storage.Position, record
 	if err := n.checkClusterID(checkpoint.ClusterID); err != nil {
 		return err
 	}
-	batch := &finalBatch{checkpoint: checkpoint, entries: []*api.SyncEntry{{Commit: record.Certificate}}}
+	batch := &finalBatch{checkpoint: checkpoint, entries: []*peerpb.SyncEntry{{Commit: record.Certificate}}}
 	var locations []blockLocation
 	for _, hash := range slices.Backward(record.BlockHashes) {
 		if len(hash) != len(certificate.Hash{}) {
@@ -116,7 +116,7 @@ func (n *Node) readCommit(content *logContent, position storage.Position, record
 			locations = nil
 			break
 		}
-		batch.entries, batch.firstHeight = append(batch.entries, &api.SyncEntry{Block: logged.block}), logged.location.height
+		batch.entries, batch.firstHeight = append(batch.entries, &peerpb.SyncEntry{Block: logged.block}), logged.location.height
 		locations = append(locations, logged.location)
 	}
 	if len(locations) > 0 {

@@ -4,18 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // syncClient is a peer that catches up from this manager. It has at most one background job.
 type syncClient struct {
 	isServing bool
 	// request is the newest one that has no response yet.
-	request *api.SyncRequest
+	request *peerpb.SyncRequest
 	// remaining holds the blocks of a certificate that did not fit the last response.
 	remaining []blockLocation
 	// A repetition of lastRequest waits until repeatAt, because its response may still be in transit.
-	lastRequest *api.SyncRequest
+	lastRequest *peerpb.SyncRequest
 	repeatAt    time.Time
 	// sentBytes is the level of a leaky bucket, as of drainedAt. Every response fills it, and the time and the growth
 	// of the chain drain it. A peer thus gets all that it can lack at full speed, and repetitions slowly.
@@ -30,7 +30,7 @@ type syncClient struct {
 }
 
 // responseReader reads one response in the background. It also returns the blocks for the responses that follow it.
-type responseReader func() (response *api.SyncResponse, remaining []blockLocation, err error)
+type responseReader func() (response *peerpb.SyncResponse, remaining []blockLocation, err error)
 
 // creditSyncClients lets each peer fetch size more bytes.
 func (n *Node) creditSyncClients(size int) {
@@ -67,14 +67,14 @@ func (n *Node) serveSyncClients() {
 			response, remaining, err := read()
 			if err != nil {
 				n.config.Logger.Warn("reading for a peer's catch-up failed", "peer", peer, "error", err)
-				response, remaining = &api.SyncResponse{}, nil
+				response, remaining = &peerpb.SyncResponse{}, nil
 			}
 			size := float64(response.SizeVT())
 			return func() {
 				response.Height, response.Continued = n.getCommittedHeight(), len(remaining) > 0
 				client.isServing, client.remaining, client.sentBytes = false, remaining, client.sentBytes+size
 				client.repeatAt = n.now.Add(time.Duration(size / minServedBytesPerSecond * float64(time.Second)))
-				n.config.Environment.Send(peer, &api.PeerMessage{SyncResponse: response})
+				n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncResponse: response})
 			}
 		})
 	}
@@ -85,8 +85,8 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 	if remaining := client.remaining; len(remaining) > 0 {
 		// The client may refuse a batch this large, and then has to ask again.
 		client.lastRequest = nil
-		return func() (*api.SyncResponse, []blockLocation, error) {
-			response := &api.SyncResponse{}
+		return func() (*peerpb.SyncResponse, []blockLocation, error) {
+			response := &peerpb.SyncResponse{}
 			remaining, err := n.log.appendBlockEntries(response, &responseSize{}, remaining)
 			return response, remaining, err
 		}
@@ -108,13 +108,13 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 	}
 	if !request.NeedsSnapshot && len(above) > 0 && above[0].height == request.Height+1 {
 		client.pinnedHeight, client.pinnedAt = request.Height, n.now
-		return func() (*api.SyncResponse, []blockLocation, error) { return n.log.readFinalBlocks(above) }
+		return func() (*peerpb.SyncResponse, []blockLocation, error) { return n.log.readFinalBlocks(above) }
 	}
-	response := &api.SyncResponse{}
+	response := &peerpb.SyncResponse{}
 	for _, info := range n.snapshots.stored {
 		if offer := info.offer; info.checkpoint.Height > request.Height {
 			if len(offer.Proof.GetAncestors()) > maxOfferAncestors {
-				offer = &api.SnapshotOffer{Manifest: offer.Manifest}
+				offer = &peerpb.SnapshotOffer{Manifest: offer.Manifest}
 			}
 			response.Offers = append(response.Offers, offer)
 		}
@@ -122,18 +122,18 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 	if request.Height < n.getCommittedHeight() {
 		n.scheduleSnapshotForStalledPeer(client)
 	}
-	return func() (*api.SyncResponse, []blockLocation, error) { return response, nil, nil }
+	return func() (*peerpb.SyncResponse, []blockLocation, error) { return response, nil, nil }
 }
 
-func (n *Node) prepareChunk(client *syncClient, request *api.SyncRequest) responseReader {
-	response := &api.SyncResponse{SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex}
+func (n *Node) prepareChunk(client *syncClient, request *peerpb.SyncRequest) responseReader {
+	response := &peerpb.SyncResponse{SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex}
 	var info *snapshotInfo
 	for _, stored := range n.snapshots.stored {
 		if stored.checkpoint.Height == request.SnapshotHeight && request.ChunkIndex < stored.countChunks() {
 			info, client.pinnedHeight, client.pinnedAt = stored, request.SnapshotHeight, n.now
 		}
 	}
-	return func() (_ *api.SyncResponse, _ []blockLocation, err error) {
+	return func() (_ *peerpb.SyncResponse, _ []blockLocation, err error) {
 		if info != nil {
 			response.Chunk, err = n.snapshots.readChunk(info, request.ChunkIndex)
 		}
@@ -143,8 +143,8 @@ func (n *Node) prepareChunk(client *syncClient, request *api.SyncRequest) respon
 
 // readFinalBlocks reads the first certificates of locations, each followed by its blocks from the newest down, so
 // that the receiver can verify every entry when it arrives. The blocks of the last certificate may not all fit.
-func (l *blockLog) readFinalBlocks(locations []blockLocation) (response *api.SyncResponse, remaining []blockLocation, err error) {
-	response = &api.SyncResponse{}
+func (l *blockLog) readFinalBlocks(locations []blockLocation) (response *peerpb.SyncResponse, remaining []blockLocation, err error) {
+	response = &peerpb.SyncResponse{}
 	var size responseSize
 	for len(locations) > 0 && !size.isFull() {
 		count := slices.IndexFunc(locations, func(location blockLocation) bool { return location.isCertified() }) + 1
@@ -155,7 +155,7 @@ func (l *blockLog) readFinalBlocks(locations []blockLocation) (response *api.Syn
 		if err != nil {
 			return nil, nil, err
 		}
-		response.Entries = append(response.Entries, &api.SyncEntry{Commit: record.Commit.GetCertificate()})
+		response.Entries = append(response.Entries, &peerpb.SyncEntry{Commit: record.Commit.GetCertificate()})
 		size.entryCount++
 		if remaining, err = l.appendBlockEntries(response, &size, locations[:count]); err != nil {
 			return nil, nil, err
@@ -166,13 +166,13 @@ func (l *blockLog) readFinalBlocks(locations []blockLocation) (response *api.Syn
 }
 
 // appendBlockEntries adds blocks from the end of locations, at least one, until response is full. It returns the rest.
-func (l *blockLog) appendBlockEntries(response *api.SyncResponse, size *responseSize, locations []blockLocation) ([]blockLocation, error) {
+func (l *blockLog) appendBlockEntries(response *peerpb.SyncResponse, size *responseSize, locations []blockLocation) ([]blockLocation, error) {
 	for index, location := range slices.Backward(locations) {
 		record, err := l.readRecord(location.position)
 		if err != nil {
 			return nil, err
 		}
-		entry := &api.SyncEntry{Block: &api.Block{Header: record.Block.GetHeader(), Payload: record.Block.GetPayload()}}
+		entry := &peerpb.SyncEntry{Block: &peerpb.Block{Header: record.Block.GetHeader(), Payload: record.Block.GetPayload()}}
 		response.Entries = append(response.Entries, entry)
 		if size.addEntries(entry); size.isFull() {
 			return locations[:index], nil

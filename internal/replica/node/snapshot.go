@@ -8,9 +8,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 type snapshotTask struct {
@@ -24,10 +24,10 @@ type snapshotTask struct {
 
 // scheduleSnapshot queues a snapshot when the chain weight crosses a multiple of the interval, so that all managers
 // choose the same blocks. The interval doubles with the size of the state, which keeps its multiples aligned.
-// Height 1 always has one, because a newcomer may lack the genesis state.
+// Height 1 always has one, because a learner may lack the genesis state.
 func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
 	if committed.Checkpoint.EndsEpoch() {
-		// Managers differ in which descendants of the handover they commit.
+		// Managers differ in which descendants of the reconfiguration they commit.
 		return
 	}
 	store, interval, amplification := &n.snapshots, n.config.Tuning.SnapshotWeight, uint64(snapshotAmplification)
@@ -65,12 +65,12 @@ func (n *Node) queueSnapshot(retainedCount int) {
 		// The download is being written to the same file.
 		return
 	}
-	manifest := &api.SnapshotManifest{
+	manifest := &peerpb.SnapshotManifest{
 		FormatVersion: snapshotFormatVersion, Checkpoint: committed.Checkpoint.Encode(),
 		ChainWeight: store.chainWeight, ChunkSize: n.config.Tuning.ChunkBytes,
 	}
 	store.queued = &snapshotTask{
-		info:  &snapshotInfo{offer: &api.SnapshotOffer{Manifest: manifest, Proof: committed.Proof}, checkpoint: committed.Checkpoint},
+		info:  &snapshotInfo{offer: &peerpb.SnapshotOffer{Manifest: manifest, Proof: committed.Proof}, checkpoint: committed.Checkpoint},
 		state: committed.Execution.State, logSync: n.log.requestSync(), retainedCount: retainedCount,
 	}
 }
@@ -203,7 +203,7 @@ func (n *Node) installSnapshot(info *snapshotInfo, state consensus.State) error 
 	} else {
 		n.startCore(managers, root)
 	}
-	n.core.Receive(n.now, consensus.FromLog, &api.PeerMessage{Epoch: checkpoint.Epoch, Commit: proof.GetCertificate()})
+	n.core.Receive(n.now, consensus.FromLog, &peerpb.PeerMessage{Epoch: checkpoint.Epoch, Commit: proof.GetCertificate()})
 	n.snapshots.chainWeight, n.snapshots.queued, n.snapshots.tip = info.offer.Manifest.ChainWeight, nil, consensus.Committed{}
 	return nil
 }

@@ -18,9 +18,10 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// The content of a snapshot file is the application's bytes, an api.SnapshotOffer, and the big-endian size of that.
+// The content of a snapshot file is the application's bytes, an peerpb.SnapshotOffer, and the big-endian size of that.
 const (
 	snapshotFormatVersion = 1
 	snapshotSuffix        = ".snapshot"
@@ -29,7 +30,7 @@ const (
 
 // snapshotInfo describes a snapshot whose proof is verified, absent or the manager's own. It is immutable.
 type snapshotInfo struct {
-	offer      *api.SnapshotOffer
+	offer      *peerpb.SnapshotOffer
 	checkpoint certificate.Checkpoint
 }
 
@@ -105,7 +106,7 @@ func (s *snapshotStore) removeUnfinishedFiles() error {
 }
 
 // writeFile stores what writeState writes, and completes the manifest of offer with its size and chunk digests.
-func (s *snapshotStore) writeFile(height uint64, offer *api.SnapshotOffer, writeState func(io.Writer) error) error {
+func (s *snapshotStore) writeFile(height uint64, offer *peerpb.SnapshotOffer, writeState func(io.Writer) error) error {
 	file, err := storage.CreateSnapshot(s.fs, s.getPath(height))
 	if err != nil {
 		return err
@@ -132,7 +133,7 @@ func readOffer(file *io.SectionReader) (*snapshotInfo, error) {
 	if _, err := file.ReadAt(encoded, file.Size()-offerSizeBytes-int64(len(encoded))); err != nil {
 		return nil, err
 	}
-	info := &snapshotInfo{offer: &api.SnapshotOffer{}}
+	info := &snapshotInfo{offer: &peerpb.SnapshotOffer{}}
 	err := info.offer.UnmarshalVT(encoded)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // The addresses of a subnet that tasks get: all but the subnet's own, the gateway's and the broadcast address.
@@ -47,14 +48,14 @@ func (f *Fleet) publishRoute(w *worker, previous *api.WorkerSpec) {
 	if key := w.spec.GetKey(); f.subnetOffset == 0 && len(key) >= 2 {
 		f.subnetOffset = MaxWorkers + uint32(binary.BigEndian.Uint16(key))
 	}
-	var record api.DirectoryRoutes
+	var record workerpb.DirectoryRoutes
 	group := w.index / routesPerLeaf
 	for index, member := range f.workers.Ascend(group * routesPerLeaf) {
 		if index/routesPerLeaf != group {
 			break
 		}
 		if key := member.spec.GetKey(); runsContainers(member.spec) {
-			record.Routes = append(record.Routes, &api.DirectoryRoute{
+			record.Routes = append(record.Routes, &workerpb.DirectoryRoute{
 				Subnet: f.getSubnet(index), Address: member.spec.GetAddress(), KeyPrefix: key[:min(len(key), directory.KeyPrefixLength)],
 			})
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // merkleNode is an immutable node of the assignments tree, which has a leaf for every possible worker index.
@@ -81,15 +82,15 @@ func joinMerkleNodes(left, right *merkleNode) *merkleNode {
 
 // assignmentEncoder builds assignments in memory that it reuses.
 type assignmentEncoder struct {
-	assignment api.Assignment
-	entries    []api.AssignedTask
+	assignment workerpb.Assignment
+	entries    []workerpb.AssignedTask
 	encoded    []byte
 }
 
 // encode fills e.assignment for w, and returns its encoding. Both are valid until the next call.
 func (e *assignmentEncoder) encode(w *worker) []byte {
 	if len(e.entries) < int(w.assignedCount) {
-		e.entries = make([]api.AssignedTask, w.assignedCount)
+		e.entries = make([]workerpb.AssignedTask, w.assignedCount)
 	}
 	tasks := slices.Grow(e.assignment.Tasks[:0], int(w.assignedCount))
 	for _, t := range w.tasks {
@@ -129,13 +130,13 @@ func (n *merkleNode) proveLeaf(height int, index uint32) *api.MerkleProof {
 
 // GetAssignment returns a worker's assignment with its encoding and its path to AssignmentsRoot. All are nil if no
 // worker has index.
-func (f *Fleet) GetAssignment(index uint32) (assignment *api.Assignment, encoded []byte, path *api.MerkleProof) {
-	encoded, path = f.EncodeAssignment(index, func(borrowed *api.Assignment) { assignment = borrowed.CloneVT() })
+func (f *Fleet) GetAssignment(index uint32) (assignment *workerpb.Assignment, encoded []byte, path *api.MerkleProof) {
+	encoded, path = f.EncodeAssignment(index, func(borrowed *workerpb.Assignment) { assignment = borrowed.CloneVT() })
 	return assignment, encoded, path
 }
 
 // EncodeAssignment is GetAssignment, but passes the assignment to inspect, which must neither modify nor retain it.
-func (f *Fleet) EncodeAssignment(index uint32, inspect func(*api.Assignment)) (encoded []byte, path *api.MerkleProof) {
+func (f *Fleet) EncodeAssignment(index uint32, inspect func(*workerpb.Assignment)) (encoded []byte, path *api.MerkleProof) {
 	w := f.workers.Get(index)
 	if w == nil {
 		return nil, nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func TestScaleDownDuringAStalledUpdateKeepsReadyTasksAndOneCanary(t *testing.T) {
@@ -84,7 +85,7 @@ func TestFinishedTaskRunsAgainOnlyWhenItsSpecChanges(t *testing.T) {
 			Name: "job", Global: test.isGlobal, Task: &api.TaskSpec{Image: "v1", Secrets: []*api.SecretReference{{Name: "key"}}},
 			Restart: &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE},
 		}
-		s.applyFacts(&api.TaskFact{TaskId: s.deployService(job).TaskChanges[0].TaskID, Exited: true, ExitCode: test.exitCode})
+		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.deployService(job).TaskChanges[0].TaskID, Exited: true, ExitCode: test.exitCode})
 		job.Placement = &api.Placement{Constraints: []string{"node.region==north"}}
 		s.requireChanges(slices.Concat(s.updateSecret().TaskChanges, s.updateSecret().TaskChanges, s.deployService(job).TaskChanges,
 			s.setAvailability("worker-0", drain).TaskChanges, s.setAvailability("worker-0", active).TaskChanges,
@@ -119,14 +120,14 @@ func TestCrashLoopShowsInCountsAndInFewEvents(t *testing.T) {
 }
 
 func TestWorkerWithoutALeaseBlocksNoScaleOrUpdate(t *testing.T) {
-	checkConditionBlocksNoScaleOrUpdate(t, &api.WorkerCondition{LacksLease: true})
+	checkConditionBlocksNoScaleOrUpdate(t, &statepb.WorkerCondition{LacksLease: true})
 }
 
 func TestWorkerWithoutAnEngineBlocksNoScaleOrUpdate(t *testing.T) {
-	checkConditionBlocksNoScaleOrUpdate(t, &api.WorkerCondition{LacksEngine: true})
+	checkConditionBlocksNoScaleOrUpdate(t, &statepb.WorkerCondition{LacksEngine: true})
 }
 
-func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *api.WorkerCondition) {
+func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *statepb.WorkerCondition) {
 	for _, isGlobal := range []bool{false, true} {
 		for _, hasStarted := range []bool{false, true} {
 			s, service := newRegionalSimulation(t, 3), makeServiceSpec("web", "v1", 3)
@@ -141,13 +142,15 @@ func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *api.WorkerConditio
 				s.deployImage(service, image)
 				for range 10 {
 					s.timeMs += maxClockStepMs
-					s.applyFacts(slices.DeleteFunc(s.listFacts(), func(fact *api.TaskFact) bool { return getWorkerIndex(fact.GetTaskId()) == 0 })...)
+					s.applyStatusUpdates(slices.DeleteFunc(s.listStatusUpdates(), func(statusUpdate *statepb.TaskStatusUpdate) bool {
+						return getWorkerIndex(statusUpdate.GetTaskId()) == 0
+					})...)
 				}
 				info := s.getService("web")
 				s.require(info.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_UPDATING && info.GetStoppingTasks() == 0 &&
 					info.GetUpdatedTasks()+info.GetPendingTasks() == 3 && info.GetPendingTasks() <= uint32(countIf(isGlobal)), "service: %v", info)
 			}
-			s.setCondition(&api.WorkerCondition{})
+			s.setCondition(&statepb.WorkerCondition{})
 			s.runUntilSettled()
 			s.requireCounts(s.countImages(), map[string]int{"v2": 3})
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // workload is a fleet with 15 tasks per worker, in services of heavy-tailed sizes with several kinds of constraints.
@@ -19,8 +20,8 @@ type workload struct {
 	random   *rand.Rand
 	services []*api.ServiceSpec
 	hot      *rand.Zipf
-	// facts holds what the workers will report about the last block's changes.
-	facts []*api.TaskFact
+	// status updates holds what the workers will report about the last block's changes.
+	statusUpdates []*statepb.TaskStatusUpdate
 	// versions keeps old fleets reachable, as a manager does for pinned reads.
 	versions []*Fleet
 
@@ -48,23 +49,23 @@ func newWorkload(b *testing.B, workerCount int) *workload {
 	return w
 }
 
-// runTimedBlock runs the facts that follow from the previous block, and then submit.
+// runTimedBlock runs the status updates that follow from the previous block, and then submit.
 func (w *workload) runTimedBlock(submit func(*Fleet)) {
 	w.timeMs += 25
 	start := time.Now()
 	effects := w.runBlock(func(f *Fleet) {
-		for _, fact := range w.facts {
-			f.ApplyFact(fact)
+		for _, statusUpdate := range w.statusUpdates {
+			f.ApplyStatusUpdate(statusUpdate)
 		}
 		if submit != nil {
 			submit(f)
 		}
 	})
 	w.blockTimes = append(w.blockTimes, time.Since(start))
-	w.facts, w.events = w.facts[:0], nil
+	w.statusUpdates, w.events = w.statusUpdates[:0], nil
 	for _, change := range effects.TaskChanges {
 		if !w.fleet.IsWorkerDown(getWorkerIndex(change.TaskID)) {
-			w.facts = append(w.facts, &api.TaskFact{TaskId: change.TaskID, Started: true, Healthy: true, Exited: !change.Start})
+			w.statusUpdates = append(w.statusUpdates, &statepb.TaskStatusUpdate{TaskId: change.TaskID, Started: true, Healthy: true, Exited: !change.Start})
 		}
 	}
 	w.changeCount += len(effects.TaskChanges)
@@ -72,7 +73,7 @@ func (w *workload) runTimedBlock(submit func(*Fleet)) {
 }
 
 func (w *workload) runUntilIdle() {
-	for w.fleet.HasWork() || len(w.facts) > 0 || w.fleet.evictionQueue.Len() > 0 {
+	for w.fleet.HasWork() || len(w.statusUpdates) > 0 || w.fleet.evictionQueue.Len() > 0 {
 		w.runTimedBlock(nil)
 	}
 }
@@ -104,7 +105,7 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// measure reports the cost of a task change with its fact, on the executing goroutine and with garbage collection.
+// measure reports the cost of a task change with its status update, on the executing goroutine and with garbage collection.
 func (w *workload) measure(b *testing.B, iterate func()) {
 	w.changeCount, w.blockTimes = 0, nil
 	runtime.GC()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // invariant names a rule of docs/orchestration.md.
@@ -52,7 +53,7 @@ func (p *process) String() string {
 	return fmt.Sprintf("%d:%s@%s:%s", p.slot, p.image, strings.TrimPrefix(p.worker, "worker-"), state)
 }
 
-// invariantChecker checks a history from outside the fleet. It knows the commands and facts, and reads only task
+// invariantChecker checks a history from outside the fleet. It knows the commands and status updates, and reads only task
 // changes and query results.
 type invariantChecker struct {
 	simulation *simulation
@@ -133,9 +134,9 @@ func (c *invariantChecker) recordCommand(id certificate.Hash, web *api.ServiceIn
 	c.webCommands[id], c.commanded, c.hasDeploy = true, web, c.hasDeploy || isDeploy
 }
 
-func (c *invariantChecker) recordFact(p *process, fact *api.TaskFact) {
+func (c *invariantChecker) recordStatusUpdate(p *process, statusUpdate *statepb.TaskStatusUpdate) {
 	isUpdating := c.web.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_UPDATING
-	if !fact.GetExited() {
+	if !statusUpdate.GetExited() {
 		p.ready, p.changedAtMs = true, c.simulation.timeMs
 		// A task may stop as soon as its replacement is ready, whatever happens to that later in the block.
 		for _, other := range c.processes {

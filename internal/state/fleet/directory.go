@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // The directory of service networks is derived from the services, tasks and workers. It is empty at feature level 1,
@@ -51,7 +52,7 @@ func (s *service) updateEndpoint(id uint64, t *task) {
 	var value []byte
 	if t != nil && t.isReady() {
 		if ports := listIngressPorts(t.template.spec); len(ports)+len(t.template.spec.GetNetworks()) > 0 {
-			value = api.AppendEncoded([]byte{}, &api.DirectoryEndpoint{Address: t.address, IsFallback: !t.isServing(), IngressPorts: ports})
+			value = api.AppendEncoded([]byte{}, &workerpb.DirectoryEndpoint{Address: t.address, IsFallback: !t.isServing(), IngressPorts: ports})
 		}
 	}
 	if p := &s.publication; value != nil || t == nil && p.endpoints != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func newContainerSimulation(t *testing.T, workerCount int) *simulation {
@@ -30,7 +31,7 @@ func (s *simulation) listEndpointAddresses(scope, name string) map[uint64]uint32
 	addresses := map[uint64]uint32{}
 	for service := range root.FindNested(scope).FindNested(name).ListLeaves() {
 		for leaf := range service.Nested.ListLeaves() {
-			var endpoint api.DirectoryEndpoint
+			var endpoint workerpb.DirectoryEndpoint
 			if s.requireNoError(endpoint.UnmarshalVT(leaf.Value)); !endpoint.IsFallback {
 				addresses[directory.DecodeID(leaf.Key)] = endpoint.Address
 			}

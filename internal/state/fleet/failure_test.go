@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (s *simulation) setWorkersDown(down bool, indexes ...uint32) Effects {
@@ -231,7 +232,7 @@ func TestRestartPolicies(t *testing.T) {
 			s.deployService(service)
 			restarts := 0
 			for ; restarts < 5; restarts++ {
-				s.applyFacts(&api.TaskFact{TaskId: s.listAssignedTasks("job")[0].GetId(), Exited: true, ExitCode: test.exitCode})
+				s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listAssignedTasks("job")[0].GetId(), Exited: true, ExitCode: test.exitCode})
 				s.runStep(1000)
 				if s.runStep(1000); len(s.listAssignedTasks("job")) == 0 {
 					break

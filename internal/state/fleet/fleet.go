@@ -1,6 +1,6 @@
 // Package fleet holds the services, tasks and workers of the replicated state, with the scheduler and orchestrator.
 //
-// A block runs as Fork, BeginBlock, any number of operations and facts, and EndBlock. Operations change only the
+// A block runs as Fork, BeginBlock, any number of operations and status updates, and EndBlock. Operations change only the
 // desired state. EndBlock reconciles the tasks with it, within a budget, and queues what is left. After EndBlock a
 // Fleet is immutable, and safe for concurrent readers and forks.
 //

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // reporter is the part of testing.TB that rapid.T has too.
@@ -192,41 +193,41 @@ func (s *simulation) updateWorker(operation *api.UpdateWorker) Effects {
 	return s.runBlock(func(f *Fleet) { s.requireNoError(f.UpdateWorker(s.nextCommandID(), operation)) })
 }
 
-func (s *simulation) applyFacts(facts ...*api.TaskFact) Effects {
+func (s *simulation) applyStatusUpdates(statusUpdates ...*statepb.TaskStatusUpdate) Effects {
 	return s.runBlock(func(f *Fleet) {
-		for _, fact := range facts {
-			f.ApplyFact(fact)
+		for _, statusUpdate := range statusUpdates {
+			f.ApplyStatusUpdate(statusUpdate)
 		}
 	})
 }
 
-// listFacts returns what the workers that are up have to report. A task of image "crash" exits at once, and one of
+// listStatusUpdates returns what the workers that are up have to report. A task of image "crash" exits at once, and one of
 // image "hang" starts but never passes its health check. The image "missing" cannot be pulled.
-func (s *simulation) listFacts() (facts []*api.TaskFact) {
+func (s *simulation) listStatusUpdates() (statusUpdates []*statepb.TaskStatusUpdate) {
 	for _, w := range s.fleet.workers.Ascend(0) {
 		for _, t := range w.tasks {
 			switch image := t.template.spec.GetImage(); {
 			case w.down:
 			case t.isStopping():
-				facts = append(facts, &api.TaskFact{TaskId: t.id, Exited: true})
+				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.id, Exited: true})
 			case image == "crash":
-				facts = append(facts, &api.TaskFact{TaskId: t.id, Exited: true, ExitCode: 1, Message: "no such file"})
+				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.id, Exited: true, ExitCode: 1, Message: "no such file"})
 			case image == "missing":
-				facts = append(facts, &api.TaskFact{TaskId: t.id, Exited: true, ExitCode: -1, Message: "manifest unknown"})
+				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.id, Exited: true, ExitCode: -1, Message: "manifest unknown"})
 			case t.held:
-				facts = append(facts, &api.TaskFact{TaskId: t.id, Prepared: true})
+				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.id, Prepared: true})
 			case !t.started || !t.healthy && image != "hang":
-				facts = append(facts, &api.TaskFact{TaskId: t.id, Started: true, Healthy: image != "hang"})
+				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.id, Started: true, Healthy: image != "hang"})
 			}
 		}
 	}
-	return facts
+	return statusUpdates
 }
 
-// runStep advances the time and runs one block with the workers' facts.
+// runStep advances the time and runs one block with the workers' status updates.
 func (s *simulation) runStep(elapsedMs int64) Effects {
 	s.timeMs += elapsedMs
-	return s.applyFacts(s.listFacts()...)
+	return s.applyStatusUpdates(s.listStatusUpdates()...)
 }
 
 // runUntil runs steps until done, and returns their task changes.
@@ -240,7 +241,7 @@ func (s *simulation) runUntil(stepMs int64, done func() bool) (changes []TaskCha
 }
 
 func (s *simulation) isSettled() bool {
-	return s.fleet.Summarize().GetUnfinishedWork() == 0 && len(s.listFacts()) == 0
+	return s.fleet.Summarize().GetUnfinishedWork() == 0 && len(s.listStatusUpdates()) == 0
 }
 
 func (s *simulation) runUntilSettled() []TaskChange {

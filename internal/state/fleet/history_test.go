@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 var (
@@ -125,14 +126,14 @@ func (h *history) checkConvergence() {
 	h.checker.check(false, convergence, "a working image was not rolled out: %s", h.checker.web.GetRolloutMessage())
 }
 
-// runHistoryBlock runs a block with the facts that are due, followed by apply, and checks it.
+// runHistoryBlock runs a block with the status updates that are due, followed by apply, and checks it.
 func (h *history) runHistoryBlock(apply func(*Fleet)) {
 	h.timeMs += pickOne[int64](h.random, 0, 100, 400, 1000)
 	h.logf("\n%d", h.height+1)
 	effects := h.runBlock(func(f *Fleet) {
 		for _, process := range slices.Clone(h.checker.processes) {
-			if fact := h.getDueFact(process); fact != nil && h.random.IntN(4) > 0 {
-				h.reportFact(f, process, fact)
+			if statusUpdate := h.getDueStatusUpdate(process); statusUpdate != nil && h.random.IntN(4) > 0 {
+				h.reportStatusUpdate(f, process, statusUpdate)
 			}
 		}
 		apply(f)
@@ -146,32 +147,32 @@ func (h *history) runHistoryBlock(apply func(*Fleet)) {
 	}
 }
 
-func (h *history) reportFact(f *Fleet, process *process, fact *api.TaskFact) {
+func (h *history) reportStatusUpdate(f *Fleet, process *process, statusUpdate *statepb.TaskStatusUpdate) {
 	if process.service == "web" {
-		h.logf("%v exited: %t", process, fact.GetExited())
+		h.logf("%v exited: %t", process, statusUpdate.GetExited())
 	}
-	f.ApplyFact(fact)
-	if !fact.GetPrepared() {
-		h.checker.recordFact(process, fact)
+	f.ApplyStatusUpdate(statusUpdate)
+	if !statusUpdate.GetPrepared() {
+		h.checker.recordStatusUpdate(process, statusUpdate)
 	}
 }
 
-func (h *history) getDueFact(p *process) *api.TaskFact {
+func (h *history) getDueStatusUpdate(p *process) *statepb.TaskStatusUpdate {
 	behavior, _, _ := strings.Cut(p.image, "-")
 	switch ageMs := h.timeMs - p.changedAtMs; {
 	case h.checker.down[p.worker] || h.timeMs < h.pausedUntilMs[p.worker] || behavior == "slow" && ageMs < 2500:
 	case !p.assigned || behavior == "job" && p.ready && ageMs >= 5000:
-		return &api.TaskFact{TaskId: p.id, Exited: true}
+		return &statepb.TaskStatusUpdate{TaskId: p.id, Exited: true}
 	case h.fleet.findTask(p.id).held:
-		return &api.TaskFact{TaskId: p.id, Prepared: true}
+		return &statepb.TaskStatusUpdate{TaskId: p.id, Prepared: true}
 	case !p.ready && slices.ContainsFunc(h.checker.processes, func(other *process) bool {
 		return other.precedes(p) && other.worker == p.worker && !other.assigned
 	}):
 		// A worker starts a task only after the previous one of its slot has exited.
 	case behavior == "crash" || behavior == "late" && p.ready && ageMs >= lateCrashMs:
-		return &api.TaskFact{TaskId: p.id, Exited: true, ExitCode: 1}
+		return &statepb.TaskStatusUpdate{TaskId: p.id, Exited: true, ExitCode: 1}
 	case !p.ready && behavior != "hang":
-		return &api.TaskFact{TaskId: p.id, Started: true, Healthy: true}
+		return &statepb.TaskStatusUpdate{TaskId: p.id, Started: true, Healthy: true}
 	}
 	return nil
 }
@@ -201,7 +202,7 @@ func (h *history) changeWorker(f *Fleet) {
 	default:
 		if processes := h.checker.listProcesses("web"); len(processes) > 0 {
 			crashed := pickOne(h.random, processes...)
-			h.reportFact(f, crashed, &api.TaskFact{TaskId: crashed.id, Exited: true, ExitCode: 1})
+			h.reportStatusUpdate(f, crashed, &statepb.TaskStatusUpdate{TaskId: crashed.id, Exited: true, ExitCode: 1})
 		}
 	}
 }

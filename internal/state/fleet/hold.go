@@ -94,7 +94,7 @@ func (f *Fleet) holdBesidePredecessor(s *service, number uint32, vacant *slot) b
 	return w != nil
 }
 
-// endHolds continues the slots whose held task has been prepared, once all facts and commands of the block are known.
+// endHolds continues the slots whose held task has been prepared, once all status updates and commands of the block are known.
 func (f *Fleet) endHolds() {
 	for _, id := range f.block.preparedTasks {
 		if t := f.findTask(id); t != nil && t.held && !t.isStopping() && !f.findService(t.template.serviceID).removed {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // makeExclusiveSpec returns a service of which no two tasks fit on a worker.
@@ -41,7 +42,7 @@ func TestOldContainerServesUntilTheNewImageIsPulled(t *testing.T) {
 		s.deployService(makeExclusiveSpec("v2", isGlobal))
 		heldID := s.requireAssigned(0, "v1 v2(held)")
 		s.require(s.countEndpoints() == 1, "the old task is no endpoint during the pull")
-		s.applyFacts(&api.TaskFact{TaskId: heldID, Prepared: true})
+		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Prepared: true})
 		s.require(s.requireAssigned(0, "v2") == heldID, "the prepared task was replaced")
 		s.runUntilSettled()
 		s.require(s.getService("web").RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED, "the service is %v", s.getService("web"))
@@ -85,11 +86,11 @@ func TestUpdateOntoAnotherWorkerPullsFirstAndStaysStopFirst(t *testing.T) {
 	s.runUntilSettled()
 	deployOnWorker("v2", "worker-1")
 	oldID, heldID := s.requireAssigned(0, "v1"), s.requireAssigned(1, "v2(held)")
-	s.applyFacts(&api.TaskFact{TaskId: heldID, Prepared: true})
-	s.applyFacts(&api.TaskFact{TaskId: heldID, Exited: true})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Prepared: true})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Exited: true})
 	s.requireAssigned(0, "")
 	s.requireAssigned(1, "")
-	s.applyFacts(&api.TaskFact{TaskId: oldID, Exited: true})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: oldID, Exited: true})
 	s.requireAssigned(1, "v2")
 }
 

@@ -84,7 +84,7 @@ const (
 	// commands and so more budget, which one large service must not turn into a still slower block.
 	busyRoundCount = 3
 	// Outside that period, the backlog gets its budget once for each workersPerBacklogFactor workers, up to
-	// maxBacklogFactor times. A report holds the facts of no larger block.
+	// maxBacklogFactor times. A report holds the status updates of no larger block.
 	workersPerBacklogFactor = 5000
 	maxBacklogFactor        = 3
 )

@@ -181,15 +181,15 @@ func TestDamagedSnapshotIsRefusedWithoutPanic(t *testing.T) {
 
 func TestOneVersionServesConcurrentForksAndReaders(t *testing.T) {
 	s := newMixedSimulation(t)
-	facts, snapshot := s.listFacts(), encodeSnapshot(s.fleet)
+	statusUpdates, snapshot := s.listStatusUpdates(), encodeSnapshot(s.fleet)
 	var hashes [4]certificate.Hash
 	var group sync.WaitGroup
 	for index := range hashes {
 		group.Go(func() {
 			s.fleet.Query(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS}, "")
 			_, _, hashes[index] = s.executeBlock(s.fleet, func(f *Fleet) *Fleet {
-				for _, fact := range facts {
-					f.ApplyFact(fact)
+				for _, statusUpdate := range statusUpdates {
+					f.ApplyStatusUpdate(statusUpdate)
 				}
 				_, _ = f.ScaleService(certificate.Hash{1}, &api.ScaleService{Name: "web", Replicas: 50})
 				return f

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // tinyBudget makes small services span blocks, as large ones do under blockBudget.
@@ -80,7 +81,7 @@ func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
 	return service
 }
 
-// drawOperation returns an operation or a batch of facts. Many are invalid, and the fleet rejects them.
+// drawOperation returns an operation or a batch of status updates. Many are invalid, and the fleet rejects them.
 func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
 	id, name := s.nextCommandID(), drawOne(t, "service", "a", "b", "c", "global")
 	number := rapid.IntRange(0, workerCount).Draw(t, "worker")
@@ -112,7 +113,7 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
 		return func(f *Fleet) { _, _ = f.RemoveWorker(id, &api.RemoveWorker{Name: workerName, Force: true}) }
 	case "condition":
 		stated := drawWorkerSpec(t, number)
-		condition := &api.WorkerCondition{WorkerKey: stated.Key, CpuMillis: stated.CpuMillis, LacksLease: rapid.Bool().Draw(t, "lacks lease")}
+		condition := &statepb.WorkerCondition{WorkerKey: stated.Key, CpuMillis: stated.CpuMillis, LacksLease: rapid.Bool().Draw(t, "lacks lease")}
 		if number%2 == 1 {
 			condition.LacksLease, condition.LacksEngine = false, condition.LacksLease
 		}
@@ -129,15 +130,15 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Fleet) {
 		exitCode := drawOne[int32](t, "exit code", 1, 0)
 		return func(f *Fleet) {
 			if w := f.workers.Get(uint32(number)); w != nil && len(w.tasks) > 0 {
-				f.ApplyFact(&api.TaskFact{TaskId: w.tasks[len(w.tasks)-1].id, Exited: true, ExitCode: exitCode})
+				f.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: w.tasks[len(w.tasks)-1].id, Exited: true, ExitCode: exitCode})
 			}
 		}
 	}
-	facts, mask := s.listFacts(), ^rapid.Uint64().Draw(t, "withheld facts")
+	statusUpdates, mask := s.listStatusUpdates(), ^rapid.Uint64().Draw(t, "withheld facts")
 	return func(f *Fleet) {
-		for position, fact := range facts {
+		for position, statusUpdate := range statusUpdates {
 			if mask>>(position%64)&1 != 0 {
-				f.ApplyFact(fact)
+				f.ApplyStatusUpdate(statusUpdate)
 			}
 		}
 	}
@@ -183,7 +184,7 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 		s.runBlock(func(f *Fleet) {
 			for index, workerSpec := range s.fleet.ListWorkers() {
 				f.SetWorkerUp(index)
-				f.SetWorkerCondition(&api.WorkerCondition{WorkerKey: workerSpec.GetKey()})
+				f.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: workerSpec.GetKey()})
 			}
 		})
 		s.runUntilSettled()

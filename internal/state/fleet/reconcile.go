@@ -8,7 +8,7 @@ import (
 
 // Reconciliation has two classes. The services that a block's commands changed are its foreground, and share one
 // budget. What they leave undone joins the backlog, a persistent round-robin queue with a budget of its own, as do
-// the services that facts, timers and evictions changed.
+// the services that status updates, timers and evictions changed.
 
 // foregroundService is a service that a command of this block changed.
 type foregroundService struct {

@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // A removed worker has a final assignment, without tasks, in a second Merkle tree. From the first removal on, the
@@ -27,7 +28,7 @@ func (r *removals) fork() removals {
 }
 
 func encodeFinalAssignment(key certificate.PublicKey) []byte {
-	return api.Encode(&api.Assignment{WorkerKey: key[:], ChangeCounter: math.MaxUint64, Removed: true})
+	return api.Encode(&workerpb.Assignment{WorkerKey: key[:], ChangeCounter: math.MaxUint64, Removed: true})
 }
 
 // recordRemoval revokes the key of w. The state hash has covered that key since the worker was added.

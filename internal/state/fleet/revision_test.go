@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (s *simulation) rollBackWeb(revision uint64) (err error) {
@@ -20,7 +21,7 @@ func (s *simulation) updateSecret() Effects {
 }
 
 func (s *simulation) failTask(id uint64) {
-	s.applyFacts(&api.TaskFact{TaskId: id, Exited: true, ExitCode: 1})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: id, Exited: true, ExitCode: 1})
 }
 
 func (s *simulation) runSteps(count int) {
@@ -169,13 +170,13 @@ func newSupersededSimulation(t *testing.T) (*simulation, *api.ServiceSpec) {
 func TestFailureOfATaskThatAnUpdateKeepsFromASupersededOneCounts(t *testing.T) {
 	s, service := newSupersededSimulation(t)
 	s.deployImage(service, "v2")
-	s.applyFacts(&api.TaskFact{TaskId: s.listAssignedTasks("web")[1].GetId(), Exited: true, ExitCode: 1})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listAssignedTasks("web")[1].GetId(), Exited: true, ExitCode: 1})
 	s.requireContains(s.getService("web").GetRolloutMessage(), "update paused")
 }
 
 func TestScaleDownRemovesTheFailedRevisionBeforeASupersededOne(t *testing.T) {
 	s, _ := newSupersededSimulation(t)
-	s.applyFacts(&api.TaskFact{TaskId: s.listAssignedTasks("web")[0].GetId(), Exited: true, ExitCode: 1})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listAssignedTasks("web")[0].GetId(), Exited: true, ExitCode: 1})
 	s.runUntilSettled()
 	s.scaleService("web", 2)
 	s.requireCounts(s.countImages(), map[string]int{"v1": 1, "v2": 1})

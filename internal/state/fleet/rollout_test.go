@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // newRolloutSimulation runs the service web, of image v1 with a health check, and returns its spec.
@@ -43,7 +44,7 @@ func TestStopFirstRolloutReplacesBatchesInTheirSlots(t *testing.T) {
 	s, service := newRolloutSimulation(t, 6, &api.UpdatePolicy{Parallelism: new(uint32(2))})
 	before := s.listAssignedTasks("web")
 	s.requireChanges(s.deployImage(service, "v2"), 2, 2, byCommand)
-	// The next batch follows the facts at once, with no time passing.
+	// The next batch follows the status updates at once, with no time passing.
 	s.requireChanges(s.runStep(0).TaskChanges, 2, 2, continuation)
 	s.requireChanges(s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_COMPLETED, 4), 2, 2, continuation)
 	s.require(slices.EqualFunc(before, s.listAssignedTasks("web"), func(a, b *api.TaskInfo) bool {
@@ -60,7 +61,7 @@ func TestStartFirstRolloutWaitsForHealthAndDelay(t *testing.T) {
 	s, service := newRolloutSimulation(t, 2, &api.UpdatePolicy{StartFirst: true, DelayMs: 900})
 	changes := s.deployImage(service, "v2")
 	s.requireChanges(changes, 1, 0, byCommand)
-	s.requireChanges(s.applyFacts(&api.TaskFact{TaskId: changes[0].TaskID, Started: true}).TaskChanges, 0, 0, continuation)
+	s.requireChanges(s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: changes[0].TaskID, Started: true}).TaskChanges, 0, 0, continuation)
 	s.requireChanges(s.runStep(0).TaskChanges, 0, 1, continuation)
 	s.requireChanges(s.runStep(899).TaskChanges, 0, 0, continuation)
 	s.requireChanges(s.runStep(1).TaskChanges, 1, 0, continuation)
@@ -130,7 +131,7 @@ func TestExitFailsARolloutUntilItsMonitorPeriodHasEnded(t *testing.T) {
 		started := s.deployImage(service, "v2")[1]
 		s.runStep(0)
 		s.advanceClock(test.elapsedMs)
-		s.applyFacts(&api.TaskFact{TaskId: started.TaskID, Exited: true, ExitCode: 2})
+		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: started.TaskID, Exited: true, ExitCode: 2})
 		s.require(s.getService("web").GetRolloutState() == test.expected, "%s: %v", name, s.getService("web"))
 	}
 }
@@ -233,7 +234,7 @@ func TestRevisionThatCrashesSoonAfterItIsReadyReachesOneBatch(t *testing.T) {
 	for range 49 {
 		s.runStep(100)
 	}
-	s.applyFacts(&api.TaskFact{TaskId: started.TaskID, Exited: true, ExitCode: 1})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: started.TaskID, Exited: true, ExitCode: 1})
 	s.requireCounts(s.countImages(), map[string]int{"v1": 7})
 	s.requireContains(s.getService("web").GetRolloutMessage(), "update paused")
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // snapshotVersion is the version of this layout:
@@ -47,7 +48,7 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 	}
 
 	written := make(map[templateKey]bool, f.services.Len())
-	var templateRecord api.TemplateRecord
+	var templateRecord statepb.TemplateRecord
 	writer.WriteUint(uint64(f.workers.Len()))
 	for _, w := range f.workers.Ascend(0) {
 		writer.WriteMessage(makeWorkerRecord(w))
@@ -56,7 +57,7 @@ func (f *Fleet) WriteSnapshot(writer *table.Writer) {
 			fillTaskRecord(&records.task, t)
 			if key := (templateKey{t.template.serviceID, t.template.hash}); !written[key] {
 				written[key] = true
-				templateRecord = api.TemplateRecord{ServiceName: t.template.serviceName, Global: t.template.global, Spec: t.template.encoded}
+				templateRecord = statepb.TemplateRecord{ServiceName: t.template.serviceName, Global: t.template.global, Spec: t.template.encoded}
 				records.task.Template = &templateRecord
 			}
 			writer.WriteMessage(&records.task)
@@ -81,7 +82,7 @@ func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
 	if version := reader.ReadUint(); version != snapshotVersion {
 		reader.Fail(fmt.Errorf("fleet format version is %d, expected %d", version, snapshotVersion))
 	}
-	var record api.FleetRecord
+	var record statepb.FleetRecord
 	reader.ReadMessage(&record)
 	loader.loadFleetRecord(&record)
 	for range reader.Records() {
@@ -106,8 +107,8 @@ func ReadSnapshot(reader *table.Reader, featureLevel uint32) (*Fleet, error) {
 }
 
 func (l *snapshotLoader) readService() error {
-	var record api.ServiceRecord
-	var history api.ServiceHistoryRecord
+	var record statepb.ServiceRecord
+	var history statepb.ServiceHistoryRecord
 	l.reader.ReadMessage(&record)
 	l.reader.ReadMessage(&history)
 	revisions := history.GetRevisions()
@@ -127,9 +128,9 @@ func (l *snapshotLoader) readService() error {
 		l.templates[templateKey{s.id, r.template.hash}] = r.template
 	}
 
-	var slotRecord api.SlotRecord
+	var slotRecord statepb.SlotRecord
 	for range l.reader.Records() {
-		slotRecord = api.SlotRecord{}
+		slotRecord = statepb.SlotRecord{}
 		l.reader.ReadMessage(&slotRecord)
 		sl, number := parseSlotRecord(&slotRecord), slotRecord.GetNumber()
 		if number == 0 || number >= 1<<slotNumberBits || sl.phase < phaseFinished || sl.phase > phaseSteady || sl.revision > s.config.revision ||
@@ -146,7 +147,7 @@ func (l *snapshotLoader) readService() error {
 }
 
 func (l *snapshotLoader) readWorker() error {
-	var record api.WorkerRecord
+	var record statepb.WorkerRecord
 	l.reader.ReadMessage(&record)
 	if err := spec.ValidateName("worker", record.GetSpec().GetName()); err != nil {
 		return err
@@ -157,9 +158,9 @@ func (l *snapshotLoader) readWorker() error {
 	w := l.insertWorker(record.GetIndex(), parseWorkerRecord(&record))
 	w.changeCounter, w.addressCursor = record.GetChangeCounter(), record.GetAddressCursor()
 
-	var taskRecord api.TaskRecord
+	var taskRecord statepb.TaskRecord
 	for range l.reader.Records() {
-		taskRecord = api.TaskRecord{}
+		taskRecord = statepb.TaskRecord{}
 		l.reader.ReadMessage(&taskRecord)
 		if err := l.loadTask(w, &taskRecord); err != nil {
 			return stable.Errorf("task %d on worker %q: %w", taskRecord.GetId(), w.spec.GetName(), err)
@@ -168,7 +169,7 @@ func (l *snapshotLoader) readWorker() error {
 	return nil
 }
 
-func (l *snapshotLoader) loadTask(w *worker, record *api.TaskRecord) error {
+func (l *snapshotLoader) loadTask(w *worker, record *statepb.TaskRecord) error {
 	t, key := parseTaskRecord(record), templateKey{serviceID: record.GetServiceId()}
 	copy(key.hash[:], record.GetSpecHash())
 	if stored := record.GetTemplate(); stored != nil && l.templates[key] == nil {

@@ -21,7 +21,7 @@ type task struct {
 	slot           uint32
 	// rollout is the number of the rollout that started the task, or 0.
 	rollout uint32
-	// address is that of api.AssignedTask.
+	// address is that of workerpb.AssignedTask.
 	address          uint32
 	started, healthy bool
 	// lost is set while the task's worker is down, from the review that follows each change. A stopping task is also

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // listHistoryEvents returns the entries of the task history for changes.
@@ -63,7 +64,7 @@ func TestEndOfTaskNamesReasonAndReplacement(t *testing.T) {
 			return s.updateWorker(&api.UpdateWorker{Name: target.Worker, AddLabels: []*api.Label{{Key: "disk", Value: "bad"}}})
 		}, api.EndReason_END_REASON_CONSTRAINT_VIOLATED, "task.stopped", true},
 		{"crash", func(s *simulation, target *api.TaskInfo) Effects {
-			return s.applyFacts(&api.TaskFact{TaskId: target.Id, Exited: true, ExitCode: 137})
+			return s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: target.Id, Exited: true, ExitCode: 137})
 		}, api.EndReason_END_REASON_EXITED, "task.exited", true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -129,7 +130,7 @@ func TestLastFailureEndsWhenTheReplicaRunsAgain(t *testing.T) {
 	s := newRegionalSimulation(t, 4)
 	s.deployService(makeServiceSpec("web", "v1", 2))
 	s.runUntilSettled()
-	s.applyFacts(&api.TaskFact{TaskId: s.listTasks("web")[0].Id, Exited: true, ExitCode: 137})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listTasks("web")[0].Id, Exited: true, ExitCode: 137})
 	s.runUntil(100, func() bool {
 		info := s.getService("web")
 		s.require((info.LastFailure == "") == (info.RunningTasks == 2), "the service is %v", info)

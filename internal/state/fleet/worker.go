@@ -50,7 +50,7 @@ type workerStatus struct {
 	evicted bool
 	// relabeled is set if the worker was added, or its spec has changed, since the last review.
 	relabeled bool
-	// These are the flags of the last confirmed api.WorkerCondition.
+	// These are the flags of the last confirmed statepb.WorkerCondition.
 	lacksLease, lacksEngine, hasDuplicateAgent bool
 }
 

@@ -6,10 +6,11 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // applyCondition returns w after condition. It ignores a capacity and address that would make the spec invalid.
-func (w workerStatus) applyCondition(condition *api.WorkerCondition) workerStatus {
+func (w workerStatus) applyCondition(condition *statepb.WorkerCondition) workerStatus {
 	w.lacksLease, w.lacksEngine, w.hasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()
 	current := w.spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
@@ -29,14 +30,14 @@ func (w workerStatus) applyCondition(condition *api.WorkerCondition) workerStatu
 }
 
 // NeedsCondition reports whether condition would change the worker with index.
-func (f *Fleet) NeedsCondition(index uint32, condition *api.WorkerCondition) bool {
+func (f *Fleet) NeedsCondition(index uint32, condition *statepb.WorkerCondition) bool {
 	w := f.workers.Get(index)
 	return w != nil && w.applyCondition(condition) != w.workerStatus
 }
 
 // SetWorkerCondition applies a confirmed condition. It ignores an unknown worker. Tasks keep running on a worker whose
 // capacity has fallen below their reservations.
-func (f *Fleet) SetWorkerCondition(condition *api.WorkerCondition) {
+func (f *Fleet) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	index, found := f.workersByKey.Get(string(condition.GetWorkerKey()))
 	if !found || !f.NeedsCondition(index, condition) {
 		return

@@ -5,9 +5,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-func (s *simulation) setCondition(condition *api.WorkerCondition) []TaskChange {
+func (s *simulation) setCondition(condition *statepb.WorkerCondition) []TaskChange {
 	condition.WorkerKey = s.fleet.GetWorkerSpec(0).GetKey()
 	return s.runBlock(func(f *Fleet) { f.SetWorkerCondition(condition) }).TaskChanges
 }
@@ -16,10 +17,10 @@ func TestWorkerWithoutALeaseKeepsItsTasksAndGetsNoNewOnes(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeServiceSpec("web", "v1", 1))
 	s.runUntilSettled()
-	s.requireChanges(s.setCondition(&api.WorkerCondition{LacksLease: true}), 0, 0, 0)
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{LacksLease: true}), 0, 0, 0)
 	s.requireChanges(s.scaleService("web", 3).TaskChanges, 0, 0, 0)
 	s.requireContains(s.getWorker("worker-0").GetMessage(), "fewer than three managers")
-	s.requireChanges(s.setCondition(&api.WorkerCondition{}), 2, 0, continuation)
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{}), 2, 0, continuation)
 }
 
 func TestStopForAMissingLeaseIsNotAttributedToACommandOfTheSameBlock(t *testing.T) {
@@ -27,7 +28,7 @@ func TestStopForAMissingLeaseIsNotAttributedToACommandOfTheSameBlock(t *testing.
 	s.deployService(makeServiceSpec("web", "v1", 1))
 	s.setAvailability("worker-0", pause)
 	s.requireChanges(s.runBlock(func(f *Fleet) {
-		f.SetWorkerCondition(&api.WorkerCondition{WorkerKey: f.GetWorkerSpec(0).GetKey(), LacksLease: true})
+		f.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: f.GetWorkerSpec(0).GetKey(), LacksLease: true})
 		s.submitAvailability(f, "worker-0", active)
 	}).TaskChanges, 0, 1, api.CauseKind_CAUSE_KIND_WORKER_UP)
 }
@@ -35,13 +36,13 @@ func TestStopForAMissingLeaseIsNotAttributedToACommandOfTheSameBlock(t *testing.
 func TestCapacityFollowsTheWorkersCondition(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeServiceSpec("web", "v1", 4))
-	s.requireChanges(s.setCondition(&api.WorkerCondition{CpuMillis: 200}), 0, 0, 0)
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{CpuMillis: 200}), 0, 0, 0)
 	s.requireChanges(s.scaleService("web", 9).TaskChanges, 0, 0, 0)
 	info := s.getWorker("worker-0")
 	s.require(info.GetReservedCpuMillis() == 400 && info.GetSpec().GetMemoryMib() == makeWorkerSpec(0).GetMemoryMib(), "worker: %v", info)
 	s.requireContains(info.GetMessage(), "more CPU or memory")
-	s.requireChanges(s.setCondition(&api.WorkerCondition{CpuMillis: 600}), 2, 0, continuation)
-	s.require(!s.fleet.NeedsCondition(0, &api.WorkerCondition{Address: "two words"}), "an invalid address would be applied")
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{CpuMillis: 600}), 2, 0, continuation)
+	s.require(!s.fleet.NeedsCondition(0, &statepb.WorkerCondition{Address: "two words"}), "an invalid address would be applied")
 }
 
 func TestEveryLaterRootProvesARemoval(t *testing.T) {

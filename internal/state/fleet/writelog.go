@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // recordKind precedes each record in the input of the state hash. The last record of a block is recordFleet.
@@ -30,8 +31,8 @@ type scratch struct {
 	isLoading   bool
 	writes      []byte
 	taskChanges []TaskChange
-	task        api.TaskRecord
-	slot        api.SlotRecord
+	task        statepb.TaskRecord
+	slot        statepb.SlotRecord
 	service     serviceRecords
 	selector    selector
 }
@@ -79,7 +80,7 @@ func (f *Fleet) logWorker(w *worker) { f.logRecord(recordWorker, makeWorkerRecor
 
 func (f *Fleet) logService(s *service, deleted bool) {
 	if deleted {
-		f.logRecord(recordService, &api.ServiceRecord{Id: s.id})
+		f.logRecord(recordService, &statepb.ServiceRecord{Id: s.id})
 	} else {
 		f.logRecord(recordService, f.getScratch().service.fill(s))
 	}
@@ -89,7 +90,7 @@ func (f *Fleet) logService(s *service, deleted bool) {
 // when they were current, except for the outcome of the previous one.
 func (f *Fleet) logConfig(s *service) {
 	revisions := s.config.revisions
-	record := &api.ServiceHistoryRecord{Revisions: revisions[len(revisions)-1:]}
+	record := &statepb.ServiceHistoryRecord{Revisions: revisions[len(revisions)-1:]}
 	if fallback := s.config.fallback; fallback != nil {
 		record.Fallback = &api.Revision{Revision: fallback.Revision}
 	}
@@ -112,7 +113,7 @@ func (f *Fleet) logSlot(serviceID uint64, number uint32, sl *slot) {
 func (f *Fleet) logTask(id uint64, t *task) {
 	record := &f.getScratch().task
 	if t == nil {
-		*record = api.TaskRecord{Id: id}
+		*record = statepb.TaskRecord{Id: id}
 	} else {
 		fillTaskRecord(record, t)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // openChunk collects the events that the current block adds to a stream.
@@ -48,7 +49,7 @@ func (h *History) Append(event *api.Event) {
 // closeChunk moves the open chunk of a stream to its tail, and returns the new, writable stream.
 func (h *History) closeChunk(index int) *stream {
 	s, open := h.editStream(index), h.openChunks[index]
-	record := &api.SegmentRecord{
+	record := &statepb.SegmentRecord{
 		Stream: s.info.Stream, FirstNumber: open.firstNumber, FirstTimeMs: open.firstTimeMs,
 		EventCount: s.tailRecord.GetEventCount() + open.eventCount, SizeBytes: s.tailRecord.GetSizeBytes() + uint32(len(open.records)),
 		Last: &api.StreamPosition{

@@ -3,6 +3,7 @@ package history
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // A budget is a token bucket of event bytes for one key in one stream. It is stored as the time at which it is full
@@ -28,7 +29,7 @@ func (h *History) ChargeBudget(signer certificate.PublicKey, event *api.Event) {
 	// The event has no sequence yet, which is at most its number.
 	size := getRecordSize(event) + (&api.Event{Sequence: event.Number}).SizeVT()
 	costUs := int64(size)*microsecondsPerSecond/h.limits.streams[event.Stream].bytesPerSecond + 1
-	h.budgets.Set(key, &api.EventBudget{FullAtUs: max(budget.GetFullAtUs(), 1000*event.TimeMs) + costUs, ReportedAtMs: budget.GetReportedAtMs()})
+	h.budgets.Set(key, &statepb.EventBudget{FullAtUs: max(budget.GetFullAtUs(), 1000*event.TimeMs) + costUs, ReportedAtMs: budget.GetReportedAtMs()})
 }
 
 // ClaimBudgetReport reports whether an event about signer's exhausted budget in stream is due, and if so records it.
@@ -38,7 +39,7 @@ func (h *History) ClaimBudgetReport(signer certificate.PublicKey, stream api.Eve
 	if timeMs < budget.GetReportedAtMs()+budgetReportIntervalMs {
 		return false
 	}
-	h.budgets.Set(key, &api.EventBudget{FullAtUs: budget.GetFullAtUs(), ReportedAtMs: timeMs})
+	h.budgets.Set(key, &statepb.EventBudget{FullAtUs: budget.GetFullAtUs(), ReportedAtMs: timeMs})
 	return true
 }
 

@@ -1,6 +1,9 @@
 package history
 
-import "github.com/quorate/quorate/api"
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
 
 // BuildFilter returns the blocked Bloom filter of the keys in a verified, encoded segment. All bits of a key are in one
 // block, so that a lookup is one small read. A key that an attacker has made collide costs only a scan.
@@ -43,7 +46,7 @@ func (k Key) locateBits() (blockIndex int, bits [filterProbeCount]int) {
 }
 
 // mayContainKeys reports whether the filter of the segment of record has all keys.
-func mayContainKeys(archive Archive, record *api.SegmentRecord, keys []Key) (bool, error) {
+func mayContainKeys(archive Archive, record *statepb.SegmentRecord, keys []Key) (bool, error) {
 	for _, key := range keys {
 		blockIndex, bits := key.locateBits()
 		block, err := archive.ReadFilterBlock(record, blockIndex)

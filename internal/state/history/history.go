@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // History is copy-on-write, like the collections of package table.
@@ -16,7 +17,7 @@ type History struct {
 	// streams is indexed by api.EventStream - 1. A stream is never modified after the call that created it.
 	streams [StreamCount]*stream
 	// budgets is keyed by encodeBudgetKey.
-	budgets table.Table[string, *api.EventBudget]
+	budgets table.Table[string, *statepb.EventBudget]
 	// openChunks and sealed are empty between blocks.
 	openChunks [StreamCount]*openChunk
 	sealed     []*Segment
@@ -25,10 +26,10 @@ type History struct {
 type stream struct {
 	info *api.StreamInfo
 	// segments is keyed by the number of each segment's last event.
-	segments table.Map[uint64, *api.SegmentRecord]
+	segments table.Map[uint64, *statepb.SegmentRecord]
 	// tail holds the events after the last segment, and tailRecord describes them. Both are nil if there are none.
 	tail       *chunk
-	tailRecord *api.SegmentRecord
+	tailRecord *statepb.SegmentRecord
 }
 
 // chunk holds the length-prefixed events that one block added to a stream.
@@ -61,8 +62,8 @@ func (h *History) ListStreams() (infos [StreamCount]*api.StreamInfo) {
 }
 
 // ListSegments iterates over the retained segments of each stream, newest first.
-func (h *History) ListSegments() iter.Seq[*api.SegmentRecord] {
-	return func(yield func(*api.SegmentRecord) bool) {
+func (h *History) ListSegments() iter.Seq[*statepb.SegmentRecord] {
+	return func(yield func(*statepb.SegmentRecord) bool) {
 		for _, s := range h.streams {
 			for _, record := range s.segments.Descend(s.info.Head.GetNumber()) {
 				if !yield(record) {
@@ -74,7 +75,7 @@ func (h *History) ListSegments() iter.Seq[*api.SegmentRecord] {
 }
 
 // HasSegment reports whether ListSegments includes record.
-func (h *History) HasSegment(record *api.SegmentRecord) bool {
+func (h *History) HasSegment(record *statepb.SegmentRecord) bool {
 	for _, s := range h.streams {
 		if retained, found := s.segments.Get(record.GetLast().GetNumber()); found {
 			return retained.EqualVT(record)

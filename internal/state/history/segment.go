@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // An encoded segment is the chain hash before its first event, followed by its length-prefixed events.
@@ -22,23 +23,27 @@ var ErrUnavailable = errors.New("the event archive lacks a segment")
 // matches ErrUnavailable.
 type Archive interface {
 	// ReadFilterBlock returns block index of the segment's BuildFilter.
-	ReadFilterBlock(record *api.SegmentRecord, index int) ([]byte, error)
+	ReadFilterBlock(record *statepb.SegmentRecord, index int) ([]byte, error)
 	// ReadSegment returns the encoded segment, in buffer if that is large enough.
-	ReadSegment(record *api.SegmentRecord, buffer []byte) ([]byte, error)
+	ReadSegment(record *statepb.SegmentRecord, buffer []byte) ([]byte, error)
 }
 
 // NoArchive is an Archive without segments.
 type NoArchive struct{}
 
 // ReadFilterBlock implements Archive.
-func (NoArchive) ReadFilterBlock(*api.SegmentRecord, int) ([]byte, error) { return nil, ErrUnavailable }
+func (NoArchive) ReadFilterBlock(*statepb.SegmentRecord, int) ([]byte, error) {
+	return nil, ErrUnavailable
+}
 
 // ReadSegment implements Archive.
-func (NoArchive) ReadSegment(*api.SegmentRecord, []byte) ([]byte, error) { return nil, ErrUnavailable }
+func (NoArchive) ReadSegment(*statepb.SegmentRecord, []byte) ([]byte, error) {
+	return nil, ErrUnavailable
+}
 
 // Segment is a segment that a block has sealed.
 type Segment struct {
-	Record       *api.SegmentRecord
+	Record       *statepb.SegmentRecord
 	previousHash certificate.Hash
 	chunks       *chunk
 }
@@ -53,10 +58,12 @@ func (s *Segment) Encode() []byte {
 }
 
 // GetEncodedSize returns the length of the encoded segment of record.
-func GetEncodedSize(record *api.SegmentRecord) int { return segmentHeaderBytes + int(record.SizeBytes) }
+func GetEncodedSize(record *statepb.SegmentRecord) int {
+	return segmentHeaderBytes + int(record.SizeBytes)
+}
 
 // VerifySegment checks that encoded, from an untrusted source, is the segment of record.
-func VerifySegment(record *api.SegmentRecord, encoded []byte) error {
+func VerifySegment(record *statepb.SegmentRecord, encoded []byte) error {
 	if len(encoded) != GetEncodedSize(record) {
 		return fmt.Errorf("the segment has %d bytes, expected %d", len(encoded), GetEncodedSize(record))
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Selection describes a search. Zero values select everything.
@@ -105,7 +106,7 @@ func (h *History) Select(archive Archive, selection Selection) (Page, error) {
 	}
 }
 
-func (s *stream) getRecord(index int) *api.SegmentRecord {
+func (s *stream) getRecord(index int) *statepb.SegmentRecord {
 	if _, record, found := s.segments.GetAt(index); found {
 		return record
 	}
@@ -113,7 +114,7 @@ func (s *stream) getRecord(index int) *api.SegmentRecord {
 }
 
 // findRecord returns the index of the first segment that satisfies the monotonic predicate, or the index after the tail.
-func (s *stream) findRecord(predicate func(*api.SegmentRecord) bool) int {
+func (s *stream) findRecord(predicate func(*statepb.SegmentRecord) bool) int {
 	low, high := 0, s.segments.Len()
 	if s.tailRecord != nil {
 		high++
@@ -131,13 +132,17 @@ func (s *stream) findRecord(predicate func(*api.SegmentRecord) bool) int {
 func (s *search) openCursor(source *stream) *cursor {
 	return &cursor{
 		stream: source,
-		start:  source.findRecord(func(r *api.SegmentRecord) bool { return r.Last.Number > s.AfterNumber && r.Last.TimeMs >= s.SinceMs }),
-		end:    source.findRecord(func(r *api.SegmentRecord) bool { return r.FirstNumber >= s.BeforeNumber || r.FirstTimeMs >= s.UntilMs }),
+		start: source.findRecord(func(r *statepb.SegmentRecord) bool {
+			return r.Last.Number > s.AfterNumber && r.Last.TimeMs >= s.SinceMs
+		}),
+		end: source.findRecord(func(r *statepb.SegmentRecord) bool {
+			return r.FirstNumber >= s.BeforeNumber || r.FirstTimeMs >= s.UntilMs
+		}),
 	}
 }
 
 // takeNextSegment removes from cursors the segment whose first event comes first in the direction of the search.
-func (s *search) takeNextSegment(cursors []*cursor) (next *cursor, record *api.SegmentRecord) {
+func (s *search) takeNextSegment(cursors []*cursor) (next *cursor, record *statepb.SegmentRecord) {
 	for _, c := range cursors {
 		if c.start >= c.end {
 			continue
@@ -159,7 +164,7 @@ func (s *search) takeNextSegment(cursors []*cursor) (next *cursor, record *api.S
 }
 
 // stopAt returns the events that precede all of record, the first segment that the search has not visited.
-func (s *search) stopAt(record *api.SegmentRecord) Page {
+func (s *search) stopAt(record *statepb.SegmentRecord) Page {
 	resumeNumber := record.Last.Number + 1
 	if s.IsForward {
 		resumeNumber = record.FirstNumber - 1

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // WriteSnapshot writes the budgets and, for each stream, its description, its segment records and its tail.
@@ -31,13 +32,13 @@ func ReadSnapshot(reader *table.Reader) History {
 			reader.Fail(fmt.Errorf("event stream %d is at position %d", int32(s.info.Stream), index+1))
 		}
 		for range reader.Records() {
-			record := &api.SegmentRecord{}
+			record := &statepb.SegmentRecord{}
 			if reader.ReadMessage(record); record.Last == nil {
 				reader.Fail(fmt.Errorf("a segment of event stream %d has no last event", index+1))
 			}
 			s.segments.Set(record.Last.GetNumber(), record)
 		}
-		record := &api.SegmentRecord{}
+		record := &statepb.SegmentRecord{}
 		reader.ReadMessage(record)
 		records := bytes.Clone(reader.ReadBytes())
 		if len(records) != int(record.SizeBytes) || len(records) > 0 && record.Last == nil {

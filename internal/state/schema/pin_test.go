@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 var updatePin = flag.Bool("update", false, "rewrite the pinned schema of the unreleased feature level")
@@ -27,8 +29,8 @@ func listDescriptors(messages ...proto.Message) (descriptors []protoreflect.Mess
 
 // listHashedTypes returns the messages that the state machine decodes, stores or returns.
 func listHashedTypes() []protoreflect.MessageDescriptor {
-	types := listDescriptors(&api.Genesis{}, &api.Payload{}, &api.Command{}, &api.Report{}, &api.Result{}, &api.Query{}, &api.QueryResult{}, &api.Assignment{})
-	for _, record := range listDescriptors(&api.StateHeader{}, &api.FleetRecord{}) {
+	types := listDescriptors(&api.Genesis{}, &statepb.Payload{}, &api.Command{}, &statepb.Report{}, &api.Result{}, &api.Query{}, &api.QueryResult{}, &workerpb.Assignment{})
+	for _, record := range listDescriptors(&statepb.StateHeader{}, &statepb.FleetRecord{}) {
 		messages := record.ParentFile().Messages()
 		for index := range messages.Len() {
 			types = append(types, messages.Get(index))
@@ -88,7 +90,7 @@ func TestCompiledSchemaIsPinned(t *testing.T) {
 
 // Validation looks enum values up in the compiled schema, so a new value would be accepted at every level.
 func TestReleasedInputEnumsHaveNoNewValues(t *testing.T) {
-	inputs, released := describeTypes(listDescriptors(&api.Command{}, &api.Report{})...), listPinnedLines(NewestReleasedLevel)
+	inputs, released := describeTypes(listDescriptors(&api.Command{}, &statepb.Report{})...), listPinnedLines(NewestReleasedLevel)
 	added := subtractLines(inputs, released)
 	for _, line := range added {
 		typeName, _, _ := strings.Cut(line, " ")

@@ -167,7 +167,7 @@ func (s *Store) FindKeys(set *api.ManagerSet) (index int, keys *Keys, found bool
 	return -1, nil, false
 }
 
-// GetOldestKeys returns the oldest keys that are not erased. They identify a newcomer before it is in a set.
+// GetOldestKeys returns the oldest keys that are not erased. They identify a learner before it is in a set.
 func (s *Store) GetOldestKeys() *Keys {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

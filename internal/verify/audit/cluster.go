@@ -43,8 +43,8 @@ func (n *node) stop(signal syscall.Signal) {
 	}
 }
 
-// cluster runs honest managers and workers with the quorate binary, and a liar with quorate-lab. The lab's prepare
-// command makes the genesis, because a liar needs its plan.
+// cluster runs honest managers and workers with the quorate binary, and a faulty manager with quorate-lab. The lab's prepare
+// command makes the genesis, because a faulty manager needs its plan.
 type cluster struct {
 	binaries
 	directory string
@@ -144,8 +144,8 @@ func (c *cluster) startManager(manager *node) error {
 	return c.startNode(manager, c.quorate, append([]string{"manager", "--listen", manager.proxy.backend}, listDirectoryFlags(manager)...)...)
 }
 
-// startLiar runs the lab's manager on the directories of manager index.
-func (c *cluster) startLiar(index int, behavior string) error {
+// startFaulty runs the lab's manager on the directories of manager index.
+func (c *cluster) startFaulty(index int, behavior string) error {
 	return c.startNode(c.managers[index], c.lab, "manager", "--plan", c.getPath("plan"), "--number", strconv.Itoa(index),
 		"--data-directory", c.managers[index].directory, "--output-directory", c.getPath("liar"), "--log-level", "info",
 		"--listen", c.managers[index].proxy.backend, "--fault", fmt.Sprintf("byzantine:manager:%d:%s", index, behavior))
@@ -153,7 +153,7 @@ func (c *cluster) startLiar(index int, behavior string) error {
 
 var liePattern = regexp.MustCompile(`lie,action=([a-z -]+)`)
 
-// listLies returns the names of the lie counters in the liar's histories.
+// listLies returns the names of the lie counters in the faulty manager's histories.
 func (c *cluster) listLies() ([]string, error) {
 	var lies []string
 	err := visitFiles(c.getPath("liar"), func(_ string, content []byte) {
@@ -174,11 +174,11 @@ func (c *cluster) startWorker(worker *node) error {
 	return err
 }
 
-// startNewcomer follows docs/cli.md up to the administrator's command.
-func (c *cluster) startNewcomer(ctx context.Context, newcomer *node) error {
-	identityPath, trustPath := c.getPath(newcomer.name+".identity"), c.getPath("cluster.trust")
-	identity, err := runProgram(ctx, c.quorate, "manager", "keygen", "--name", newcomer.name, "--address", newcomer.proxy.listener.Addr().String(),
-		"--key-dir", filepath.Join(newcomer.directory, "keys"))
+// startLearner follows docs/cli.md up to the administrator's command.
+func (c *cluster) startLearner(ctx context.Context, learner *node) error {
+	identityPath, trustPath := c.getPath(learner.name+".identity"), c.getPath("cluster.trust")
+	identity, err := runProgram(ctx, c.quorate, "manager", "keygen", "--name", learner.name, "--address", learner.proxy.listener.Addr().String(),
+		"--key-dir", filepath.Join(learner.directory, "keys"))
 	if err != nil {
 		return err
 	}
@@ -189,16 +189,16 @@ func (c *cluster) startNewcomer(ctx context.Context, newcomer *node) error {
 	if err := errors.Join(os.WriteFile(identityPath, identity, 0o600), os.WriteFile(trustPath, trust, 0o600)); err != nil {
 		return err
 	}
-	if _, err := runProgram(ctx, c.quorate, append([]string{"manager", "join", trustPath}, listDirectoryFlags(newcomer)...)...); err != nil {
+	if _, err := runProgram(ctx, c.quorate, append([]string{"manager", "join", trustPath}, listDirectoryFlags(learner)...)...); err != nil {
 		return err
 	}
-	return c.startManager(newcomer)
+	return c.startManager(learner)
 }
 
 // replaceManager repeats the administrator's command, which resumes after an error.
-func (c *cluster) replaceManager(ctx context.Context, old, newcomer *node) error {
+func (c *cluster) replaceManager(ctx context.Context, old, learner *node) error {
 	return waitUntil(ctx, func() error {
-		_, err := c.runAsAdmin(ctx, "manager", "replace", old.name, c.getPath(newcomer.name+".identity"),
+		_, err := c.runAsAdmin(ctx, "manager", "replace", old.name, c.getPath(learner.name+".identity"),
 			"--recovery-key", c.getAdminPath("recovery.key"), "--wait-timeout", recoveryTimeout.String())
 		return err
 	})

@@ -48,7 +48,7 @@ func copyWithDelay(destination, source net.Conn, delay time.Duration) {
 }
 
 // proxy listens on a manager's public address. It gives each connection a random round trip, so that honest
-// managers lag behind each other and behind the liar.
+// managers lag behind each other and behind the faulty manager.
 type proxy struct {
 	listener net.Listener
 	// backend is the address that the manager listens on.

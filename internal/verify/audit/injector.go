@@ -32,11 +32,11 @@ type injector struct {
 	random   *rand.Rand
 	// victimKey is the key whose commands the behavior censor drops.
 	victimKey certificate.PublicKey
-	// liarIndex is the only manager that may lie in the current epoch, as the threat model requires.
-	liarIndex int
-	// liar is the node that lies in the current step, if it has a behavior.
-	liar *node
-	step step
+	// faultyIndex is the only manager that may lie in the current epoch, as the threat model requires.
+	faultyIndex int
+	// faulty manager is the node that lies in the current step, if it has a behavior.
+	faulty *node
+	step   step
 }
 
 // runStep returns when all four managers vote again and each session has a new result.
@@ -48,15 +48,15 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 		}
 		return i.waitForRecovery(ctx)
 	}
-	index := i.liarIndex
-	liar := i.cluster.managers[index]
-	i.liar = liar
+	index := i.faultyIndex
+	faulty := i.cluster.managers[index]
+	i.faulty = faulty
 	lie := fault{Action: actionLie, Manager: index, StartAt: i.recorder.getTime()}
-	liar.stop(syscall.SIGTERM)
-	err := i.runLiar(ctx)
-	liar.stop(syscall.SIGTERM)
-	if err == nil && liar == i.cluster.managers[index] {
-		err = i.cluster.startManager(liar)
+	faulty.stop(syscall.SIGTERM)
+	err := i.runFaulty(ctx)
+	faulty.stop(syscall.SIGTERM)
+	if err == nil && faulty == i.cluster.managers[index] {
+		err = i.cluster.startManager(faulty)
 	}
 	var readErr error
 	lie.Lies, readErr = i.cluster.listLies()
@@ -67,8 +67,8 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 	return i.waitForRecovery(ctx)
 }
 
-func (i *injector) runLiar(ctx context.Context) error {
-	if err := i.startManager(i.liarIndex); err != nil {
+func (i *injector) runFaulty(ctx context.Context) error {
+	if err := i.startManager(i.faultyIndex); err != nil {
 		return err
 	}
 	if i.step.fault == "" {
@@ -90,7 +90,7 @@ func (i *injector) runLiar(ctx context.Context) error {
 	return i.recorder.waitForReceipts(ctx)
 }
 
-// checkCensoring fails until the liar has dropped a command, so that the victim's next result shows something.
+// checkCensoring fails until the faulty manager has dropped a command, so that the victim's next result shows something.
 func (i *injector) checkCensoring() error {
 	lies, err := i.cluster.listLies()
 	if err == nil && !slices.ContainsFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, "censored commands") }) {
@@ -99,11 +99,11 @@ func (i *injector) checkCensoring() error {
 	return err
 }
 
-// injectRejoin makes an honest manager rejoin during a lie. A liar that signs outside its log can rejoin after each of
+// injectRejoin makes an honest manager rejoin during a lie. A faulty manager that signs outside its log can rejoin after each of
 // its own starts. No promise covers two rejoins at once, so the honest one must not overlap either start.
 func (i *injector) injectRejoin(ctx context.Context) error {
 	if i.step.behavior == "view-change-flood" {
-		// This liar signs before its start-up check has ended.
+		// This faulty manager signs before its start-up check has ended.
 		if err := waitForManagers(ctx, i.admin); err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func (i *injector) injectRejoin(ctx context.Context) error {
 	if slices.Contains(unloggedBehaviors, i.step.behavior) {
 		ctx, cancel := context.WithTimeout(ctx, maxLieExtension)
 		defer cancel()
-		// A manager that rejoins counts as failed, so it and the liar may stop commits until the lie ends.
+		// A manager that rejoins counts as failed, so it and the faulty manager may stop commits until the lie ends.
 		_ = waitForManagers(ctx, i.admin)
 	}
 	return nil
@@ -147,22 +147,22 @@ func (i *injector) endFault(ended fault) {
 	i.recorder.updateRecord(func(record *record) { record.Faults = append(record.Faults, ended) })
 }
 
-// startManager starts manager index, as a liar if the step says so.
+// startManager starts manager index, as a faulty manager if the step says so.
 func (i *injector) startManager(index int) error {
-	if i.step.behavior == "" || i.cluster.managers[index] != i.liar {
+	if i.step.behavior == "" || i.cluster.managers[index] != i.faulty {
 		return i.cluster.startManager(i.cluster.managers[index])
 	}
 	if i.step.behavior == behaviorCensor {
-		return i.cluster.startLiar(index, behaviorCensor+":"+i.victimKey.String())
+		return i.cluster.startFaulty(index, behaviorCensor+":"+i.victimKey.String())
 	}
-	return i.cluster.startLiar(index, i.step.behavior)
+	return i.cluster.startFaulty(index, i.step.behavior)
 }
 
 func (i *injector) injectFault(ctx context.Context) error {
 	// During a lie, the faults of one or two managers hit honest ones.
 	order := i.random.Perm(certificate.ManagerCount)
 	if i.step.behavior != "" {
-		order = append(slices.DeleteFunc(order, func(index int) bool { return index == i.liarIndex }), i.liarIndex)
+		order = append(slices.DeleteFunc(order, func(index int) bool { return index == i.faultyIndex }), i.faultyIndex)
 	}
 	wait := func() error { sleepFor(ctx, outageDuration); return ctx.Err() }
 	switch i.step.fault {
@@ -185,7 +185,7 @@ func (i *injector) injectFault(ctx context.Context) error {
 			return err
 		}
 		if i.step.behavior != "" {
-			// A liar signs outside its log, so its restart can make it rejoin too. Two rejoins at once need a restore.
+			// A faulty manager signs outside its log, so its restart can make it rejoin too. Two rejoins at once need a restore.
 			order = order[:len(order)-1]
 		}
 		return i.killRepeatedly(ctx, order, 3)
@@ -196,14 +196,14 @@ func (i *injector) injectFault(ctx context.Context) error {
 	case "rollback":
 		return i.rollBack(ctx, order[0], "data")
 	case "rollback-keys":
-		// A manager whose two directories are both rolled back counts as the liar.
-		return i.rollBack(ctx, i.liarIndex, ".")
+		// A manager whose two directories are both rolled back counts as the faulty manager.
+		return i.rollBack(ctx, i.faultyIndex, ".")
 	case "restart-worker":
 		return i.killWorkers(i.random.Perm(workerCount)[:2], wait)
 	case "restart-everything":
 		return i.killWorkers(i.random.Perm(workerCount), func() error { return i.killManagers(order, wait) })
 	case faultReplace:
-		return i.replaceLiar(ctx)
+		return i.replaceFaulty(ctx)
 	}
 	return fmt.Errorf("unknown fault %q", i.step.fault)
 }
@@ -297,21 +297,21 @@ func (i *injector) killWorkers(indexes []int, whileDown func() error) error {
 	return err
 }
 
-// replaceLiar starts a new epoch, in which a survivor is the liar. It kills managers during the replacement.
-func (i *injector) replaceLiar(ctx context.Context) error {
+// replaceFaulty starts a new epoch, in which a survivor is the faulty manager. It kills managers during the replacement.
+func (i *injector) replaceFaulty(ctx context.Context) error {
 	c := i.cluster
-	old, newcomer := c.managers[i.liarIndex], &node{name: "newcomer", directory: c.getPath("newcomer"), proxy: c.proxies[proxyCount-1]}
-	if err := c.startNewcomer(ctx, newcomer); err != nil {
+	old, learner := c.managers[i.faultyIndex], &node{name: "newcomer", directory: c.getPath("newcomer"), proxy: c.proxies[proxyCount-1]}
+	if err := c.startLearner(ctx, learner); err != nil {
 		return err
 	}
-	c.managers[i.liarIndex] = newcomer
+	c.managers[i.faultyIndex] = learner
 	defer old.stop(syscall.SIGTERM)
-	replacement := fault{Action: actionReplace, Manager: i.liarIndex, StartAt: i.recorder.getTime()}
+	replacement := fault{Action: actionReplace, Manager: i.faultyIndex, StartAt: i.recorder.getTime()}
 	replaced := make(chan error)
-	go func() { replaced <- c.replaceManager(ctx, old, newcomer) }()
+	go func() { replaced <- c.replaceManager(ctx, old, learner) }()
 	sleepFor(ctx, time.Duration(i.random.Int64N(int64(outageDuration))))
 	err := errors.Join(i.killRepeatedly(ctx, i.random.Perm(certificate.ManagerCount), 3), <-replaced)
 	i.endFault(replacement)
-	i.liarIndex = (i.liarIndex + 1 + i.random.IntN(certificate.ManagerCount-1)) % certificate.ManagerCount
+	i.faultyIndex = (i.faultyIndex + 1 + i.random.IntN(certificate.ManagerCount-1)) % certificate.ManagerCount
 	return err
 }

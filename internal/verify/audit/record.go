@@ -114,7 +114,7 @@ type fault struct {
 	Manager        int
 	Worker         string
 	StartAt, EndAt time.Duration
-	// Lies lists the kinds of lie that the liar counted.
+	// Lies lists the kinds of lie that the faulty manager counted.
 	Lies []string
 }
 

@@ -107,7 +107,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if r.config, err = client.LoadConfig(r.cluster.getAdminPath("admin.yaml")); err != nil {
 		return err
 	}
-	// Each new client then starts from the genesis, and follows the handover by itself.
+	// Each new client then starts from the genesis, and follows the reconfiguration by itself.
 	r.config.Path = ""
 	if r.admin, err = r.dial(ctx, r.config); err != nil {
 		return err
@@ -213,7 +213,7 @@ func (r *run) runLoad(ctx context.Context) error {
 // runSchedule stops at the first step from which the cluster does not recover, and records that as a failure.
 func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
 	faults := &injector{
-		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, victimKey: r.victimKey, liarIndex: random.IntN(certificate.ManagerCount),
+		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, victimKey: r.victimKey, faultyIndex: random.IntN(certificate.ManagerCount),
 	}
 	deadline := time.Now().Add(r.duration)
 	for isFirst := true; isFirst || time.Now().Before(deadline); isFirst = false {

@@ -13,7 +13,7 @@ var behaviors = []string{
 	"skew-clock", "silent",
 }
 
-// unloggedBehaviors lists the lies that send the peers signatures which the liar's log lacks.
+// unloggedBehaviors lists the lies that send the peers signatures which the faulty manager's log lacks.
 var unloggedBehaviors = []string{"equivocate", "view-change-flood", "frame-peers", "forge-commands"}
 
 const (
@@ -41,7 +41,7 @@ func (s step) String() string {
 
 // drawRound returns those of these steps that filter matches, in random order: each lie, each fault, each fault
 // during a random lie, and a long outage. A filter that is not empty selects among all pairs of a fault and a lie.
-// The first round also replaces the liar, in its middle.
+// The first round also replaces the faulty manager, in its middle.
 func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
 	var steps []step
 	for _, behavior := range behaviors {

@@ -20,7 +20,7 @@ var scenarios = []struct {
 	{"rejoin", Config{Views: 2, Blocks: 1, Lookahead: 1, Failures: 1, JournalLoss: true}, Config{Views: 2, Blocks: 3, Lookahead: 1, Failures: 1, JournalLoss: true}},
 	{"rejoin in one view", Config{Views: 1, Blocks: 3, Failures: 2, JournalLoss: true}, Config{Views: 1, Blocks: 4, Failures: 2, JournalLoss: true}},
 	{"votes after a rejoin", Config{Views: 2, Blocks: 2, Failures: 1, JournalLoss: true}, Config{Views: 3, Blocks: 2, Lookahead: 1, Failures: 1, JournalLoss: true}},
-	{"handovers", Config{Views: 2, Blocks: 2, Handovers: true}, Config{Views: 2, Blocks: 3, Failures: 1, Handovers: true}},
+	{"handovers", Config{Views: 2, Blocks: 2, Reconfigurations: true}, Config{Views: 2, Blocks: 3, Failures: 1, Reconfigurations: true}},
 }
 
 type checker interface {
@@ -67,7 +67,7 @@ func TestEachRuleIsNecessary(t *testing.T) {
 	twoViews, window := Config{Views: 2, Blocks: 3}, Config{Views: 2, Blocks: 2, Window: 1}
 	restart := Config{Views: 1, Blocks: 3, Failures: 1, DataLoss: true}
 	rejoin := Config{Views: 2, Blocks: 2, Lookahead: 1, Failures: 1, JournalLoss: true}
-	handover := Config{Views: 2, Blocks: 2, Handovers: true}
+	reconfiguration := Config{Views: 2, Blocks: 2, Reconfigurations: true}
 	type expectations map[Property][]Variant
 	for config, expected := range map[Config]expectations{
 		faultyLeader: {
@@ -87,7 +87,7 @@ func TestEachRuleIsNecessary(t *testing.T) {
 			Progress:   {NoSkipsAboveFloor, RejoinFinishedAtCommit},
 			FreshReads: {NoRejoin, RejoinWithoutNonce},
 		},
-		handover: {Agreement: {RepeatedHeightInView}, LeaseExpiry: {CompareViewsOnly, BarrierAtLatestVote}},
+		reconfiguration: {Agreement: {RepeatedHeightInView}, LeaseExpiry: {CompareViewsOnly, BarrierAtLatestVote}},
 	} {
 		t.Run(fmt.Sprintf("unchanged/%+v", config), func(t *testing.T) {
 			t.Parallel()

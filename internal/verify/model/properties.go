@@ -14,8 +14,8 @@ type Config struct {
 	// Failures limits the restarts. DataLoss and JournalLoss let a restart also lose that storage.
 	Failures              int
 	DataLoss, JournalLoss bool
-	// Handovers lets any block end the epoch.
-	Handovers bool
+	// Reconfigurations lets any block end the epoch.
+	Reconfigurations bool
 }
 
 // Check visits every reachable state, until one violates any of properties. By default it checks all properties.

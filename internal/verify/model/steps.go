@@ -39,7 +39,7 @@ func (e *evaluation) forEachProposal(view int, visit func(step, state)) {
 	leader := getLeader(view)
 	for parent := range e.findParents(view).iterateMembers {
 		for _, kind := range [...]struct{ isLast, endsEpoch bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
-			if kind.endsEpoch && !e.Handovers {
+			if kind.endsEpoch && !e.Reconfigurations {
 				continue
 			}
 			next := *e.state

@@ -46,7 +46,7 @@ const (
 	RejoinFinishedAtCommit Variant = "a rejoin counts as finished in the view of its floor"
 )
 
-// Variants of reads and handovers.
+// Variants of reads and reconfigurations.
 const (
 	CompareViewsOnly     Variant = "positions are compared by view alone"
 	CompareHeightsOnly   Variant = "positions are compared by height alone"

@@ -66,7 +66,7 @@ var verificationBugs = []plantedBug{
 		name: "a lease is confirmed while the epoch ends", file: "internal/manager/freshness.go",
 		original:    " && !status.EpochEnding",
 		replacement: "",
-		test:        "internal/manager TestVoteForAHandoverEndsLeasesAtOnce",
+		test:        "internal/manager TestVoteForAReconfigurationEndsLeasesAtOnce",
 	},
 
 	// Client.
@@ -92,7 +92,7 @@ var verificationBugs = []plantedBug{
 		name: "two equal digests of any height answer a read", file: "client/page.go",
 		original:    "countTrue(equal) >= certificate.Quorum",
 		replacement: "countTrue(equal) >= 2",
-		test:        "client TestLiarAndLaggingManagerCannotAnswerARead",
+		test:        "client TestFaultyManagerAndLaggingManagerCannotAnswerARead",
 	},
 	{
 		name: "one digest answers a read", file: "client/page.go",
@@ -185,16 +185,16 @@ var verificationBugs = []plantedBug{
 
 	// Reports, secrets and membership.
 	{
-		name: "one witness confirms a start", file: "internal/state/facts.go",
+		name: "one witness confirms a start", file: "internal/state/status_updates.go",
 		original:    "startedCount >= certificate.Witnesses",
 		replacement: "startedCount >= 1",
-		test:        "internal/state TestFactNeedsTwoWitnesses",
+		test:        "internal/state TestStatusUpdateNeedsTwoWitnesses",
 	},
 	{
-		name: "one witness confirms an exit", file: "internal/state/facts.go",
+		name: "one witness confirms an exit", file: "internal/state/status_updates.go",
 		original:    "range claims[index+1:]",
 		replacement: "range claims[index:]",
-		test:        "internal/state TestFactNeedsTwoWitnesses",
+		test:        "internal/state TestStatusUpdateNeedsTwoWitnesses",
 	},
 	{
 		name: "the highest clock is the cluster time", file: "internal/state/witness.go",

@@ -3,10 +3,10 @@ package simulation
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // adversary is an adaptive Byzantine manager. It reads every honest message when that is sent, to whichever recipient,
@@ -15,7 +15,7 @@ import (
 // It does not know which certificates are valid. It tries every combination on the honest managers, so it also
 // exploits a rule that is too permissive.
 type adversary struct {
-	*liar
+	*faulty
 	*archive
 	tactic tactic
 	// isTacticFixed keeps the tactic for the whole run.
@@ -26,16 +26,16 @@ type adversary struct {
 	// schedule is nil if the adversary controls only its own manager.
 	schedule *schedule
 	// onVote is optional, and is called for each new honest vote.
-	onVote func(sender *machine, vote *api.Vote)
+	onVote func(sender *machine, vote *peerpb.Vote)
 
 	// sender and signer are set by selectSender.
 	sender *process
 	signer *consensus.Signer
 
-	lastObserved *api.PeerMessage
+	lastObserved *peerpb.PeerMessage
 	// nonce and offers are the newest that an honest manager has sent.
 	nonce  certificate.Hash
-	offers []*api.SnapshotOffer
+	offers []*peerpb.SnapshotOffer
 	// branches are the chains of its newest view.
 	branches [][]*archivedBlock
 }
@@ -71,7 +71,7 @@ type viewPlan struct {
 }
 
 func (w *world) addAdversary(owner int) *adversary {
-	w.adversary = &adversary{liar: w.addLiar(owner), archive: &w.archive, plans: map[viewKey]*viewPlan{}}
+	w.adversary = &adversary{faulty: w.addFaulty(owner), archive: &w.archive, plans: map[viewKey]*viewPlan{}}
 	w.adversary.script = w.adversary.filterOwnMessage
 	w.scheduleEvent(0, w.adversary.runProbes)
 	return w.adversary
@@ -160,7 +160,7 @@ func (a *adversary) getPlan(view uint64) *viewPlan {
 }
 
 // sendEach sends each of peers its own result of build, unless that is nil.
-func (a *adversary) sendEach(peers consensus.PeerSet, delay time.Duration, build func() *api.PeerMessage) {
+func (a *adversary) sendEach(peers consensus.PeerSet, delay time.Duration, build func() *peerpb.PeerMessage) {
 	for peer := range certificate.ManagerCount {
 		if !peers.Contains(peer) || peer == a.signer.Index {
 			continue
@@ -175,7 +175,7 @@ func (a *adversary) sendEach(peers consensus.PeerSet, delay time.Duration, build
 }
 
 // filterOwnMessage decides what becomes of a message of the adversary's own node.
-func (a *adversary) filterOwnMessage(sender *process, peer int, message *api.PeerMessage) {
+func (a *adversary) filterOwnMessage(sender *process, peer int, message *peerpb.PeerMessage) {
 	w := a.world
 	if message.Block != nil && a.dormantBlocks > 0 {
 		a.dormantBlocks--
@@ -196,7 +196,7 @@ func (a *adversary) filterOwnMessage(sender *process, peer int, message *api.Pee
 }
 
 // observeSent reacts to a message from an honest manager to peer, and returns by how much to delay it.
-func (a *adversary) observeSent(sender *process, peer int, message *api.PeerMessage, hasNewVote bool) time.Duration {
+func (a *adversary) observeSent(sender *process, peer int, message *peerpb.PeerMessage, hasNewVote bool) time.Duration {
 	from := sender.status.Index
 	if !a.selectSender() || sender.status.Trust.Current().Epoch() != a.getEpoch() {
 		return 0
@@ -223,7 +223,7 @@ func (a *adversary) observeSent(sender *process, peer int, message *api.PeerMess
 }
 
 // findView returns the view that message may decide, or 0.
-func findView(message *api.PeerMessage) uint64 {
+func findView(message *peerpb.PeerMessage) uint64 {
 	switch {
 	case message.Vote != nil:
 		return message.Vote.View
@@ -237,7 +237,7 @@ func findView(message *api.PeerMessage) uint64 {
 	return 0
 }
 
-func (a *adversary) reactToMessage(sender *machine, message *api.PeerMessage, hasNewVote bool) {
+func (a *adversary) reactToMessage(sender *machine, message *peerpb.PeerMessage, hasNewVote bool) {
 	if nonce := message.Ping.GetRejoinNonce(); nonce != nil {
 		a.nonce = certificate.Hash(nonce)
 	}
@@ -274,6 +274,6 @@ func (a *adversary) observePhase(changed *process) {
 		a.sendBranch(target, 0, drawElement(a.world, a.branches...))
 	}
 	if recent := a.drawRecentBlock(); recent != nil && a.world.drawChance(a.tactic.complain) {
-		a.sendEach(target, a.drawDelay(), func() *api.PeerMessage { return a.buildComplaint(recent.View) })
+		a.sendEach(target, a.drawDelay(), func() *peerpb.PeerMessage { return a.buildComplaint(recent.View) })
 	}
 }

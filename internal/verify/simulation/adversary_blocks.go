@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // replaceProposal reports whether the adversary sends a tree of its own in the view of a block of its node.
-func (a *adversary) replaceProposal(proposal *api.Block) bool {
+func (a *adversary) replaceProposal(proposal *peerpb.Block) bool {
 	header := requireValue(certificate.DecodeHeader(proposal.Header.Header))
 	if certificate.GetLeader(header.View) != a.signer.Index || header.Epoch != a.getEpoch() {
 		return false
@@ -30,7 +30,7 @@ func (a *adversary) replaceProposal(proposal *api.Block) bool {
 
 // proposeTree replaces proposal by up to three branches. Each peer gets a prefix of one, and the rest stays hidden until
 // a closing vote or a lock names it.
-func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) {
+func (a *adversary) proposeTree(header certificate.Header, proposal *peerpb.Block) {
 	w := a.world
 	w.counts["adversary: tree of proposals"]++
 	a.branches = nil
@@ -70,7 +70,7 @@ func (a *adversary) proposeTree(header certificate.Header, proposal *api.Block) 
 }
 
 // extendBranch appends count blocks to branch. If branch is empty, the first takes the position of proposal, which has header.
-func (a *adversary) extendBranch(branch []*archivedBlock, count int, header certificate.Header, proposal *api.Block) []*archivedBlock {
+func (a *adversary) extendBranch(branch []*archivedBlock, count int, header certificate.Header, proposal *peerpb.Block) []*archivedBlock {
 	w, endsOpen := a.world, header.IsOpen && a.world.drawChance(0.6)
 	for index := range count {
 		payload, justification := proposal.Payload, proposal.Justification
@@ -100,7 +100,7 @@ func (a *adversary) extendBranch(branch []*archivedBlock, count int, header cert
 
 func (a *adversary) sendBranch(peers consensus.PeerSet, delay time.Duration, branch []*archivedBlock) {
 	for _, block := range branch {
-		a.sendEach(peers, delay, func() *api.PeerMessage { return &api.PeerMessage{Block: block.message} })
+		a.sendEach(peers, delay, func() *peerpb.PeerMessage { return &peerpb.PeerMessage{Block: block.message} })
 	}
 }
 
@@ -116,7 +116,7 @@ func (a *adversary) drawRecentBlock() *archivedBlock {
 }
 
 // buildEarlyProposal returns a child of parent in one of the adversary's next views, which its node may never enter.
-func (a *adversary) buildEarlyProposal(parent *archivedBlock) *api.Block {
+func (a *adversary) buildEarlyProposal(parent *archivedBlock) *peerpb.Block {
 	w := a.world
 	header := certificate.Header{View: a.findOwnView(parent.View + 1), Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: w.drawChance(0.5)}
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], w.random.Uint64())

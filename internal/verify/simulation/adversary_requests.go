@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // maxResponseBlocks exceeds what an honest manager accepts in one response.
@@ -23,7 +24,7 @@ func (a *adversary) runProbes() {
 }
 
 // buildProbe returns a well-formed message of any kind about a recent block, or nil.
-func (a *adversary) buildProbe() *api.PeerMessage {
+func (a *adversary) buildProbe() *peerpb.PeerMessage {
 	w, target := a.world, a.drawRecentBlock()
 	if target == nil {
 		return nil
@@ -31,35 +32,35 @@ func (a *adversary) buildProbe() *api.PeerMessage {
 	w.counts["adversary: unsolicited message"]++
 	switch w.random.IntN(12) {
 	case 0, 1:
-		return &api.PeerMessage{Ping: a.buildFalsePing(target)}
+		return &peerpb.PeerMessage{Ping: a.buildFalsePing(target)}
 	case 2:
-		return &api.PeerMessage{BlockRequest: target.hash[:], RequestedBlockCount: drawElement[uint32](w, 0, 1, math.MaxUint32)}
+		return &peerpb.PeerMessage{BlockRequest: target.hash[:], RequestedBlockCount: drawElement[uint32](w, 0, 1, math.MaxUint32)}
 	case 3:
-		request := &api.SyncRequest{Height: w.random.Uint64N(max(target.Height, 1)), NeedsSnapshot: w.drawChance(0.3)}
+		request := &peerpb.SyncRequest{Height: w.random.Uint64N(max(target.Height, 1)), NeedsSnapshot: w.drawChance(0.3)}
 		if len(a.offers) > 0 && w.drawChance(0.3) {
 			request.SnapshotHeight = requireValue(certificate.DecodeCheckpoint(drawElement(w, a.offers...).Manifest.Checkpoint)).Height
 			request.ChunkIndex = a.mutateInteger(1)
 		}
-		return &api.PeerMessage{SyncRequest: request}
+		return &peerpb.PeerMessage{SyncRequest: request}
 	case 4:
-		return &api.PeerMessage{SyncResponse: a.buildSyncResponse(&api.SyncRequest{Height: target.Height - min(target.Height, 8)})}
+		return &peerpb.PeerMessage{SyncResponse: a.buildSyncResponse(&peerpb.SyncRequest{Height: target.Height - min(target.Height, 8)})}
 	case 5:
-		return &api.PeerMessage{FetchedBlocks: a.buildFetchedBlocks(target, 8)}
+		return &peerpb.PeerMessage{FetchedBlocks: a.buildFetchedBlocks(target, 8)}
 	case 6:
-		return &api.PeerMessage{Commit: a.buildCommit(target)}
+		return &peerpb.PeerMessage{Commit: a.buildCommit(target)}
 	case 7:
-		return &api.PeerMessage{Justification: a.buildJustification(target, target.View+1+w.random.Uint64N(4))}
+		return &peerpb.PeerMessage{Justification: a.buildJustification(target, target.View+1+w.random.Uint64N(4))}
 	case 8:
-		return &api.PeerMessage{Evidence: a.buildFalseEvidence(target)}
+		return &peerpb.PeerMessage{Evidence: a.buildFalseEvidence(target)}
 	case 9:
 		return a.buildComplaint(target.View + w.random.Uint64N(drawElement[uint64](w, 4, 32, 1<<20)))
 	}
-	return &api.PeerMessage{Block: a.buildEarlyProposal(target)}
+	return &peerpb.PeerMessage{Block: a.buildEarlyProposal(target)}
 }
 
-func (a *adversary) buildFalsePing(target *archivedBlock) *api.Ping {
+func (a *adversary) buildFalsePing(target *archivedBlock) *peerpb.Ping {
 	w, nonce := a.world, a.nonce
-	return &api.Ping{
+	return &peerpb.Ping{
 		SentAtUs: int64(a.mutateInteger(0)), EchoUs: w.drawDuration(w.elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
 		View: a.mutateInteger(target.View), Commit: a.buildCommit(drawElement(w, target, nil, nil)), Voting: w.drawChance(0.7), Starting: w.drawChance(0.5),
 		RejoinNonce: drawElement(w, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
@@ -85,24 +86,24 @@ func (a *adversary) buildFalseEvidence(target *archivedBlock) *api.Evidence {
 }
 
 // respondToRequest responds to a request in message, from the peer in slot, before any honest manager can.
-func (a *adversary) respondToRequest(slot int, message *api.PeerMessage) {
+func (a *adversary) respondToRequest(slot int, message *peerpb.PeerMessage) {
 	isRequest := message.BlockRequest != nil || message.SyncRequest != nil || message.Ping.GetStarting()
 	if !isRequest || !a.world.drawChance(a.tactic.serve) {
 		return
 	}
 	a.world.counts["adversary: response"]++
-	response := &api.PeerMessage{Epoch: a.getEpoch()}
+	response := &peerpb.PeerMessage{Epoch: a.getEpoch()}
 	switch {
 	case message.BlockRequest != nil:
 		response.FetchedBlocks = a.buildFetchedBlocks(a.blocks[certificate.Hash(message.BlockRequest)], int(message.RequestedBlockCount))
 	case message.SyncRequest != nil:
 		response.SyncResponse = a.buildSyncResponse(message.SyncRequest)
 	default:
-		response.StartupReply = &api.StartupReply{}
+		response.StartupReply = &peerpb.StartupReply{}
 		if target := a.findCertifiableBlock(); target != nil {
 			votes := slices.Concat(target.votes, a.getView(target.Epoch, target.View).closingVotes)
-			votes = slices.DeleteFunc(votes, func(vote *api.Vote) bool { return int(vote.Signer) != slot })
-			response.StartupReply = &api.StartupReply{Commit: a.buildCommit(drawElement(a.world, target, nil)), Proposal: target.message.Header, Votes: votes}
+			votes = slices.DeleteFunc(votes, func(vote *peerpb.Vote) bool { return int(vote.Signer) != slot })
+			response.StartupReply = &peerpb.StartupReply{Commit: a.buildCommit(drawElement(a.world, target, nil)), Proposal: target.message.Header, Votes: votes}
 		}
 	}
 	if a.drawCorruption() {
@@ -112,12 +113,12 @@ func (a *adversary) respondToRequest(slot int, message *api.PeerMessage) {
 }
 
 // buildFetchedBlocks returns tip with too few or too many ancestors, sometimes without their justifications or payloads.
-func (a *adversary) buildFetchedBlocks(tip *archivedBlock, requestedCount int) (blocks []*api.Block) {
+func (a *adversary) buildFetchedBlocks(tip *archivedBlock, requestedCount int) (blocks []*peerpb.Block) {
 	w := a.world
 	for _, block := range a.listChain(tip, drawElement(w, 1, max(requestedCount, 1), requestedCount+4)) {
 		message := block.message
 		if w.drawChance(0.1) {
-			message = &api.Block{Header: message.Header, Payload: drawElement(w, message.Payload, nil)}
+			message = &peerpb.Block{Header: message.Header, Payload: drawElement(w, message.Payload, nil)}
 		}
 		blocks = append(blocks, message)
 	}
@@ -136,9 +137,9 @@ func (a *adversary) findCertifiableBlock() *archivedBlock {
 
 // buildSyncResponse returns a false chunk, offers of snapshots that it does not serve, or a certificate that no honest
 // manager may have, with all or some of its blocks.
-func (a *adversary) buildSyncResponse(request *api.SyncRequest) *api.SyncResponse {
+func (a *adversary) buildSyncResponse(request *peerpb.SyncRequest) *peerpb.SyncResponse {
 	w, tip := a.world, a.findCertifiableBlock()
-	response := &api.SyncResponse{Height: a.mutateInteger(request.Height), Continued: w.drawChance(0.3)}
+	response := &peerpb.SyncResponse{Height: a.mutateInteger(request.Height), Continued: w.drawChance(0.3)}
 	switch {
 	case request.SnapshotHeight != 0:
 		response.SnapshotHeight, response.ChunkIndex, response.Chunk = request.SnapshotHeight, request.ChunkIndex, make([]byte, w.random.IntN(513))
@@ -151,10 +152,10 @@ func (a *adversary) buildSyncResponse(request *api.SyncRequest) *api.SyncRespons
 			response.Offers = append(response.Offers, offer)
 		}
 	default:
-		response.Entries = []*api.SyncEntry{{Commit: a.buildCommit(tip)}}
+		response.Entries = []*peerpb.SyncEntry{{Commit: a.buildCommit(tip)}}
 		count := int(min(tip.Height-request.Height, maxResponseBlocks))
 		for _, block := range a.listChain(tip, drawElement(w, count, count, count-1, 1)) {
-			response.Entries = append(response.Entries, &api.SyncEntry{Block: block.message})
+			response.Entries = append(response.Entries, &peerpb.SyncEntry{Block: block.message})
 		}
 	}
 	return response

@@ -3,9 +3,9 @@ package simulation
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // runSchedule runs the kind of schedule that seed selects. Most are short, because honest managers exclude a leader after
@@ -80,7 +80,7 @@ func (w *world) runOutage(target *machine, duration time.Duration) {
 }
 
 func (w *world) drawHonestMember() *machine {
-	return w.machines[(w.liar.owner+1+w.random.IntN(certificate.ManagerCount-1))%certificate.ManagerCount]
+	return w.machines[(w.faulty.owner+1+w.random.IntN(certificate.ManagerCount-1))%certificate.ManagerCount]
 }
 
 // runRejoinSchedule makes one honest manager close the adversary's next view, and lose its journal before any other has
@@ -98,12 +98,12 @@ func (w *world) runRejoinSchedule() {
 		return
 	}
 	view := a.findOwnView(target.running.node.Describe().View)
-	w.sendMessage(a.sender.machine, target.owner, &api.PeerMessage{Epoch: 1, Complaints: []*api.Vote{a.signer.SignComplaint(view)}}, 0)
+	w.sendMessage(a.sender.machine, target.owner, &peerpb.PeerMessage{Epoch: 1, Complaints: []*peerpb.Vote{a.signer.SignComplaint(view)}}, 0)
 	hasClosed := false
-	a.onVote = func(sender *machine, vote *api.Vote) {
+	a.onVote = func(sender *machine, vote *peerpb.Vote) {
 		hasClosed = hasClosed || sender == target && vote.View == view && len(vote.Checkpoint) == 0
 	}
-	w.network.filter = func(from, _ *machine, _ *api.PeerMessage) bool { return from != target || !hasClosed }
+	w.network.filter = func(from, _ *machine, _ *peerpb.PeerMessage) bool { return from != target || !hasClosed }
 	if w.runUntil(100*time.Millisecond, func() bool { return hasClosed }) {
 		s.loseDataOf(target, "lost journal")
 		target.startProcess(false)

@@ -6,12 +6,13 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // maxForgedSkips limits the skip certificates in a justification of the adversary.
 const maxForgedSkips = 40
 
-func (a *adversary) reactToVote(honest *api.Vote) {
+func (a *adversary) reactToVote(honest *peerpb.Vote) {
 	w, view, plan := a.world, honest.View, a.getPlan(honest.View)
 	for later := view + 1; later <= view+1+consensus.MaxEarlySkips && !plan.hasSeenVote; later++ {
 		if w.drawChance(a.tactic.skipEarly) {
@@ -19,45 +20,45 @@ func (a *adversary) reactToVote(honest *api.Vote) {
 		}
 	}
 	for later := view; later <= view+consensus.MaxEarlySkips && !plan.hasSeenVote && a.tactic.skipsAll; later++ {
-		a.sendEach(consensus.AllManagers, 0, func() *api.PeerMessage { return &api.PeerMessage{Vote: a.signer.SignSkipVote(later)} })
+		a.sendEach(consensus.AllManagers, 0, func() *peerpb.PeerMessage { return &peerpb.PeerMessage{Vote: a.signer.SignSkipVote(later)} })
 	}
 	plan.hasSeenVote = true
 	if len(honest.Checkpoint) != 0 {
-		named := a.recordBlock(&api.Block{Header: honest.Header})
+		named := a.recordBlock(&peerpb.Block{Header: honest.Header})
 		if plan.remainingVotes--; plan.remainingVotes <= 0 {
 			a.sendComplaints(view)
 		} else if len(named.votes) == 1 {
-			a.sendEach(plan.voteTo, 0, func() *api.PeerMessage { return &api.PeerMessage{Vote: a.signBlockVote(named)} })
+			a.sendEach(plan.voteTo, 0, func() *peerpb.PeerMessage { return &peerpb.PeerMessage{Vote: a.signBlockVote(named)} })
 		}
 		if named.IsOpen && !a.drawCorruption() {
 			return
 		}
 	}
-	a.sendEach(a.drawPeers(a.tactic.close), a.drawDelay(), func() *api.PeerMessage {
+	a.sendEach(a.drawPeers(a.tactic.close), a.drawDelay(), func() *peerpb.PeerMessage {
 		if w.drawChance(0.3) {
 			// The copy may overtake the original.
-			return &api.PeerMessage{Vote: a.replaceAttachments(honest)}
+			return &peerpb.PeerMessage{Vote: a.replaceAttachments(honest)}
 		}
-		return &api.PeerMessage{Vote: a.signClosingVote(view, a.drawBlock(view))}
+		return &peerpb.PeerMessage{Vote: a.signClosingVote(view, a.drawBlock(view))}
 	})
-	a.sendEach(a.drawPeers(a.tactic.certify), a.drawDelay(), func() *api.PeerMessage {
+	a.sendEach(a.drawPeers(a.tactic.certify), a.drawDelay(), func() *peerpb.PeerMessage {
 		w.counts["adversary: certificate"]++
 		if base := a.drawBlock(view); base != nil {
-			return &api.PeerMessage{Justification: a.buildJustification(base, view+1)}
+			return &peerpb.PeerMessage{Justification: a.buildJustification(base, view+1)}
 		}
-		return &api.PeerMessage{Justification: &api.Justification{View: view + 1, Skips: []*api.SkipCertificate{{Votes: a.drawVotes(view, nil, certificate.Quorum)}}}}
+		return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: view + 1, Skips: []*peerpb.SkipCertificate{{Votes: a.drawVotes(view, nil, certificate.Quorum)}}}}
 	})
 }
 
 func (a *adversary) sendComplaints(view uint64) {
 	if plan := a.getPlan(view); !plan.hasComplained {
 		plan.hasComplained = true
-		a.sendEach(plan.complainTo, a.drawDelay(), func() *api.PeerMessage { return a.buildComplaint(view) })
+		a.sendEach(plan.complainTo, a.drawDelay(), func() *peerpb.PeerMessage { return a.buildComplaint(view) })
 	}
 }
 
-func (a *adversary) buildComplaint(view uint64) *api.PeerMessage {
-	return &api.PeerMessage{Complaints: []*api.Vote{drawElement(a.world, a.signer.SignComplaint, a.signer.SignComplaint, a.signer.SignSkipVote)(view)}}
+func (a *adversary) buildComplaint(view uint64) *peerpb.PeerMessage {
+	return &peerpb.PeerMessage{Complaints: []*peerpb.Vote{drawElement(a.world, a.signer.SignComplaint, a.signer.SignComplaint, a.signer.SignSkipVote)(view)}}
 }
 
 // drawBlock returns a block of view, often a recent one, or nil, which stands for a skip.
@@ -70,7 +71,7 @@ func (a *adversary) drawBlock(view uint64) *archivedBlock {
 }
 
 // signBlockVote signs the true outcome of target if an honest vote has shown it and the tactic allows a commit, and otherwise a false one.
-func (a *adversary) signBlockVote(target *archivedBlock) *api.Vote {
+func (a *adversary) signBlockVote(target *archivedBlock) *peerpb.Vote {
 	checkpoint := certificate.Checkpoint{ClusterID: target.ClusterID, Epoch: target.Epoch, View: target.View, Height: target.Height, BlockHash: target.hash}
 	if len(target.votes) > 0 && !a.tactic.hidesCommits {
 		checkpoint = requireValue(certificate.DecodeCheckpoint(target.votes[0].Checkpoint))
@@ -79,7 +80,7 @@ func (a *adversary) signBlockVote(target *archivedBlock) *api.Vote {
 }
 
 // signClosingVote closes view on target, or on no block if that is nil.
-func (a *adversary) signClosingVote(view uint64, target *archivedBlock) *api.Vote {
+func (a *adversary) signClosingVote(view uint64, target *archivedBlock) *peerpb.Vote {
 	switch {
 	case target == nil:
 		return a.signer.SignSkipVote(view)
@@ -101,7 +102,7 @@ func (a *adversary) buildCommit(target *archivedBlock) *api.CommitCertificate {
 	}
 	if target.commit == nil {
 		target.commit = &api.CommitCertificate{Checkpoint: target.votes[0].Checkpoint}
-		for _, vote := range [...]*api.Vote{target.votes[0], target.votes[1], a.signBlockVote(target)} {
+		for _, vote := range [...]*peerpb.Vote{target.votes[0], target.votes[1], a.signBlockVote(target)} {
 			target.commit.Signatures = append(target.commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
 		}
 	}
@@ -109,12 +110,12 @@ func (a *adversary) buildCommit(target *archivedBlock) *api.CommitCertificate {
 }
 
 // replaceAttachments returns vote with any commit certificate of its view, or none, and the ancestors that this requires.
-func (a *adversary) replaceAttachments(vote *api.Vote) *api.Vote {
+func (a *adversary) replaceAttachments(vote *peerpb.Vote) *peerpb.Vote {
 	if vote.Header == nil {
 		return vote
 	}
-	named, anchor := a.recordBlock(&api.Block{Header: vote.Header}), a.drawBlock(vote.View)
-	replaced := &api.Vote{Signer: vote.Signer, View: vote.View, Checkpoint: vote.Checkpoint, Signature: vote.Signature, Header: vote.Header, Commit: a.buildCommit(anchor)}
+	named, anchor := a.recordBlock(&peerpb.Block{Header: vote.Header}), a.drawBlock(vote.View)
+	replaced := &peerpb.Vote{Signer: vote.Signer, View: vote.View, Checkpoint: vote.Checkpoint, Signature: vote.Signature, Header: vote.Header, Commit: a.buildCommit(anchor)}
 	for parent := a.blocks[named.ParentHash]; parent != nil && parent.View == named.View && (replaced.Commit == nil || parent.Height > anchor.Height); parent = a.blocks[parent.ParentHash] {
 		replaced.Ancestors = append(replaced.Ancestors, parent.message.Header.Header)
 	}
@@ -126,7 +127,7 @@ func (a *adversary) replaceAttachments(vote *api.Vote) *api.Vote {
 }
 
 // drawVotes returns up to count closing votes of view: honest ones, and often the adversary's for target.
-func (a *adversary) drawVotes(view uint64, target *archivedBlock, count int) []*api.Vote {
+func (a *adversary) drawVotes(view uint64, target *archivedBlock, count int) []*peerpb.Vote {
 	w := a.world
 	votes := slices.Clone(a.getView(a.getEpoch(), view).closingVotes)
 	if target != nil && a.drawCorruption() {
@@ -147,13 +148,13 @@ func (a *adversary) drawVotes(view uint64, target *archivedBlock, count int) []*
 }
 
 // buildJustification claims that view may extend base, with any kind of lock.
-func (a *adversary) buildJustification(base *archivedBlock, view uint64) *api.Justification {
-	w, built := a.world, &api.Justification{View: min(view, base.View+1+maxForgedSkips)}
+func (a *adversary) buildJustification(base *archivedBlock, view uint64) *peerpb.Justification {
+	w, built := a.world, &peerpb.Justification{View: min(view, base.View+1+maxForgedSkips)}
 	switch kind, isLast := w.random.IntN(3), !base.IsOpen || a.drawCorruption(); {
 	case kind == 0 && isLast && a.buildCommit(base) != nil:
 		built.Commit, built.CommitHeader = base.commit, base.message.Header
 	case kind <= 1 && isLast:
-		built.Lock = &api.Lock{Header: base.message.Header, Votes: a.drawVotes(base.View, drawElement(w, base, nil), certificate.Quorum-1)}
+		built.Lock = &peerpb.Lock{Header: base.message.Header, Votes: a.drawVotes(base.View, drawElement(w, base, nil), certificate.Quorum-1)}
 	default:
 		built.ClosingVotes = a.drawVotes(base.View, base, certificate.Quorum)
 	}
@@ -163,7 +164,7 @@ func (a *adversary) buildJustification(base *archivedBlock, view uint64) *api.Ju
 			built.View = skipped
 			break
 		}
-		built.Skips = append(built.Skips, &api.SkipCertificate{Votes: votes})
+		built.Skips = append(built.Skips, &peerpb.SkipCertificate{Votes: votes})
 	}
 	return built
 }

@@ -26,7 +26,7 @@ func (c *checker) checkAncestry(sender *process, voted *archivedBlock) {
 			checkPair(voted, certified)
 		}
 	}
-	if len(voted.votes)+c.countLiars(voted.Epoch) == certificate.Quorum {
+	if len(voted.votes)+c.countFaultyManagers(voted.Epoch) == certificate.Quorum {
 		c.certifiedBlocks = appendRecent(c.certifiedBlocks, voted)
 		for _, later := range c.firstBlocks {
 			checkPair(later, voted)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // archive indexes the blocks and the honest votes that have been sent to anyone. The checker and the adversary read it.
@@ -19,15 +20,15 @@ type viewKey struct{ epoch, view uint64 }
 
 type archivedView struct {
 	blocks       []*archivedBlock
-	closingVotes []*api.Vote
+	closingVotes []*peerpb.Vote
 }
 
 type archivedBlock struct {
 	certificate.Header
 	hash certificate.Hash
 	// message has no payload if only the header has been sent.
-	message *api.Block
-	votes   []*api.Vote
+	message *peerpb.Block
+	votes   []*peerpb.Vote
 	// commit caches the certificate that the adversary has completed.
 	commit *api.CommitCertificate
 }
@@ -41,7 +42,7 @@ func (a *archive) getView(epoch, view uint64) *archivedView {
 }
 
 // recordBlock returns nil if the header of message is malformed.
-func (a *archive) recordBlock(message *api.Block) *archivedBlock {
+func (a *archive) recordBlock(message *peerpb.Block) *archivedBlock {
 	hash := certificate.HashHeader(message.Header.GetHeader())
 	if known := a.blocks[hash]; known != nil {
 		return known
@@ -56,14 +57,14 @@ func (a *archive) recordBlock(message *api.Block) *archivedBlock {
 }
 
 // recordVote records an honest vote that is no complaint, and reports whether it is new.
-func (a *archive) recordVote(epoch uint64, vote *api.Vote) (isNew bool) {
-	addVote := func(votes *[]*api.Vote) {
-		if !slices.ContainsFunc(*votes, func(known *api.Vote) bool { return known.Signer == vote.Signer }) {
+func (a *archive) recordVote(epoch uint64, vote *peerpb.Vote) (isNew bool) {
+	addVote := func(votes *[]*peerpb.Vote) {
+		if !slices.ContainsFunc(*votes, func(known *peerpb.Vote) bool { return known.Signer == vote.Signer }) {
 			*votes, isNew = append(*votes, vote), true
 		}
 	}
 	if vote.Header != nil {
-		if named := a.recordBlock(&api.Block{Header: vote.Header}); len(vote.Checkpoint) != 0 {
+		if named := a.recordBlock(&peerpb.Block{Header: vote.Header}); len(vote.Checkpoint) != 0 {
 			if addVote(&named.votes); named.IsOpen {
 				return isNew
 			}

@@ -9,13 +9,14 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // forgeDeepBatch returns the entries of depth blocks on the committed one, with a single certificate. It signs with
 // the keys of all managers, in views that they have not reached.
-func (s *scenario) forgeDeepBatch(depth int) []*api.SyncEntry {
+func (s *scenario) forgeDeepBatch(depth int) []*peerpb.SyncEntry {
 	parent, state := s.machines[managerA].running.committed, s.machines[managerA].running.committedState
-	var entries []*api.SyncEntry
+	var entries []*peerpb.SyncEntry
 	for index := range uint64(depth) {
 		view := 100 + index
 		block := s.getSigner(certificate.GetLeader(view)).SignProposal(
@@ -25,13 +26,13 @@ func (s *scenario) forgeDeepBatch(depth int) []*api.SyncEntry {
 			ClusterID: parent.ClusterID, Epoch: 1, View: view, Height: parent.Height + 1,
 			BlockHash: certificate.HashHeader(block.Header.Header), ParentHash: parent.Hash(), StateHash: execution.StateHash,
 		}, execution.State
-		entries = append(entries, &api.SyncEntry{Block: block})
+		entries = append(entries, &peerpb.SyncEntry{Block: block})
 	}
 	commit := &api.CommitCertificate{Checkpoint: parent.Encode()}
 	for _, signer := range []int{managerA, managerZ, managerB} {
 		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: uint32(signer), Signature: s.getSigner(signer).SignBlockVote(parent, nil).Signature})
 	}
-	entries = append(entries, &api.SyncEntry{Commit: commit})
+	entries = append(entries, &peerpb.SyncEntry{Commit: commit})
 	slices.Reverse(entries)
 	return entries
 }
@@ -47,10 +48,10 @@ func TestCommitsResumeAfterOneCertificateCoversALongChain(t *testing.T) {
 			s.runFor(time.Second)
 			entries := s.forgeDeepBatch(depth)
 			s.cutPower(managerC)
-			s.scriptLiar(func(peer int, message *api.PeerMessage) *api.PeerMessage {
+			s.scriptFaulty(func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 				for start := 0; message.SyncResponse != nil && start < len(entries); start += 512 {
 					end := min(start+512, len(entries))
-					s.sendFromLiar(peer, &api.PeerMessage{SyncResponse: &api.SyncResponse{Entries: entries[start:end], Continued: end < len(entries)}})
+					s.sendFromFaulty(peer, &peerpb.PeerMessage{SyncResponse: &peerpb.SyncResponse{Entries: entries[start:end], Continued: end < len(entries)}})
 				}
 				if message.Ping == nil {
 					return nil
@@ -60,7 +61,7 @@ func TestCommitsResumeAfterOneCertificateCoversALongChain(t *testing.T) {
 			s.waitUntil("A and B have committed the chain", livenessBound, func() bool {
 				return min(s.machines[managerA].running.committed.Height, s.machines[managerB].running.committed.Height) > uint64(depth)
 			})
-			s.silenceLiar()
+			s.silenceFaulty()
 			s.runFor(time.Second)
 			s.machines[managerA].killProcess()
 			s.startAll()
@@ -74,7 +75,7 @@ func TestCommitsResumeAfterOneCertificateCoversALongChain(t *testing.T) {
 // countSyncBytes returns the bytes of the catch-up responses that each machine sends from now on.
 func (s *scenario) countSyncBytes() *[maxMachines]int {
 	var byteCounts [maxMachines]int
-	s.network.filter = func(from, _ *machine, message *api.PeerMessage) bool {
+	s.network.filter = func(from, _ *machine, message *peerpb.PeerMessage) bool {
 		byteCounts[from.id] += message.SyncResponse.SizeVT()
 		return true
 	}
@@ -107,40 +108,40 @@ func TestCatchUpOfManySmallBlocksFetchesEachOnce(t *testing.T) {
 
 func TestRequestFloodsAtMostDoubleWhatAManagerSends(t *testing.T) {
 	const duration = 20 * time.Second
-	measureSentBytes := func(t *testing.T, buildRequest func(s *scenario, count uint64) *api.PeerMessage) (sentBytes int) {
+	measureSentBytes := func(t *testing.T, buildRequest func(s *scenario, count uint64) *peerpb.PeerMessage) (sentBytes int) {
 		s := newScenario(t, 1<<20)
 		s.tuning.SnapshotWeight = 1 << 30
-		s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage { return message })
+		s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage { return message })
 		s.startAll()
 		s.startLoad(2500*time.Microsecond, 2*time.Second+duration)
 		s.runFor(2 * time.Second)
-		s.network.filter = func(from, _ *machine, message *api.PeerMessage) bool {
+		s.network.filter = func(from, _ *machine, message *peerpb.PeerMessage) bool {
 			if from.id == managerA {
 				sentBytes += message.SizeVT()
 			}
 			return true
 		}
 		for count := range uint64(duration / time.Millisecond) {
-			s.sendFromLiar(managerA, buildRequest(s, count))
+			s.sendFromFaulty(managerA, buildRequest(s, count))
 			s.runFor(time.Millisecond)
 		}
 		s.requireLiveness()
 		return sentBytes
 	}
-	faultFreeBytes := measureSentBytes(t, func(*scenario, uint64) *api.PeerMessage { return &api.PeerMessage{} })
-	for name, buildRequest := range map[string]func(s *scenario, count uint64) *api.PeerMessage{
-		"old blocks": func(_ *scenario, count uint64) *api.PeerMessage {
-			return &api.PeerMessage{SyncRequest: &api.SyncRequest{Height: count % 100}}
+	faultFreeBytes := measureSentBytes(t, func(*scenario, uint64) *peerpb.PeerMessage { return &peerpb.PeerMessage{} })
+	for name, buildRequest := range map[string]func(s *scenario, count uint64) *peerpb.PeerMessage{
+		"old blocks": func(_ *scenario, count uint64) *peerpb.PeerMessage {
+			return &peerpb.PeerMessage{SyncRequest: &peerpb.SyncRequest{Height: count % 100}}
 		},
-		"snapshot chunks": func(_ *scenario, count uint64) *api.PeerMessage {
-			return &api.PeerMessage{SyncRequest: &api.SyncRequest{Height: count, SnapshotHeight: 1}}
+		"snapshot chunks": func(_ *scenario, count uint64) *peerpb.PeerMessage {
+			return &peerpb.PeerMessage{SyncRequest: &peerpb.SyncRequest{Height: count, SnapshotHeight: 1}}
 		},
-		"start-up replies": func(*scenario, uint64) *api.PeerMessage {
-			return &api.PeerMessage{Ping: &api.Ping{Starting: true, Voting: true}}
+		"start-up replies": func(*scenario, uint64) *peerpb.PeerMessage {
+			return &peerpb.PeerMessage{Ping: &peerpb.Ping{Starting: true, Voting: true}}
 		},
-		"reconnections": func(s *scenario, _ uint64) *api.PeerMessage {
+		"reconnections": func(s *scenario, _ uint64) *peerpb.PeerMessage {
 			s.machines[managerA].running.runCall(func(p *process) { p.node.SetConnected(managerZ, true) })
-			return &api.PeerMessage{}
+			return &peerpb.PeerMessage{}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

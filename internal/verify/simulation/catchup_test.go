@@ -13,13 +13,14 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // The checker reports any height that a manager applies twice or out of order.
 func TestCatchUpRacesLiveCommitsAndAppliesEachHeightOnce(t *testing.T) {
 	s := newScenario(t, 0)
-	var oldResponse *api.SyncResponse
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+	var oldResponse *peerpb.SyncResponse
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		if oldResponse == nil && len(message.SyncResponse.GetEntries()) > 0 {
 			oldResponse = message.SyncResponse
 		}
@@ -36,10 +37,10 @@ func TestCatchUpRacesLiveCommitsAndAppliesEachHeightOnce(t *testing.T) {
 
 	s.runFor(time.Second)
 	replayCount, current := 0, s.machines[managerA].running
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		if message.SyncResponse != nil {
 			replayCount++
-			return &api.PeerMessage{SyncResponse: oldResponse}
+			return &peerpb.PeerMessage{SyncResponse: oldResponse}
 		}
 		return claimHugeHeight(message)
 	})
@@ -49,7 +50,7 @@ func TestCatchUpRacesLiveCommitsAndAppliesEachHeightOnce(t *testing.T) {
 	}
 }
 
-func claimHugeHeight(message *api.PeerMessage) *api.PeerMessage {
+func claimHugeHeight(message *peerpb.PeerMessage) *peerpb.PeerMessage {
 	if message.Ping != nil {
 		message = message.CloneVT()
 		message.Ping.Height = math.MaxUint64
@@ -58,13 +59,13 @@ func claimHugeHeight(message *api.PeerMessage) *api.PeerMessage {
 }
 
 func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
-	for name, rewrite := range map[string]func(*api.SyncResponse) *api.SyncResponse{
-		"withholds": func(*api.SyncResponse) *api.SyncResponse { return nil },
-		"trickles": func(response *api.SyncResponse) *api.SyncResponse {
+	for name, rewrite := range map[string]func(*peerpb.SyncResponse) *peerpb.SyncResponse{
+		"withholds": func(*peerpb.SyncResponse) *peerpb.SyncResponse { return nil },
+		"trickles": func(response *peerpb.SyncResponse) *peerpb.SyncResponse {
 			response.Entries, response.Continued = response.Entries[:min(len(response.Entries), 1)], true
 			return response
 		},
-		"corrupts": func(response *api.SyncResponse) *api.SyncResponse {
+		"corrupts": func(response *peerpb.SyncResponse) *peerpb.SyncResponse {
 			response.Chunk = append(response.Chunk, 0)
 			for _, entry := range response.Entries {
 				if entry.Block != nil {
@@ -73,7 +74,7 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 			}
 			return response
 		},
-		"offers its own snapshot": func(response *api.SyncResponse) *api.SyncResponse {
+		"offers its own snapshot": func(response *peerpb.SyncResponse) *peerpb.SyncResponse {
 			digest := sha256.Sum256([]byte("forged"))
 			for _, offer := range response.Offers {
 				offer.Manifest.Size, offer.Manifest.ChunkDigests = 6, digest[:]
@@ -85,12 +86,12 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 3000)
 			s.useFrequentSnapshots()
-			s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+			s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 				if message.SyncResponse == nil {
 					return claimHugeHeight(message)
 				}
 				if response := rewrite(message.SyncResponse.CloneVT()); response != nil {
-					return &api.PeerMessage{SyncResponse: response}
+					return &peerpb.PeerMessage{SyncResponse: response}
 				}
 				return nil
 			})
@@ -109,7 +110,7 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 
 func TestStarvedManagerStillCommitsAndAnswersReads(t *testing.T) {
 	s := newScenario(t, 0)
-	s.scriptLiar(func(peer int, message *api.PeerMessage) *api.PeerMessage {
+	s.scriptFaulty(func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		if peer == managerA && message.Ping == nil {
 			return nil
 		}
@@ -158,7 +159,7 @@ func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
 func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 	source := newScenario(t, 0)
 	block, _ := source.captureRivalBlocks()
-	source.sendFromLiar(managerB, &api.PeerMessage{Block: block})
+	source.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: block})
 	source.waitUntil("B has voted", time.Second, func() bool { return source.findSentVote(managerB, 1) != nil })
 	encoded := source.findSentVote(managerB, 1).Checkpoint
 	managers := getFixture().genesis.Current()
@@ -182,28 +183,28 @@ func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 	application := &ledger.Ledger{}
 	requireNoError(application.WriteSnapshot(requireValue(application.Execute(&ledger.State{}, managers, 1, block.Payload)).State, &content))
 	digest := sha256.Sum256(content.Bytes())
-	manifest := &api.SnapshotManifest{FormatVersion: 1, Checkpoint: encoded, Size: uint64(content.Len()), ChunkSize: 512, ChunkDigests: digest[:]}
-	entryPoints := map[string]func(*api.CommitCertificate) []*api.PeerMessage{
-		"commit": func(commit *api.CommitCertificate) []*api.PeerMessage {
-			return []*api.PeerMessage{{Commit: commit, Block: block}}
+	manifest := &peerpb.SnapshotManifest{FormatVersion: 1, Checkpoint: encoded, Size: uint64(content.Len()), ChunkSize: 512, ChunkDigests: digest[:]}
+	entryPoints := map[string]func(*api.CommitCertificate) []*peerpb.PeerMessage{
+		"commit": func(commit *api.CommitCertificate) []*peerpb.PeerMessage {
+			return []*peerpb.PeerMessage{{Commit: commit, Block: block}}
 		},
-		"ping": func(commit *api.CommitCertificate) []*api.PeerMessage {
-			return []*api.PeerMessage{{Ping: &api.Ping{Commit: commit}, Block: block}}
+		"ping": func(commit *api.CommitCertificate) []*peerpb.PeerMessage {
+			return []*peerpb.PeerMessage{{Ping: &peerpb.Ping{Commit: commit}, Block: block}}
 		},
-		"justification": func(commit *api.CommitCertificate) []*api.PeerMessage {
-			return []*api.PeerMessage{{Justification: &api.Justification{View: 2, Commit: commit}, Block: block}}
+		"justification": func(commit *api.CommitCertificate) []*peerpb.PeerMessage {
+			return []*peerpb.PeerMessage{{Justification: &peerpb.Justification{View: 2, Commit: commit}, Block: block}}
 		},
-		"start-up reply": func(commit *api.CommitCertificate) []*api.PeerMessage {
-			return []*api.PeerMessage{{StartupReply: &api.StartupReply{Commit: commit}, Block: block}}
+		"start-up reply": func(commit *api.CommitCertificate) []*peerpb.PeerMessage {
+			return []*peerpb.PeerMessage{{StartupReply: &peerpb.StartupReply{Commit: commit}, Block: block}}
 		},
-		"catch-up": func(commit *api.CommitCertificate) []*api.PeerMessage {
-			return []*api.PeerMessage{{SyncResponse: &api.SyncResponse{Entries: []*api.SyncEntry{{Commit: commit}, {Block: block}}}}}
+		"catch-up": func(commit *api.CommitCertificate) []*peerpb.PeerMessage {
+			return []*peerpb.PeerMessage{{SyncResponse: &peerpb.SyncResponse{Entries: []*peerpb.SyncEntry{{Commit: commit}, {Block: block}}}}}
 		},
-		"snapshot": func(commit *api.CommitCertificate) []*api.PeerMessage {
-			offer := &api.SnapshotOffer{Manifest: manifest, Proof: &api.CheckpointProof{Certificate: commit}}
-			return []*api.PeerMessage{
-				{SyncResponse: &api.SyncResponse{Height: 1, Offers: []*api.SnapshotOffer{offer}}},
-				{SyncResponse: &api.SyncResponse{SnapshotHeight: 1, Chunk: content.Bytes()}},
+		"snapshot": func(commit *api.CommitCertificate) []*peerpb.PeerMessage {
+			offer := &peerpb.SnapshotOffer{Manifest: manifest, Proof: &api.CheckpointProof{Certificate: commit}}
+			return []*peerpb.PeerMessage{
+				{SyncResponse: &peerpb.SyncResponse{Height: 1, Offers: []*peerpb.SnapshotOffer{offer}}},
+				{SyncResponse: &peerpb.SyncResponse{SnapshotHeight: 1, Chunk: content.Bytes()}},
 			}
 		},
 	}
@@ -227,11 +228,11 @@ func (s *scenario) startIsolated() *process {
 	victim := s.machines[managerA].running
 	victim.node.SetSyncConnected(managerZ, true)
 	victim.node.SetSyncConnected(managerB, true)
-	s.deliverDirectly(victim, &api.PeerMessage{Ping: &api.Ping{Height: 1}}, managerZ, managerB)
+	s.deliverDirectly(victim, &peerpb.PeerMessage{Ping: &peerpb.Ping{Height: 1}}, managerZ, managerB)
 	return victim
 }
 
-func (s *scenario) deliverDirectly(victim *process, message *api.PeerMessage, senders ...int) {
+func (s *scenario) deliverDirectly(victim *process, message *peerpb.PeerMessage, senders ...int) {
 	message.Epoch = 1
 	for _, sender := range senders {
 		victim.runCall(func(*process) { victim.node.Receive(s.getTime(), sender, message) })
@@ -248,10 +249,10 @@ func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
 		s.commitCommands(3, managerA)
 		s.cutPower(managerA)
 		s.commitCommands(longOutageCommands, managerB)
-		liar := s.addLiar(managerZ)
-		liar.script = func(sender *process, peer int, message *api.PeerMessage) {
+		faulty := s.addFaulty(managerZ)
+		faulty.script = func(sender *process, peer int, message *peerpb.PeerMessage) {
 			for range 3 {
-				mutated := liar.mutateMessage(liar.getSigner(sender), message)
+				mutated := faulty.mutateMessage(faulty.getSigner(sender), message)
 				consensus.VisitSignatures(mutated, func(uint32, *api.SignedStatement) bool { return true })
 				s.sendMessage(sender.machine, peer, mutated, 0)
 			}
@@ -270,15 +271,15 @@ func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
 	s.commitCommands(2, 0, 1, 2, 3)
 	s.cutPower(managerA)
 	s.commitCommands(longOutageCommands, managerB)
-	flood := &api.SyncResponse{Continued: true, Entries: slices.Repeat([]*api.SyncEntry{{Commit: &api.CommitCertificate{}}}, 500)}
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+	flood := &peerpb.SyncResponse{Continued: true, Entries: slices.Repeat([]*peerpb.SyncEntry{{Commit: &api.CommitCertificate{}}}, 500)}
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		if message.SyncResponse != nil {
 			return nil
 		}
 		return claimHugeHeight(message)
 	})
 	for delay := range 200 {
-		s.scheduleEvent(time.Duration(delay)*scenarioLatency, func() { s.sendFromLiar(managerA, &api.PeerMessage{SyncResponse: flood}) })
+		s.scheduleEvent(time.Duration(delay)*scenarioLatency, func() { s.sendFromFaulty(managerA, &peerpb.PeerMessage{SyncResponse: flood}) })
 	}
 	s.startAll()
 	s.waitUntilApplied(500*time.Millisecond, managerA)

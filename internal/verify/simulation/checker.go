@@ -10,18 +10,18 @@ import (
 	"github.com/quorate/quorate/internal/replica/node"
 )
 
-// checker knows what every honest manager has sent and committed. It assumes the worst of the liar: a checkpoint is
-// final as soon as the liar's vote could complete its certificate, since a client might then hold a receipt.
+// checker knows what every honest manager has sent and committed. It assumes the worst of the faulty manager: a checkpoint is
+// final as soon as the faulty manager's vote could complete its certificate, since a client might then hold a receipt.
 type checker struct {
 	world      *world
 	statements map[statementKey]*statements
 	voters     map[certificate.Checkpoint]consensus.PeerSet
 	// voted holds the checkpoints with an honest vote that are not known to be final, by hash.
 	voted map[certificate.Hash]certificate.Checkpoint
-	// final holds one checkpoint for each height. For a handover it is that of any block that repeats it.
+	// final holds one checkpoint for each height. For a reconfiguration it is that of any block that repeats it.
 	final   map[uint64]certificate.Checkpoint
 	highest certificate.Checkpoint
-	// endedEpoch is the newest epoch whose handover is final.
+	// endedEpoch is the newest epoch whose reconfiguration is final.
 	endedEpoch uint64
 	// firstBlocks and certifiedBlocks are the newest that have an honest vote, and that can have a commit certificate.
 	firstBlocks, certifiedBlocks []*archivedBlock
@@ -45,8 +45,8 @@ func newChecker(w *world) checker {
 	}
 }
 
-func (c *checker) countLiars(epoch uint64) int {
-	if c.world.liar != nil && slices.Contains(c.world.sets[epoch-1][:], c.world.liar.owner) {
+func (c *checker) countFaultyManagers(epoch uint64) int {
+	if c.world.faulty != nil && slices.Contains(c.world.sets[epoch-1][:], c.world.faulty.owner) {
 		return 1
 	}
 	return 0
@@ -60,15 +60,15 @@ func (w *world) findMachine(epoch uint64, index int) int {
 func (c *checker) countBlockVote(signer int, checkpoint certificate.Checkpoint) {
 	c.voters[checkpoint] |= consensus.SelectPeer(signer)
 	c.voted[checkpoint.Hash()] = checkpoint
-	if c.voters[checkpoint].Count()+c.countLiars(checkpoint.Epoch) >= certificate.Quorum {
+	if c.voters[checkpoint].Count()+c.countFaultyManagers(checkpoint.Epoch) >= certificate.Quorum {
 		c.recordFinal(checkpoint)
 	}
 }
 
 func (c *checker) recordFinal(checkpoint certificate.Checkpoint) {
 	known, found := c.final[checkpoint.Height]
-	repeatsHandover := checkpoint.EndsEpoch() && known.NextManagersHash == checkpoint.NextManagersHash && known.StateHash == checkpoint.StateHash
-	if found && known != checkpoint && !repeatsHandover {
+	repeatsReconfiguration := checkpoint.EndsEpoch() && known.NextManagersHash == checkpoint.NextManagersHash && known.StateHash == checkpoint.StateHash
+	if found && known != checkpoint && !repeatsReconfiguration {
 		c.world.reportViolation("blocks %.6s of view %d and %.6s of view %d are both final at height %d",
 			known.BlockHash, known.View, checkpoint.BlockHash, checkpoint.View, checkpoint.Height)
 	}
@@ -140,7 +140,7 @@ func (c *checker) startRead() {
 			p.reads = append(p.reads, pendingRead{started, p.status.ReadBarrier})
 			c.answerReads(p)
 			if epoch := p.status.Trust.Current().Epoch(); !p.status.EpochEnding && epoch <= c.endedEpoch {
-				if leaseCounts[epoch]++; leaseCounts[epoch]+c.countLiars(epoch) >= certificate.Quorum {
+				if leaseCounts[epoch]++; leaseCounts[epoch]+c.countFaultyManagers(epoch) >= certificate.Quorum {
 					c.world.reportViolation("three managers confirm leases for epoch %d after its handover", epoch)
 				}
 			}
@@ -158,7 +158,7 @@ func (c *checker) answerReads(p *process) {
 			return false
 		}
 		if epoch := p.committed.Epoch; p.committed.Height < pending.height && !p.committed.EndsEpoch() {
-			if pending.staleReplies[epoch]++; pending.staleReplies[epoch]+c.countLiars(epoch) >= certificate.Quorum {
+			if pending.staleReplies[epoch]++; pending.staleReplies[epoch]+c.countFaultyManagers(epoch) >= certificate.Quorum {
 				c.world.reportViolation("three managers answered a read below height %d, which was final before it", pending.height)
 			}
 		}

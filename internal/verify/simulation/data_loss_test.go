@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // startWithSnapshots returns an idle cluster whose logs no longer reach back to the genesis.
@@ -41,8 +41,8 @@ func (i directoryImage) isKeptOn(target *disk) bool {
 // The checker fails if any manager rejoins.
 func TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData(t *testing.T) {
 	for name, test := range map[string]struct {
-		wiped        []int
-		isLiarAbsent bool
+		wiped          []int
+		isFaultyAbsent bool
 	}{
 		"one, beside an absent faulty manager": {[]int{managerA}, true},
 		"two":                                  {[]int{managerA, managerB}, false},
@@ -51,8 +51,8 @@ func TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startWithSnapshots(t)
-			if test.isLiarAbsent {
-				s.silenceLiar()
+			if test.isFaultyAbsent {
+				s.silenceFaulty()
 			}
 			s.wipeData(test.wiped...)
 			s.startAll()
@@ -69,7 +69,7 @@ func TestLaggingManagerCatchesUpBesideAWipedOne(t *testing.T) {
 	s.cutPower(managerA)
 	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
 	s.runFor(time.Second)
-	s.silenceLiar()
+	s.silenceFaulty()
 	s.wipeData(managerB)
 	s.startAll()
 	s.requireLiveness()
@@ -81,7 +81,7 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	s.cutPower(managerA)
 	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
 	s.runFor(time.Second)
-	s.silenceLiar()
+	s.silenceFaulty()
 	for position, index := range []int{managerB, managerC} {
 		s.machines[index].killProcess()
 		disk := s.machines[index].disk
@@ -96,8 +96,8 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 // A vouches for a snapshot that only Z still offers.
 func TestWithheldSnapshotDoesNotDelayAWipedManager(t *testing.T) {
 	s := startWithSnapshots(t)
-	var oldOffers *api.PeerMessage
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+	var oldOffers *peerpb.PeerMessage
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		switch {
 		case message.SyncResponse == nil:
 			return message
@@ -107,7 +107,7 @@ func TestWithheldSnapshotDoesNotDelayAWipedManager(t *testing.T) {
 		oldOffers = cmp.Or(oldOffers, message)
 		return oldOffers
 	})
-	s.deliverDirectly(s.machines[managerZ].running, &api.PeerMessage{SyncRequest: &api.SyncRequest{NeedsSnapshot: true}}, managerA)
+	s.deliverDirectly(s.machines[managerZ].running, &peerpb.PeerMessage{SyncRequest: &peerpb.SyncRequest{NeedsSnapshot: true}}, managerA)
 	s.commitCommands(15, 0, 1, 2, 3)
 	s.runFor(time.Second)
 	s.network.links[managerZ][managerA].latency = 0

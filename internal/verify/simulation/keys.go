@@ -14,7 +14,7 @@ import (
 
 const (
 	maxEpochs = 3
-	// maxOwners counts the managers of the genesis and one newcomer for each handover.
+	// maxOwners counts the managers of the genesis and one learner for each reconfiguration.
 	maxOwners = certificate.ManagerCount + maxEpochs - 1
 )
 
@@ -122,7 +122,7 @@ func (k *keyDirectory) EraseOldKeys(set *api.ManagerSet) error {
 
 func (*keyDirectory) Directory() string { return keyDirectoryPath }
 
-// cheapScheme signs with a hash of the signer's index, which is sound because the liar signs only as itself.
+// cheapScheme signs with a hash of the signer's index, which is sound because the faulty manager signs only as itself.
 // Votes that end an epoch use Ed25519, because the production trust chain verifies them.
 type cheapScheme struct {
 	verdicts map[[sha256.Size]byte]bool

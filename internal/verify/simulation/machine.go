@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // machine is one manager's host. Twins are two machines with one owner.
@@ -47,7 +48,7 @@ type process struct {
 	isCorrupted    bool
 	reads          []pendingRead
 	// lastSent is checked once, although it goes to several peers.
-	lastSent      *api.PeerMessage
+	lastSent      *peerpb.PeerMessage
 	lastSentBytes int
 	sentBuckets   [node.ObserverSlot + 1]struct {
 		level     int
@@ -64,7 +65,7 @@ func (w *world) addMachine(owner int, trust *certificate.Trust) *machine {
 
 func (m *machine) String() string { return fmt.Sprintf("m%d", m.id) }
 
-func (m *machine) isHonest() bool { return m.world.liar == nil || m.world.liar.owner != m.owner }
+func (m *machine) isHonest() bool { return m.world.faulty == nil || m.world.faulty.owner != m.owner }
 
 func (m *machine) initialize() { requireNoError(node.Init(m.disk.memory, m.keys, dataDirectoryPath)) }
 
@@ -180,10 +181,10 @@ func (p *process) runStep() {
 }
 
 // Send implements node.Environment.
-func (p *process) Send(peer int, message *api.PeerMessage) {
+func (p *process) Send(peer int, message *peerpb.PeerMessage) {
 	w := p.machine.world
 	if !p.machine.isHonest() {
-		w.liar.interceptSent(p, peer, message)
+		w.faulty.interceptSent(p, peer, message)
 		return
 	}
 	hasNewVote := false

@@ -6,11 +6,12 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// mutateMessage changes one field of a copy of original: any field of the schema, or one under the liar's signature,
+// mutateMessage changes one field of a copy of original: any field of the schema, or one under the faulty manager's signature,
 // which it then renews.
-func (l *liar) mutateMessage(signer *consensus.Signer, original *api.PeerMessage) *api.PeerMessage {
+func (l *faulty) mutateMessage(signer *consensus.Signer, original *peerpb.PeerMessage) *peerpb.PeerMessage {
 	w, message := l.world, original.CloneVT()
 	header, headerErr := certificate.DecodeHeader(message.Block.GetHeader().GetHeader())
 	checkpoint, checkpointErr := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
@@ -18,7 +19,7 @@ func (l *liar) mutateMessage(signer *consensus.Signer, original *api.PeerMessage
 	case headerErr == nil && w.drawChance(0.5):
 		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(&header), nil)...))
 		encoded := header.Encode()
-		message.Block.Header = &api.SignedHeader{
+		message.Block.Header = &peerpb.SignedHeader{
 			Header: encoded, Signature: signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded),
 		}
 	case checkpointErr == nil && w.drawChance(0.5):
@@ -30,7 +31,7 @@ func (l *liar) mutateMessage(signer *consensus.Signer, original *api.PeerMessage
 		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(message), nil)...))
 	}
 	// The round trip leaves only what a stream can carry.
-	decoded := &api.PeerMessage{}
+	decoded := &peerpb.PeerMessage{}
 	requireNoError(decoded.UnmarshalVT(api.Encode(message)))
 	return decoded
 }
@@ -52,7 +53,7 @@ func listFields(value reflect.Value, fields []reflect.Value) []reflect.Value {
 	return fields
 }
 
-func (l *liar) mutateValue(value reflect.Value) {
+func (l *faulty) mutateValue(value reflect.Value) {
 	random := l.world.random
 	switch kind := value.Kind(); {
 	case kind == reflect.Bool:

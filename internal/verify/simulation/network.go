@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // maxMachines counts the owners and one twin.
@@ -22,10 +22,10 @@ type network struct {
 	// lossRate and reordering go beyond what TCP does.
 	lossRate     float64
 	isReordering bool
-	// isLiarInstant gives the liar links without latency, so that its reactions overtake honest votes.
-	isLiarInstant bool
+	// isFaultyInstant gives the faulty manager links without latency, so that its reactions overtake honest votes.
+	isFaultyInstant bool
 	// filter is optional. It drops the messages for which it returns false.
-	filter func(from, to *machine, message *api.PeerMessage) bool
+	filter func(from, to *machine, message *peerpb.PeerMessage) bool
 	// bytesPerSecond limits each Sync stream, unless it is 0.
 	bytesPerSecond int
 }
@@ -78,7 +78,7 @@ func (s *stream) isCurrent() bool {
 }
 
 // updateLinks closes the streams that can no longer exist, opens the missing ones after a round trip, and lets each
-// dialer learn the handovers that its peer knows.
+// dialer learn the reconfigurations that its peer knows.
 func (w *world) updateLinks() {
 	for _, from := range w.machines {
 		for _, to := range w.machines {
@@ -133,7 +133,7 @@ func (w *world) announceStream(changed *stream) {
 	})
 }
 
-func (w *world) sendMessage(from *machine, slot int, message *api.PeerMessage, extraDelay time.Duration) {
+func (w *world) sendMessage(from *machine, slot int, message *peerpb.PeerMessage, extraDelay time.Duration) {
 	network, channel := &w.network, 0
 	if node.IsSyncMessage(message) {
 		channel = 1
@@ -146,7 +146,7 @@ func (w *world) sendMessage(from *machine, slot int, message *api.PeerMessage, e
 			continue
 		}
 		arrival := max(w.elapsed, outgoing.heldUntil) + extraDelay
-		if !network.isLiarInstant || from.isHonest() && to.isHonest() {
+		if !network.isFaultyInstant || from.isHonest() && to.isHonest() {
 			arrival += outgoing.latency + w.drawDuration(network.jitter)
 		}
 		if network.stallRate > 0 && w.drawChance(network.stallRate) {
@@ -169,12 +169,12 @@ func (w *world) sendMessage(from *machine, slot int, message *api.PeerMessage, e
 	}
 }
 
-func (w *world) deliverMessage(sender, receiver *process, message *api.PeerMessage) {
+func (w *world) deliverMessage(sender, receiver *process, message *peerpb.PeerMessage) {
 	if w.trace != nil && message.Ping == nil {
 		w.printTrace("%s -> %s: %s", sender.machine, receiver.machine, describeMessage(message))
 	}
 	if !receiver.machine.isHonest() {
-		w.liar.observeReceived(receiver, sender.getSlot(), message)
+		w.faulty.observeReceived(receiver, sender.getSlot(), message)
 	}
 	invalidCount, before := receiver.machine.statistics.InvalidMessages, w.usage
 	receiver.node.Receive(w.getTime(), sender.getSlot(), message)
@@ -184,7 +184,7 @@ func (w *world) deliverMessage(sender, receiver *process, message *api.PeerMessa
 	}
 }
 
-func describeVote(vote *api.Vote) string {
+func describeVote(vote *peerpb.Vote) string {
 	kind := "vote"
 	switch {
 	case vote.IsComplaint:
@@ -198,13 +198,13 @@ func describeVote(vote *api.Vote) string {
 	return fmt.Sprintf("%s in view %d for %.6s at height %d", kind, vote.View, certificate.HashHeader(vote.Header.Header), header.Height)
 }
 
-func describeMessage(message *api.PeerMessage) string {
+func describeMessage(message *peerpb.PeerMessage) string {
 	text := fmt.Sprintf("epoch %d", message.Epoch)
 	if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil {
 		text += fmt.Sprintf(", block %.6s of view %d at height %d on view %d (open: %t)",
 			certificate.HashHeader(message.Block.Header.Header), header.View, header.Height, header.ParentView, header.IsOpen)
 	}
-	for _, vote := range append([]*api.Vote{message.Vote}, message.Complaints...) {
+	for _, vote := range append([]*peerpb.Vote{message.Vote}, message.Complaints...) {
 		if vote != nil {
 			text += ", " + describeVote(vote)
 		}

@@ -9,14 +9,15 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// The liar equivocates and replays, so a manager that forgot a signature would soon contradict it.
+// The faulty manager equivocates and replays, so a manager that forgot a signature would soon contradict it.
 func TestPowerLossAtEveryWriteNeverCausesConflictingSignatures(t *testing.T) {
 	for write, hasFailed := 1, true; hasFailed; write++ {
 		s := newScenario(t, 100)
 		s.useFrequentSnapshots()
-		s.addLiar(managerZ).behavior = behavior{equivocate: 1, second: 0.5, replay: 0.5}
+		s.addFaulty(managerZ).behavior = behavior{equivocate: 1, second: 0.5, replay: 0.5}
 		victim := s.machines[managerA]
 		victim.disk.writeCount, victim.disk.failAt = 0, write
 		s.startAll()
@@ -62,8 +63,8 @@ func TestSnapshotsFollowTheWorkOfReplay(t *testing.T) {
 
 func TestSkipVotesAreResentAfterARestart(t *testing.T) {
 	s := newScenario(t, 0)
-	s.silenceLiar()
-	s.network.filter = func(_, _ *machine, message *api.PeerMessage) bool { return message.Vote == nil }
+	s.silenceFaulty()
+	s.network.filter = func(_, _ *machine, message *peerpb.PeerMessage) bool { return message.Vote == nil }
 	s.startAll()
 	s.submitCommand()
 	s.waitUntil("all have skipped view 1", 2*time.Second, func() bool {
@@ -77,25 +78,25 @@ func TestSkipVotesAreResentAfterARestart(t *testing.T) {
 func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
 	s := newScenario(t, 0)
 	voted, rival := s.captureRivalBlocks()
-	s.network.filter = func(from, to *machine, _ *api.PeerMessage) bool {
+	s.network.filter = func(from, to *machine, _ *peerpb.PeerMessage) bool {
 		return from.id == managerZ || from.id != managerA && to.id != managerA
 	}
-	s.sendFromLiar(managerA, &api.PeerMessage{Block: voted})
-	s.sendFromLiar(managerB, &api.PeerMessage{Block: rival})
-	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: voted})
+	s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: rival})
+	s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
 	s.waitUntil("A and B have voted", time.Second, func() bool { return s.findSentVote(managerA, 1) != nil && s.findSentVote(managerB, 1) != nil })
-	s.sendFromLiar(managerB, s.secondVote(s.findSentVote(managerB, 1)))
+	s.sendFromFaulty(managerB, s.secondVote(s.findSentVote(managerB, 1)))
 	s.waitUntil("B has committed", time.Second, func() bool { return s.machines[managerB].running.committed.Height == 1 })
 	s.cutPower(managerA)
 	s.healFaults()
 	s.waitUntilApplied(time.Second, managerA)
 
 	isServed, hash := false, certificate.HashHeader(rival.Header.Header)
-	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 		isServed = isServed || from.id == managerA && to.id == managerZ && message.Block.GetHeader().EqualVT(rival.Header)
 		return true
 	}
-	s.sendFromLiar(managerA, &api.PeerMessage{BlockRequest: hash[:]})
+	s.sendFromFaulty(managerA, &peerpb.PeerMessage{BlockRequest: hash[:]})
 	s.waitUntil("A has served the rival", time.Second, func() bool { return isServed })
 }
 
@@ -127,25 +128,25 @@ func TestCommitsResumeAfterAnHourWithoutAQuorum(t *testing.T) {
 	s.waitUntilApplied(2*time.Second, 0, 1, 2, 3)
 }
 
-func TestLiarCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
-	for name, buildReply := range map[string]func(s *scenario) *api.StartupReply{
-		"the manager's own report": func(s *scenario) *api.StartupReply {
+func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
+	for name, buildReply := range map[string]func(s *scenario) *peerpb.StartupReply{
+		"the manager's own report": func(s *scenario) *peerpb.StartupReply {
 			message := certificate.EncodeSkip(99)
 			signature := s.scheme.Sign(getFixture().genesis.Current(), managerA, nil, certificate.DomainReport, message)
-			return &api.StartupReply{Votes: []*api.Vote{{View: 99, Signature: signature}, {View: 99, Checkpoint: message, Signature: signature}}}
+			return &peerpb.StartupReply{Votes: []*peerpb.Vote{{View: 99, Signature: signature}, {View: 99, Checkpoint: message, Signature: signature}}}
 		},
-		"an old vote under a new view": func(s *scenario) *api.StartupReply {
+		"an old vote under a new view": func(s *scenario) *peerpb.StartupReply {
 			vote := s.findSentVote(managerA, 1).CloneVT()
 			vote.View = 99
-			return &api.StartupReply{Votes: []*api.Vote{vote}}
+			return &peerpb.StartupReply{Votes: []*peerpb.Vote{vote}}
 		},
-		"the liar's own signatures": func(s *scenario) *api.StartupReply {
-			liar := s.getSigner(managerZ)
-			return &api.StartupReply{Proposal: liar.SignProposal(certificate.Header{View: 100}, nil, nil).Header, Votes: []*api.Vote{liar.SignSkipVote(99)}}
+		"the liar's own signatures": func(s *scenario) *peerpb.StartupReply {
+			faulty := s.getSigner(managerZ)
+			return &peerpb.StartupReply{Proposal: faulty.SignProposal(certificate.Header{View: 100}, nil, nil).Header, Votes: []*peerpb.Vote{faulty.SignSkipVote(99)}}
 		},
-		"a lock as a commit": func(s *scenario) *api.StartupReply {
+		"a lock as a commit": func(s *scenario) *peerpb.StartupReply {
 			vote := s.getSigner(managerZ).SignBlockVote(certificate.Checkpoint{ClusterID: getFixture().genesis.ClusterID(), Epoch: 1, View: 99, Height: 99}, nil)
-			return &api.StartupReply{Commit: &api.CommitCertificate{Checkpoint: vote.Checkpoint, Signatures: []*api.Signature{
+			return &peerpb.StartupReply{Commit: &api.CommitCertificate{Checkpoint: vote.Checkpoint, Signatures: []*api.Signature{
 				{Signer: managerZ, Signature: vote.Signature}, {Signer: managerB, Signature: s.getSigner(managerB).SignSkipVote(99).Signature},
 				{Signer: managerC, Signature: s.getSigner(managerC).SignSkipVote(99).Signature},
 			}}}
@@ -156,11 +157,11 @@ func TestLiarCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 			s.startAll()
 			s.commitCommands(4, 0, 1, 2, 3)
 			s.cutPower(managerA)
-			s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+			s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 				if message.StartupReply == nil {
 					return nil
 				}
-				return &api.PeerMessage{StartupReply: buildReply(s)}
+				return &peerpb.PeerMessage{StartupReply: buildReply(s)}
 			})
 			s.startAll()
 			s.requireLiveness()
@@ -175,7 +176,7 @@ func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 	s.startAll()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.cutPower(managerA)
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		if message.StartupReply == nil && (message.Vote == nil || len(message.Vote.Checkpoint) != 0) && message.Block == nil {
 			return nil
 		}
@@ -186,7 +187,7 @@ func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 	s.requireLiveness()
 }
 
-func TestCommitsContinueIfTheLiarFallsSilentWhenARejoinEnds(t *testing.T) {
+func TestCommitsContinueIfTheFaultyManagerFallsSilentWhenARejoinEnds(t *testing.T) {
 	for commandCount := 1; commandCount <= certificate.ManagerCount; commandCount++ {
 		s := newScenario(t, 0)
 		s.tuning.MaxTerm = 0
@@ -195,7 +196,7 @@ func TestCommitsContinueIfTheLiarFallsSilentWhenARejoinEnds(t *testing.T) {
 		s.loseJournalOfA()
 		s.startAll()
 		s.waitForPhase(managerA, node.PhaseVoting)
-		s.silenceLiar()
+		s.silenceFaulty()
 		s.requireLiveness()
 	}
 }
@@ -236,19 +237,19 @@ func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
 			s := newScenario(t, 0)
 			x, rival := s.captureRivalBlocks()
 			old := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
-			s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+			s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 				return from.id == managerZ || to.id == managerZ || message.Ping != nil || message.StartupReply != nil || to.id == managerA
 			}
 			s.setCut(true, managerB, managerA, managerC)
-			s.sendFromLiar(managerA, &api.PeerMessage{Block: x})
-			s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
-			s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+			s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
+			s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: x})
+			s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
 			s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
 			test.loseVote(s, old)
 			s.startAll()
 			for range 20 {
 				s.runFor(100 * time.Millisecond)
-				s.sendFromLiar(managerA, &api.PeerMessage{Block: rival})
+				s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: rival})
 			}
 			if s.requireNoViolation(); s.machines[managerA].running.status.Phase != test.expectedPhase {
 				t.Fatalf("A is %s, expected %s", s.machines[managerA].running.status.Phase, test.expectedPhase)

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// The managers of scripted scenarios. Z is the liar, and leads view 1.
+// The managers of scripted scenarios. Z is the faulty manager, and leads view 1.
 const (
 	managerA = 0
 	managerZ = 1
@@ -52,24 +52,24 @@ func (s *scenario) useSequentialViews() {
 	s.workload.(*ledgerWorkload).sequentialCommands = math.MaxUint64
 }
 
-// scriptLiar makes Z the liar. rewrite returns what Z sends in place of a message of its node, or nil.
-func (s *scenario) scriptLiar(rewrite func(peer int, message *api.PeerMessage) *api.PeerMessage) {
-	s.addLiar(managerZ).script = func(sender *process, peer int, message *api.PeerMessage) {
+// scriptFaulty makes Z the faulty manager. rewrite returns what Z sends in place of a message of its node, or nil.
+func (s *scenario) scriptFaulty(rewrite func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage) {
+	s.addFaulty(managerZ).script = func(sender *process, peer int, message *peerpb.PeerMessage) {
 		if message = rewrite(peer, message); message != nil {
 			s.sendMessage(sender.machine, peer, message, 0)
 		}
 	}
 }
 
-func (s *scenario) silenceLiar() {
-	s.scriptLiar(func(int, *api.PeerMessage) *api.PeerMessage { return nil })
+func (s *scenario) silenceFaulty() {
+	s.scriptFaulty(func(int, *peerpb.PeerMessage) *peerpb.PeerMessage { return nil })
 }
 
 func (s *scenario) getSigner(index int) *consensus.Signer {
 	return &consensus.Signer{Scheme: s.scheme, Managers: getFixture().genesis.Current(), Index: index, Key: getFixture().keys[index][1]}
 }
 
-func (s *scenario) sendFromLiar(peer int, message *api.PeerMessage) {
+func (s *scenario) sendFromFaulty(peer int, message *peerpb.PeerMessage) {
 	message.Epoch = 1
 	s.sendMessage(s.machines[managerZ], peer, message, 0)
 }
@@ -167,7 +167,7 @@ func (s *scenario) setCut(isCut bool, index int, others ...int) {
 }
 
 // findSentVote returns the first vote that an honest manager has sent in a view of epoch 1, or nil.
-func (s *scenario) findSentVote(index int, view uint64) *api.Vote {
+func (s *scenario) findSentVote(index int, view uint64) *peerpb.Vote {
 	sent := s.checker.getStatements(statementKey{1, view, index})
 	if len(sent.blockVotes) > 0 {
 		return sent.blockVotes[0].vote
@@ -177,15 +177,15 @@ func (s *scenario) findSentVote(index int, view uint64) *api.Vote {
 
 // captureRivalBlocks starts the cluster, keeps Z's proposal of view 1 back, and returns it with a rival. From then on
 // Z sends only pings and start-up replies, both empty.
-func (s *scenario) captureRivalBlocks() (first, second *api.Block) {
-	s.scriptLiar(func(_ int, message *api.PeerMessage) *api.PeerMessage {
+func (s *scenario) captureRivalBlocks() (first, second *peerpb.Block) {
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		switch {
 		case message.Block != nil && first == nil:
 			first = message.Block
 		case message.Ping != nil:
-			return &api.PeerMessage{Ping: &api.Ping{Voting: true, Starting: message.Ping.Starting}}
+			return &peerpb.PeerMessage{Ping: &peerpb.Ping{Voting: true, Starting: message.Ping.Starting}}
 		case message.StartupReply != nil:
-			return &api.PeerMessage{StartupReply: &api.StartupReply{}}
+			return &peerpb.PeerMessage{StartupReply: &peerpb.StartupReply{}}
 		}
 		return nil
 	})
@@ -196,6 +196,6 @@ func (s *scenario) captureRivalBlocks() (first, second *api.Block) {
 	return first, s.getSigner(managerZ).SignProposal(header, nil, first.Justification)
 }
 
-func (s *scenario) secondVote(honest *api.Vote) *api.PeerMessage {
-	return &api.PeerMessage{Vote: s.getSigner(managerZ).SignBlockVote(requireValue(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)}
+func (s *scenario) secondVote(honest *peerpb.Vote) *peerpb.PeerMessage {
+	return &peerpb.PeerMessage{Vote: s.getSigner(managerZ).SignBlockVote(requireValue(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)}
 }

@@ -14,10 +14,10 @@ type schedule struct {
 	*world
 	// endsAt is when the faults heal.
 	endsAt time.Duration
-	// exceedsFaultBound is set once a liar and a failed manager have coincided. Safety must hold all the same.
+	// exceedsFaultBound is set once a faulty manager and a failed manager have coincided. Safety must hold all the same.
 	exceedsFaultBound bool
 	backups           map[int]directoryImage
-	newcomer          *machine
+	learner           *machine
 }
 
 func (w *world) newSchedule(endsAt time.Duration) *schedule {
@@ -33,13 +33,13 @@ func (w *world) runRandomSchedule(isAdaptive bool) {
 		w.addAdversary(w.random.IntN(certificate.ManagerCount)).schedule = s
 		w.adversary.varyTactic(drawElement(w, 300*time.Millisecond, 3*time.Second))
 	} else if w.drawChance(0.65) {
-		w.addLiar(w.random.IntN(certificate.ManagerCount)).drawBehavior()
+		w.addFaulty(w.random.IntN(certificate.ManagerCount)).drawBehavior()
 	}
 	w.startAll()
 	s.repeatAction(drawElement(w, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond, 300*time.Millisecond), w.submitCommand)
 	s.repeatAction(30*time.Millisecond, w.checker.startRead)
-	if w.liar != nil && !isAdaptive {
-		s.repeatAction(drawElement(w, 300*time.Millisecond, 3*time.Second), w.liar.drawBehavior)
+	if w.faulty != nil && !isAdaptive {
+		s.repeatAction(drawElement(w, 300*time.Millisecond, 3*time.Second), w.faulty.drawBehavior)
 	}
 	for _, fault := range []func(){s.partitionNetwork, s.crashMachine, s.failWrite, s.pauseMachine, s.loseData, s.crashAll} {
 		if w.drawChance(0.45) {
@@ -84,7 +84,7 @@ func (s *schedule) drawEnvironment() {
 	network.clientDelay = drawElement(w, maxLatency, 5*maxLatency)
 	network.stallRate, network.maxStall = drawElement(w, 0, 0, 0.01, 0.1), drawElement(w, 100*time.Millisecond, 400*time.Millisecond)
 	network.lossRate, network.isReordering = drawElement(w, 0, 0, 0, 0.02, 0.2), w.drawChance(0.4)
-	network.isLiarInstant = w.drawChance(0.5)
+	network.isFaultyInstant = w.drawChance(0.5)
 	w.tuning = node.Tuning{
 		MaxTimeout: drawElement(w, 400*time.Millisecond, node.DefaultTuning.MaxTimeout), PingInterval: drawElement(w, 100*time.Millisecond, 250*time.Millisecond),
 		SnapshotWeight: drawElement[uint64](w, 1<<10, 4<<10, 1<<20), ChunkBytes: 512, SegmentBytes: drawElement(w, 1, 16<<10),
@@ -185,7 +185,7 @@ func (s *schedule) loseDataOf(victim *machine, kind string) {
 	}
 	if kind == "corrupt execution" {
 		// A wrong execution makes a second Byzantine manager, for which not even safety holds.
-		if application, canCorrupt := victim.getApplication().(corruptible); canCorrupt && s.liar == nil {
+		if application, canCorrupt := victim.getApplication().(corruptible); canCorrupt && s.faulty == nil {
 			s.countEvent(kind, victim)
 			application.CorruptExecution()
 			victim.running.isCorrupted, victim.isDegraded, victim.isFailed = true, true, true
@@ -212,17 +212,17 @@ func (s *schedule) loseDataOf(victim *machine, kind string) {
 }
 
 // admitLoss reports whether target may lose its data, or fail altogether if isFailure. One of any three managers must
-// be honest and keep its data. A failure coincides with no other fault, except with a liar in a few runs.
+// be honest and keep its data. A failure coincides with no other fault, except with a faulty manager in a few runs.
 func (s *schedule) admitLoss(target *machine, isFailure bool) bool {
 	faultCount := 0
 	for _, other := range s.machines {
 		if other != target && other.isDegraded && other.isHonest() {
-			if faultCount++; isFailure || target.isFailed || other.isFailed || s.liar != nil || faultCount > 1 {
+			if faultCount++; isFailure || target.isFailed || other.isFailed || s.faulty != nil || faultCount > 1 {
 				return false
 			}
 		}
 	}
-	if s.liar != nil && isFailure {
+	if s.faulty != nil && isFailure {
 		s.exceedsFaultBound = s.exceedsFaultBound || s.drawChance(0.3)
 		return s.exceedsFaultBound
 	}
@@ -244,33 +244,33 @@ func (m *machine) getApplication() any {
 	return m.running.Application
 }
 
-// advanceReplacement starts a newcomer, and once that has caught up submits the handover, as an administrator does.
+// advanceReplacement starts a learner, and once that has caught up submits the reconfiguration, as an administrator does.
 func (s *schedule) advanceReplacement() {
 	epoch := uint64(len(s.sets))
-	if s.newcomer == nil {
+	if s.learner == nil {
 		for _, m := range s.machines {
 			if trust := m.keys.trust; epoch < maxEpochs && trust.Current().Epoch() == epoch {
-				s.newcomer = s.addNewcomer(trust)
+				s.learner = s.addLearner(trust)
 				return
 			}
 		}
-	} else if p := s.newcomer.running; p != nil && p.committed.Epoch == epoch && p.committed.Height > 0 && p.committed.Height+3 >= s.checker.highest.Height {
-		s.submitHandover(s.newcomer, s.random.IntN(certificate.ManagerCount))
-		s.newcomer = nil
+	} else if p := s.learner.running; p != nil && p.committed.Epoch == epoch && p.committed.Height > 0 && p.committed.Height+3 >= s.checker.highest.Height {
+		s.submitReconfiguration(s.learner, s.random.IntN(certificate.ManagerCount))
+		s.learner = nil
 	}
 }
 
-func (w *world) addNewcomer(trust *certificate.Trust) *machine {
-	newcomer := w.addMachine(certificate.ManagerCount+len(w.sets)-1, trust)
-	newcomer.startProcess(false)
-	return newcomer
+func (w *world) addLearner(trust *certificate.Trust) *machine {
+	learner := w.addMachine(certificate.ManagerCount+len(w.sets)-1, trust)
+	learner.startProcess(false)
+	return learner
 }
 
-func (w *world) submitHandover(newcomer *machine, index int) {
-	w.countEvent("handover", newcomer)
+func (w *world) submitReconfiguration(learner *machine, index int) {
+	w.countEvent("handover", learner)
 	owners := w.sets[len(w.sets)-1]
-	owners[index] = newcomer.owner
+	owners[index] = learner.owner
 	w.sets = append(w.sets, owners)
 	next := getFixture().buildSet(uint64(len(w.sets)), owners)
-	w.submitCommands(w.workload.CreateHandover(w.getTime(), newcomer.keys.trust.Current(), index, next)...)
+	w.submitCommands(w.workload.CreateReconfiguration(w.getTime(), learner.keys.trust.Current(), index, next)...)
 }

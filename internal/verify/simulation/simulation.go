@@ -88,9 +88,9 @@ type world struct {
 	network  network
 	commands []Command
 	checker  checker
-	// liar is nil if all managers are honest.
-	liar *liar
-	// adversary is nil unless it controls the liar.
+	// faulty manager is nil if all managers are honest.
+	faulty *faulty
+	// adversary is nil unless it controls the faulty manager.
 	adversary *adversary
 	archive   archive
 

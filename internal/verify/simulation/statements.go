@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 type statementKey struct {
@@ -22,7 +22,7 @@ type statements struct {
 }
 
 type sentVote struct {
-	vote   *api.Vote
+	vote   *peerpb.Vote
 	header certificate.Header
 }
 
@@ -35,12 +35,12 @@ func (c *checker) getStatements(key statementKey) *statements {
 
 // checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk. It also
 // archives the content of message.
-func (c *checker) checkSent(sender *process, message *api.PeerMessage) (hasNewVote bool) {
+func (c *checker) checkSent(sender *process, message *peerpb.PeerMessage) (hasNewVote bool) {
 	if evidence := message.Evidence; evidence != nil && c.world.machines[c.world.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
 		c.world.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
 	}
 	isSender := func(index int) bool { return c.world.sets[message.Epoch-1][index] == sender.machine.owner }
-	for _, vote := range append([]*api.Vote{message.Vote}, message.Complaints...) {
+	for _, vote := range append([]*peerpb.Vote{message.Vote}, message.Complaints...) {
 		if vote != nil && !vote.IsComplaint && isSender(int(vote.Signer)) {
 			c.checkVote(sender.machine, statementKey{message.Epoch, vote.View, int(vote.Signer)}, vote)
 		}
@@ -52,12 +52,12 @@ func (c *checker) checkSent(sender *process, message *api.PeerMessage) (hasNewVo
 	}
 	hasNewVote = message.Vote != nil && isSender(int(message.Vote.Signer)) && c.world.archive.recordVote(message.Epoch, message.Vote)
 	if hasNewVote && len(message.Vote.Checkpoint) != 0 {
-		c.checkAncestry(sender, c.world.archive.recordBlock(&api.Block{Header: message.Vote.Header}))
+		c.checkAncestry(sender, c.world.archive.recordBlock(&peerpb.Block{Header: message.Vote.Header}))
 	}
 	return hasNewVote
 }
 
-func (c *checker) checkVote(sender *machine, key statementKey, vote *api.Vote) {
+func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote) {
 	sent, added := c.getStatements(key), sentVote{vote: vote}
 	isRepeated := func(known sentVote) bool { return bytes.Equal(known.vote.GetSignature(), vote.Signature) }
 	if isRepeated(sent.closingVote) || slices.ContainsFunc(sent.blockVotes, isRepeated) {

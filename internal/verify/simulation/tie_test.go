@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Z gives B and C different blocks while A has lost its data. Only A can end that view.
@@ -13,8 +13,8 @@ func TestWipedManagerEndsAViewInWhichTheLeaderEquivocated(t *testing.T) {
 	s := newScenario(t, 0)
 	x, rival := s.captureRivalBlocks()
 	s.replaceDataOfA(nil)
-	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
-	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: x})
+	s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
 	s.waitUntil("B and C have voted", time.Second, func() bool { return s.findSentVote(managerB, 1) != nil && s.findSentVote(managerC, 1) != nil })
 	s.startAll()
 	s.requireLiveness()
@@ -24,12 +24,12 @@ func TestWipedManagerEndsAViewInWhichTheLeaderEquivocated(t *testing.T) {
 func TestRejoiningManagerLeavesATieInWhichItMayHaveVoted(t *testing.T) {
 	s := newScenario(t, 0)
 	x, rival := s.captureRivalBlocks()
-	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 		return from.id != managerA || to.id == managerZ || message.Ping != nil
 	}
-	s.sendFromLiar(managerA, &api.PeerMessage{Block: x})
-	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
-	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
+	s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: x})
+	s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
 	s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
 	s.loseJournalOfA()
 	s.startAll()
@@ -45,12 +45,12 @@ func TestExposedJournalStaysUnusableAfterARestart(t *testing.T) {
 	x, rival := s.captureRivalBlocks()
 	victim := s.machines[managerA].disk
 	oldKeys, oldData := victim.copyDirectory(keyDirectoryPath), victim.copyDirectory(dataDirectoryPath)
-	s.network.filter = func(from, to *machine, message *api.PeerMessage) bool {
+	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 		return from.id == managerZ || message.Ping != nil || message.StartupReply != nil || from.id == managerA && to.id == managerB
 	}
-	s.sendFromLiar(managerA, &api.PeerMessage{Block: x})
-	s.sendFromLiar(managerB, &api.PeerMessage{Block: x})
-	s.sendFromLiar(managerC, &api.PeerMessage{Block: rival})
+	s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
+	s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: x})
+	s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
 	s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 && s.findSentVote(managerC, 1) != nil })
 	s.runFor(100 * time.Millisecond)
 	s.replaceDataOfA(oldData)
@@ -65,8 +65,8 @@ func TestExposedJournalStaysUnusableAfterARestart(t *testing.T) {
 	s.startAll()
 	for range 20 {
 		s.runFor(100 * time.Millisecond)
-		s.sendFromLiar(managerA, &api.PeerMessage{Vote: s.findSentVote(managerB, 1)})
-		s.sendFromLiar(managerA, &api.PeerMessage{Vote: s.findSentVote(managerC, 1)})
+		s.sendFromFaulty(managerA, &peerpb.PeerMessage{Vote: s.findSentVote(managerB, 1)})
+		s.sendFromFaulty(managerA, &peerpb.PeerMessage{Vote: s.findSentVote(managerC, 1)})
 	}
 	if s.requireNoViolation(); len(s.findSentVote(managerA, 1).Checkpoint) == 0 {
 		t.Fatal("A has skipped the view in which it voted for X")

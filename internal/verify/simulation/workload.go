@@ -17,11 +17,11 @@ type Command = any
 // Workload supplies the application and its commands. It must be deterministic.
 type Workload interface {
 	// StartApplication returns the application of a new process, with an empty pool.
-	StartApplication(isNewcomer bool) consensus.Application
+	StartApplication(isLearner bool) consensus.Application
 	CreateCommand(now time.Time) Command
-	// CreateHandover returns the commands that replace manager index of current, so that next follows it.
+	// CreateReconfiguration returns the commands that replace manager index of current, so that next follows it.
 	// GetSigningKey has the private keys of both sets.
-	CreateHandover(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []Command
+	CreateReconfiguration(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []Command
 	// Submit puts command into a pool. Commands arrive in any order, repeatedly, and also after they have applied.
 	Submit(application consensus.Application, now time.Time, command Command)
 	IsApplied(committed consensus.State, command Command) bool
@@ -49,10 +49,10 @@ func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
 	}
 }
 
-func (l *ledgerWorkload) StartApplication(isNewcomer bool) consensus.Application {
+func (l *ledgerWorkload) StartApplication(isLearner bool) consensus.Application {
 	return &ledger.Ledger{
 		SnapshotPadding: l.snapshotPadding, SequentialCommands: l.sequentialCommands, ReplayWeight: l.replayWeight,
-		LacksGenesis: isNewcomer && l.isRestored,
+		LacksGenesis: isLearner && l.isRestored,
 	}
 }
 
@@ -61,7 +61,7 @@ func (l *ledgerWorkload) CreateCommand(time.Time) Command {
 	return ledger.Command{Number: l.commandCount, Body: make([]byte, l.random.IntN(64))}
 }
 
-func (l *ledgerWorkload) CreateHandover(_ time.Time, _ *certificate.Managers, _ int, next *api.ManagerSet) []Command {
+func (l *ledgerWorkload) CreateReconfiguration(_ time.Time, _ *certificate.Managers, _ int, next *api.ManagerSet) []Command {
 	l.commandCount++
 	return []Command{ledger.Command{Number: l.commandCount, NextManagers: next}}
 }

@@ -53,7 +53,7 @@ type Cluster struct {
 	*bootstrap.LocalCluster
 	// Client acts as the administrator.
 	Client *client.Client
-	// Managers holds the first four managers by index, then those of AddNewcomer.
+	// Managers holds the first four managers by index, then those of AddLearner.
 	Managers []*Manager
 	Workers  []*Worker
 

@@ -37,15 +37,15 @@ func (c *Cluster) addManager(identity *api.Manager, keyDirectory, dataDirectory 
 	return m
 }
 
-// AddNewcomer starts a manager that is not a member, for client.ReplaceManager.
-func (c *Cluster) AddNewcomer() *Manager {
+// AddLearner starts a manager that is not a member, for client.ReplaceManager.
+func (c *Cluster) AddLearner() *Manager {
 	c.t.Helper()
 	name := bootstrap.GetLocalManagerName(len(c.Managers))
 	keyDirectory, dataDirectory := filepath.Join(c.directory, name, "keys"), filepath.Join(c.directory, name, "data")
 	listener := c.listen()
 	identity, err := bootstrap.CreateManagerKeys(keyDirectory, name, listener.Addr().String())
 	require.NoError(c.t, err)
-	require.NoError(c.t, bootstrap.InitializeNewcomer(keyDirectory, dataDirectory, c.Client.Trust()))
+	require.NoError(c.t, bootstrap.InitializeLearner(keyDirectory, dataDirectory, c.Client.Trust()))
 	return c.addManager(identity, keyDirectory, dataDirectory, listener)
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // Base holds the parts of a stream's previous order that the next delta refers to. Each end of a stream has one, and
@@ -17,7 +18,7 @@ type Base struct {
 	index                            uint64
 }
 
-func newBase(order *api.Order) Base {
+func newBase(order *workerpb.AssignmentUpdate) Base {
 	return Base{
 		assignment: order.GetAssignment(), checkpoint: order.GetCertificate().GetCheckpoint(),
 		siblings: order.GetPath().GetSiblings(), index: order.GetPath().GetIndex(),
@@ -26,13 +27,13 @@ func newBase(order *api.Order) Base {
 
 // Compress replaces response.Order, which must be set, with a delta if there is a previous order for the same leaf.
 // b retains the order's byte slices.
-func (b *Base) Compress(response *api.WorkerResponse) {
-	previous, order := *b, response.Order
+func (b *Base) Compress(response *workerpb.WorkerResponse) {
+	previous, order := *b, response.AssignmentUpdate
 	*b = newBase(order)
 	if previous.assignment == nil || previous.index != b.index {
 		return
 	}
-	response.Order, response.OrderDelta = nil, &api.OrderDelta{
+	response.AssignmentUpdate, response.AssignmentDelta = nil, &workerpb.AssignmentDelta{
 		AssignmentPatch: diffFields(previous.assignment, b.assignment),
 		SiblingsPatch:   diffHashes(previous.siblings, b.siblings),
 		CheckpointPatch: diffHashes(previous.checkpoint, b.checkpoint),
@@ -41,14 +42,14 @@ func (b *Base) Compress(response *api.WorkerResponse) {
 	}
 }
 
-// Expand replaces response.OrderDelta, if any, with the order. No rebuilt field is longer than its base and its patch
+// Expand replaces response.AssignmentDelta, if any, with the order. No rebuilt field is longer than its base and its patch
 // together, or than maxFieldBytes. After an error, b and response are unchanged.
-func (b *Base) Expand(response *api.WorkerResponse, maxFieldBytes int) error {
-	if delta := response.OrderDelta; delta != nil {
-		if response.Order != nil || b.assignment == nil {
+func (b *Base) Expand(response *workerpb.WorkerResponse, maxFieldBytes int) error {
+	if delta := response.AssignmentDelta; delta != nil {
+		if response.AssignmentUpdate != nil || b.assignment == nil {
 			return errors.New("an order delta must follow an order, and not accompany one")
 		}
-		order := &api.Order{
+		order := &workerpb.AssignmentUpdate{
 			Path: &api.MerkleProof{Index: b.index}, Certificate: &api.CommitCertificate{Signatures: delta.Signatures}, Specs: delta.Specs,
 		}
 		var err error
@@ -61,10 +62,10 @@ func (b *Base) Expand(response *api.WorkerResponse, maxFieldBytes int) error {
 		if order.Certificate.Checkpoint, err = applyPatch(b.checkpoint, delta.CheckpointPatch, maxFieldBytes); err != nil {
 			return fmt.Errorf("checkpoint_patch: %w", err)
 		}
-		response.Order, response.OrderDelta = order, nil
+		response.AssignmentUpdate, response.AssignmentDelta = order, nil
 	}
-	if response.Order != nil {
-		*b = newBase(response.Order)
+	if response.AssignmentUpdate != nil {
+		*b = newBase(response.AssignmentUpdate)
 	}
 	return nil
 }

@@ -13,19 +13,20 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 const maxFieldBytes = 1 << 20
 
 // createOrder returns an order at height whose two top siblings and cluster ID do not depend on height.
-func createOrder(height uint64, taskIDs ...uint64) *api.Order {
+func createOrder(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
 	createHash := func(numbers ...uint64) certificate.Hash {
 		return certificate.HashLeaf(lo.Must(binary.Append(nil, binary.BigEndian, numbers)))
 	}
-	assignment := &api.Assignment{WorkerKey: bytes.Repeat([]byte{7}, 32), ChangeCounter: height}
+	assignment := &workerpb.Assignment{WorkerKey: bytes.Repeat([]byte{7}, 32), ChangeCounter: height}
 	for _, id := range taskIDs {
 		specHash := createHash(id)
-		assignment.Tasks = append(assignment.Tasks, &api.AssignedTask{Id: id, Service: "web", Slot: uint32(id), SpecHash: specHash[:]})
+		assignment.Tasks = append(assignment.Tasks, &workerpb.AssignedTask{Id: id, Service: "web", Slot: uint32(id), SpecHash: specHash[:]})
 	}
 	path := &api.MerkleProof{Index: 5}
 	for level := range uint64(4) {
@@ -34,20 +35,20 @@ func createOrder(height uint64, taskIDs ...uint64) *api.Order {
 	}
 	checkpoint := certificate.Checkpoint{ClusterID: createHash(), Epoch: 1, Height: height, AssignmentsRoot: createHash(height)}
 	signature := &api.Signature{Signer: uint32(height % 4), Signature: []byte{byte(height)}}
-	return &api.Order{
+	return &workerpb.AssignmentUpdate{
 		Assignment: api.Encode(assignment), Path: path, Specs: [][]byte{{byte(height)}},
 		Certificate: &api.CommitCertificate{Checkpoint: checkpoint.Encode(), Signatures: []*api.Signature{signature}},
 	}
 }
 
 // transferOrder passes order through both ends of a stream, and returns the message between them.
-func transferOrder(t interface{ Fatalf(string, ...any) }, sender, receiver *Base, order *api.Order) *api.WorkerResponse {
-	sent, received := &api.WorkerResponse{Order: order}, &api.WorkerResponse{}
+func transferOrder(t interface{ Fatalf(string, ...any) }, sender, receiver *Base, order *workerpb.AssignmentUpdate) *workerpb.WorkerResponse {
+	sent, received := &workerpb.WorkerResponse{AssignmentUpdate: order}, &workerpb.WorkerResponse{}
 	sender.Compress(sent)
 	if err := received.UnmarshalVT(api.Encode(sent)); err != nil {
 		t.Fatalf("decode: %v", err)
 	}
-	if err := receiver.Expand(received, maxFieldBytes); err != nil || received.OrderDelta != nil || !received.Order.EqualVT(order) {
+	if err := receiver.Expand(received, maxFieldBytes); err != nil || received.AssignmentDelta != nil || !received.AssignmentUpdate.EqualVT(order) {
 		t.Fatalf("rebuilt %v with error %v, expected %v", received, err, order)
 	}
 	return sent
@@ -55,10 +56,10 @@ func transferOrder(t interface{ Fatalf(string, ...any) }, sender, receiver *Base
 
 func TestDeltaCarriesOnlyWhatChanged(t *testing.T) {
 	var sender, receiver Base
-	if first := transferOrder(t, &sender, &receiver, createOrder(1, 1, 2, 3, 4, 5, 6)); first.Order == nil {
+	if first := transferOrder(t, &sender, &receiver, createOrder(1, 1, 2, 3, 4, 5, 6)); first.AssignmentUpdate == nil {
 		t.Fatal("the first order of a stream is a delta")
 	}
-	delta := transferOrder(t, &sender, &receiver, createOrder(2, 2, 3, 5, 6, 7)).OrderDelta
+	delta := transferOrder(t, &sender, &receiver, createOrder(2, 2, 3, 5, 6, 7)).AssignmentDelta
 	const taskBytes, hashBytes, integerBytes, editBytes = 45, 32, 25, 4
 	for name, sizes := range map[string][2]int{
 		"assignment": {len(delta.AssignmentPatch), taskBytes + 3*editBytes},
@@ -71,7 +72,7 @@ func TestDeltaCarriesOnlyWhatChanged(t *testing.T) {
 	}
 	moved := createOrder(3, 7)
 	moved.Path.Index++
-	if transferOrder(t, &sender, &receiver, moved).Order == nil {
+	if transferOrder(t, &sender, &receiver, moved).AssignmentUpdate == nil {
 		t.Error("the order for another leaf is a delta")
 	}
 }
@@ -96,20 +97,20 @@ func TestMalformedDeltaChangesNothing(t *testing.T) {
 		return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(nil, keep), drop), insert)
 	}
 	var sender, receiver Base
-	if err := receiver.Expand(&api.WorkerResponse{OrderDelta: &api.OrderDelta{}}, maxFieldBytes); err == nil {
+	if err := receiver.Expand(&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{}}, maxFieldBytes); err == nil {
 		t.Error("a delta was accepted as the first order")
 	}
 	transferOrder(t, &sender, &receiver, createOrder(1, 1, 2))
 	for _, test := range []struct {
-		response        *api.WorkerResponse
+		response        *workerpb.WorkerResponse
 		expectedMessage string
 	}{
-		{&api.WorkerResponse{OrderDelta: &api.OrderDelta{}, Order: createOrder(9)}, "accompany"},
-		{&api.WorkerResponse{OrderDelta: &api.OrderDelta{AssignmentPatch: []byte{1, 1}}}, "assignment_patch: malformed varint"},
-		{&api.WorkerResponse{OrderDelta: &api.OrderDelta{AssignmentPatch: encodeEdit(1000, 0, 0)}}, "keeps 1000"},
-		{&api.WorkerResponse{OrderDelta: &api.OrderDelta{SiblingsPatch: encodeEdit(1, math.MaxUint64, 0)}}, "siblings_patch: an edit"},
-		{&api.WorkerResponse{OrderDelta: &api.OrderDelta{CheckpointPatch: encodeEdit(0, 0, math.MaxUint64)}}, "checkpoint_patch: an edit"},
-		{&api.WorkerResponse{OrderDelta: &api.OrderDelta{AssignmentPatch: append(encodeEdit(1, 0, maxFieldBytes), make([]byte, maxFieldBytes)...)}}, "limit"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{}, AssignmentUpdate: createOrder(9)}, "accompany"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{AssignmentPatch: []byte{1, 1}}}, "assignment_patch: malformed varint"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{AssignmentPatch: encodeEdit(1000, 0, 0)}}, "keeps 1000"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{SiblingsPatch: encodeEdit(1, math.MaxUint64, 0)}}, "siblings_patch: an edit"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{CheckpointPatch: encodeEdit(0, 0, math.MaxUint64)}}, "checkpoint_patch: an edit"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{AssignmentPatch: append(encodeEdit(1, 0, maxFieldBytes), make([]byte, maxFieldBytes)...)}}, "limit"},
 	} {
 		before := test.response.CloneVT()
 		if err := receiver.Expand(test.response, maxFieldBytes); err == nil || !strings.Contains(err.Error(), test.expectedMessage) {

@@ -4,9 +4,9 @@
 // whose leaves hold further tries:
 //
 //	level 0: scope     level 1: name          level 2: service         level 3: endpoint
-//	a network          a lowercase DNS name   the service's ID         the task's ID -> api.DirectoryEndpoint
+//	a network          a lowercase DNS name   the service's ID         the task's ID -> workerpb.DirectoryEndpoint
 //	IngressScope       PORT/PROTOCOL          the same                 the same
-//	RoutesScope        a range of worker indexes -> api.DirectoryRoutes
+//	RoutesScope        a range of worker indexes -> workerpb.DirectoryRoutes
 //
 // All names of a service share one trie of endpoints. trie.go is the data structure, and proof.go transfers a Selection
 // to a worker, with evidence that nothing was added, changed or omitted.
@@ -45,7 +45,7 @@ const (
 	// SubnetBits is the prefix length of a worker's subnet, and SubnetSize its number of addresses.
 	SubnetBits = 22
 	SubnetSize = 1 << (32 - SubnetBits)
-	// KeyPrefixLength is the length of api.DirectoryRoute.KeyPrefix.
+	// KeyPrefixLength is the length of workerpb.DirectoryRoute.KeyPrefix.
 	KeyPrefixLength = 12
 )
 

@@ -16,7 +16,7 @@ func FuzzGreeting(f *testing.F) {
 	epoch := linktest.NewEpoch(f)
 	next, clusterID := epoch.Replace(f, 3, 9).Trust, epoch.Trust.ClusterID()
 	hello := api.Encode(&api.Hello{ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: 1})
-	welcome := api.Encode(&api.Welcome{Handovers: next.ListHandoversSince(1)})
+	welcome := api.Encode(&api.Welcome{Reconfigurations: next.ListReconfigurationsSince(1)})
 	f.Add(fuzzing.NewMask(hello), fuzzing.NewMask(welcome))
 	f.Fuzz(func(t *testing.T, helloMask, welcomeMask []byte) {
 		// receiveBytes returns a stream whose next message is encoded.
@@ -32,8 +32,8 @@ func FuzzGreeting(f *testing.F) {
 			t.Fatalf("the Hello %x of another cluster was accepted", mutatedHello)
 		}
 		err := greeting{trust: epoch.Trust}.greetManager(t.Context(), receiveBytes(fuzzing.ApplyMask(welcome, welcomeMask)), func(*api.Welcome) error { return nil })
-		if handover, found := errors.AsType[*HandoverError](err); found && handover.Trust.Current().Hash() != next.Current().Hash() {
-			t.Fatalf("the forged manager set %v was accepted", handover.Trust.Current().Set())
+		if reconfiguration, found := errors.AsType[*ReconfigurationError](err); found && reconfiguration.Trust.Current().Hash() != next.Current().Hash() {
+			t.Fatalf("the forged manager set %v was accepted", reconfiguration.Trust.Current().Set())
 		}
 	})
 }

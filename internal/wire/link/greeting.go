@@ -1,6 +1,6 @@
-// Package link opens streams to the current manager set and follows its handovers.
+// Package link opens streams to the current manager set and follows its reconfigurations.
 //
-// Every stream starts with api.Hello and api.Welcome. The Welcome carries the handovers that the dialer lacks. They
+// Every stream starts with api.Hello and api.Welcome. The Welcome carries the reconfigurations that the dialer lacks. They
 // certify themselves, so they are served to anyone and accepted from anyone, before either key is checked.
 package link
 
@@ -28,14 +28,14 @@ const UnknownKeyReason = "is not the key of an operator or of a valid join token
 // UnknownWorkerReason ends the refusal of a key that is not a worker's.
 const UnknownWorkerReason = "is not the key of a worker"
 
-// HandoverError reports that the dialed manager set has been replaced.
-type HandoverError struct {
-	// Trust extends the dialer's chain by the verified handovers.
+// ReconfigurationError reports that the dialed manager set has been replaced.
+type ReconfigurationError struct {
+	// Trust extends the dialer's chain by the verified reconfigurations.
 	Trust *certificate.Trust
 }
 
 // Error implements error.
-func (e *HandoverError) Error() string {
+func (e *ReconfigurationError) Error() string {
 	return fmt.Sprintf("the manager set has been replaced by that of epoch %d", e.Trust.Current().Epoch())
 }
 
@@ -62,7 +62,7 @@ func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *
 	}
 	err := checkHello(hello, trust)
 	if err == nil {
-		welcome.Handovers = trust.ListHandoversSince(hello.Epoch)
+		welcome.Reconfigurations = trust.ListReconfigurationsSince(hello.Epoch)
 		err = authorize()
 	}
 	if err != nil {
@@ -85,7 +85,7 @@ func checkHello(hello *api.Hello, trust *certificate.Trust) error {
 	return nil
 }
 
-// Dial opens one stream to manager, greets it and checks its key. The error is a *HandoverError if the manager
+// Dial opens one stream to manager, greets it and checks its key. The error is a *ReconfigurationError if the manager
 // proves that trust is outdated, and a *RefusalError if it refuses key. ctx bounds only the dial and the greeting.
 func Dial(
 	ctx context.Context, network transport.Network, channel transport.Channel,
@@ -122,17 +122,17 @@ type greeting struct {
 	supportsRebinding bool
 }
 
-// checkHandovers returns a *HandoverError if handovers extend trust, and nil if they add nothing.
-func checkHandovers(trust *certificate.Trust, handovers []*api.Handover) error {
-	for _, handover := range handovers {
-		// A valid handover can be padded, and would be persisted with its padding.
-		if size := handover.SizeVT(); size > maxHandoverBytes {
-			return fmt.Errorf("handover has %d bytes, limit %d", size, maxHandoverBytes)
+// checkReconfigurations returns a *ReconfigurationError if reconfigurations extend trust, and nil if they add nothing.
+func checkReconfigurations(trust *certificate.Trust, reconfigurations []*api.Reconfiguration) error {
+	for _, reconfiguration := range reconfigurations {
+		// A valid reconfiguration can be padded, and would be persisted with its padding.
+		if size := reconfiguration.SizeVT(); size > maxReconfigurationBytes {
+			return fmt.Errorf("handover has %d bytes, limit %d", size, maxReconfigurationBytes)
 		}
 	}
-	extended, err := trust.Extend(handovers...)
+	extended, err := trust.Extend(reconfigurations...)
 	if err == nil && extended != trust {
-		return &HandoverError{Trust: extended}
+		return &ReconfigurationError{Trust: extended}
 	}
 	return err
 }
@@ -146,8 +146,8 @@ func (g greeting) greetManager(ctx context.Context, stream transport.Stream, che
 	if err := receiveGreeting(ctx, stream, welcome); err != nil {
 		return fmt.Errorf("receive Welcome: %w", err)
 	}
-	// A survivor of a replacement has a new key, so its handovers are read before its key is checked.
-	if err := checkHandovers(g.trust, welcome.Handovers); err != nil {
+	// A survivor of a replacement has a new key, so its reconfigurations are read before its key is checked.
+	if err := checkReconfigurations(g.trust, welcome.Reconfigurations); err != nil {
 		return err
 	}
 	if err := checkKey(welcome); err != nil {

@@ -116,11 +116,11 @@ func TestMaintainEndsOldStreamsAndSavesBeforeUse(t *testing.T) {
 
 func TestMaintainRejectsLyingManager(t *testing.T) {
 	first := linktest.NewEpoch(t)
-	genuine := first.Replace(t, 0, 1).Trust.ListHandoversSince(1)[0]
-	forge := func(change func(*api.Handover)) *api.Welcome {
-		handover := genuine.CloneVT()
-		change(handover)
-		return &api.Welcome{Handovers: []*api.Handover{handover}}
+	genuine := first.Replace(t, 0, 1).Trust.ListReconfigurationsSince(1)[0]
+	forge := func(change func(*api.Reconfiguration)) *api.Welcome {
+		reconfiguration := genuine.CloneVT()
+		change(reconfiguration)
+		return &api.Welcome{Reconfigurations: []*api.Reconfiguration{reconfiguration}}
 	}
 	cases := map[string]struct {
 		key           *certificate.PrivateKey
@@ -130,16 +130,16 @@ func TestMaintainRejectsLyingManager(t *testing.T) {
 		"another manager's key": {first.SigningKeys[1], &api.Welcome{}, "not this manager's key"},
 		"silence":               {first.SigningKeys[0], nil, "no message within"},
 		"terminal escape":       {first.SigningKeys[0], &api.Welcome{Refusal: "\x1b[2J"}, `"\x1b[2J"`},
-		"two signatures": {first.SigningKeys[0], forge(func(h *api.Handover) {
+		"two signatures": {first.SigningKeys[0], forge(func(h *api.Reconfiguration) {
 			h.Certificate.Signatures = h.Certificate.Signatures[:2]
 		}), "2 distinct managers"},
-		"substituted key": {first.SigningKeys[0], forge(func(h *api.Handover) {
+		"substituted key": {first.SigningKeys[0], forge(func(h *api.Reconfiguration) {
 			h.NextManagers.Managers[1].SigningKey = first.Trust.Current().Set().Managers[0].SigningKey
 		}), "its checkpoint names"},
-		"padding": {first.SigningKeys[0], forge(func(h *api.Handover) {
+		"padding": {first.SigningKeys[0], forge(func(h *api.Reconfiguration) {
 			h.Certificate.Signatures = append(h.Certificate.Signatures, &api.Signature{Signature: make([]byte, 1<<20)})
 		}), "limit"},
-		"too many fields": {first.SigningKeys[0], &api.Welcome{Handovers: make([]*api.Handover, 200_000)}, "more than"},
+		"too many fields": {first.SigningKeys[0], &api.Welcome{Reconfigurations: make([]*api.Reconfiguration, 200_000)}, "more than"},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -164,7 +164,7 @@ func TestMaintainRejectsLyingManager(t *testing.T) {
 	}
 }
 
-func TestAcceptServesHandoversToRefusedDialers(t *testing.T) {
+func TestAcceptServesReconfigurationsToRefusedDialers(t *testing.T) {
 	first := linktest.NewEpoch(t)
 	second := first.Replace(t, 0, 1)
 	network := &linktest.Network{}
@@ -175,8 +175,8 @@ func TestAcceptServesHandoversToRefusedDialers(t *testing.T) {
 		_, err := link.Dial(t.Context(), network, transport.ChannelClient, certificate.GenerateKey(), trust, second.Trust.Current().Set().Managers[1])
 		return err
 	}
-	if handover, ok := errors.AsType[*link.HandoverError](dial(first.Trust)); !ok || handover.Trust.Current().Epoch() != 2 {
-		t.Errorf("a dialer of epoch 1 got %v, expected the handover", handover)
+	if reconfiguration, ok := errors.AsType[*link.ReconfigurationError](dial(first.Trust)); !ok || reconfiguration.Trust.Current().Epoch() != 2 {
+		t.Errorf("a dialer of epoch 1 got %v, expected the handover", reconfiguration)
 	}
 	for expected, trust := range map[string]*certificate.Trust{
 		"unknown key":        second.Trust,

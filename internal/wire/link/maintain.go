@@ -81,10 +81,10 @@ func maintainEpoch(ctx context.Context, dialers *[certificate.ManagerCount]diale
 	return getNextTrust(epochCtx)
 }
 
-// getNextTrust returns the chain whose handover has ended epochCtx, or nil.
+// getNextTrust returns the chain whose reconfiguration has ended epochCtx, or nil.
 func getNextTrust(epochCtx context.Context) *certificate.Trust {
-	if handover, ok := errors.AsType[*HandoverError](context.Cause(epochCtx)); ok {
-		return handover.Trust
+	if reconfiguration, ok := errors.AsType[*ReconfigurationError](context.Cause(epochCtx)); ok {
+		return reconfiguration.Trust
 	}
 	return nil
 }
@@ -115,7 +115,7 @@ func (d *dialer) closeConnection() {
 	d.connection, d.expiryTimer = nil, nil
 }
 
-// maintainStream redials until ctx ends. It passes a *HandoverError to endEpoch.
+// maintainStream redials until ctx ends. It passes a *ReconfigurationError to endEpoch.
 func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		err := d.openStream(ctx, trust)
@@ -123,7 +123,7 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 			openedAt := time.Now()
 			if end := d.serveStream(ctx, trust.Current()); end != nil {
 				if ctx.Err() == nil {
-					err = checkHandovers(trust, end.Handovers)
+					err = checkReconfigurations(trust, end.Reconfigurations)
 				}
 				if d.reportError(ctx, err, endEpoch); ctx.Err() != nil {
 					return
@@ -142,8 +142,8 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 }
 
 func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.CancelCauseFunc) {
-	if handover, ok := errors.AsType[*HandoverError](err); ok {
-		endEpoch(handover)
+	if reconfiguration, ok := errors.AsType[*ReconfigurationError](err); ok {
+		endEpoch(reconfiguration)
 	} else if err != nil && ctx.Err() == nil {
 		d.config.OnError(d.index, err)
 	}

@@ -150,7 +150,7 @@ func (s *ServerStream) EndEpoch(trust *certificate.Trust) {
 		return
 	}
 	s.hasEndedEpoch.Store(true)
-	s.beginEnding(&api.EpochEnd{NextEpoch: trust.Current().Epoch(), Handovers: trust.ListHandoversSince(s.hello.Epoch)}, greetingTimeout)
+	s.beginEnding(&api.EpochEnd{NextEpoch: trust.Current().Epoch(), Reconfigurations: trust.ListReconfigurationsSince(s.hello.Epoch)}, greetingTimeout)
 }
 
 // verifyKeyBinding fails unless the peer of connection has signed it with the key of manager index.

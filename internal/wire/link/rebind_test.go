@@ -119,7 +119,7 @@ func (f *rebindFixture) expectStreams(expected [4]uint64) {
 	}
 }
 
-func TestSurvivorsConnectionsLastThroughHandoversForALimitedTime(t *testing.T) {
+func TestSurvivorsConnectionsLastThroughReconfigurationsForALimitedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, epoch := &rebindFixture{t: t}, linktest.NewEpoch(t)
 		f.start(epoch)
@@ -192,15 +192,15 @@ func TestKeptConnectionNeedsTheNewKeysSignatureOverItself(t *testing.T) {
 	}
 }
 
-func TestEpochEndWithoutAValidHandoverEndsOnlyItsOwnConnection(t *testing.T) {
+func TestEpochEndWithoutAValidReconfigurationEndsOnlyItsOwnConnection(t *testing.T) {
 	first := linktest.NewEpoch(t)
-	forged := first.Replace(t, 0, 1).Trust.ListHandoversSince(1)[0].CloneVT()
+	forged := first.Replace(t, 0, 1).Trust.ListReconfigurationsSince(1)[0].CloneVT()
 	forged.Certificate.Signatures = forged.Certificate.Signatures[:2]
-	for _, handovers := range [][]*api.Handover{nil, {forged}} {
+	for _, reconfigurations := range [][]*api.Reconfiguration{nil, {forged}} {
 		synctest.Test(t, func(t *testing.T) {
 			f := &rebindFixture{t: t}
 			f.start(first)
-			f.update(func() { f.streams[1].Send(&api.EpochEnd{NextEpoch: 2, Handovers: handovers}) })
+			f.update(func() { f.streams[1].Send(&api.EpochEnd{NextEpoch: 2, Reconfigurations: reconfigurations}) })
 			f.expectStreams([4]uint64{1, 1, 1, 1})
 			f.update(func() {
 				if expected := [4]int{1, 2, 1, 1}; f.connectionCounts != expected {

@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/quorate/quorate/api"
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
 
 // priority selects the queue of a message. Messages of one priority keep their order, and overtake large messages of
 // a lower one.
@@ -21,7 +25,7 @@ const (
 func getPriority(message api.Message, size int) priority {
 	isBulk, isLarge := false, size > maxUnfragmentedBytes
 	switch message := message.(type) {
-	case *api.PeerMessage:
+	case *peerpb.PeerMessage:
 		if message.Block != nil {
 			return priorityBlock
 		}
@@ -33,10 +37,10 @@ func getPriority(message api.Message, size int) priority {
 		isBulk = len(message.Commands) > 0
 	case *api.ClientResponse:
 		isBulk = isLarge && (message.Read != nil || message.Backup != nil || message.Relay != nil)
-	case *api.WorkerRequest:
+	case *workerpb.WorkerRequest:
 		isBulk = isLarge && message.Relay != nil && message.Status == nil
-	case *api.WorkerResponse:
-		isBulk = isLarge && (message.Secret != nil || message.Relay != nil || message.Directory != nil) && message.Order == nil && message.OrderDelta == nil
+	case *workerpb.WorkerResponse:
+		isBulk = isLarge && (message.Secret != nil || message.Relay != nil || message.Directory != nil) && message.AssignmentUpdate == nil && message.AssignmentDelta == nil
 	}
 	if isBulk {
 		return priorityBulk

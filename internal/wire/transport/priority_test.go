@@ -14,6 +14,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // largeMessageBytes exceeds what the buffers of a loopback connection hold.
@@ -22,7 +24,7 @@ const largeMessageBytes = 12 << 20
 func receiveEpochs(t *testing.T, stream Stream, count int) (epochs []uint64) {
 	t.Helper()
 	for range count {
-		message := &api.PeerMessage{}
+		message := &peerpb.PeerMessage{}
 		require.NoError(t, stream.Receive(message))
 		epochs = append(epochs, message.Epoch)
 	}
@@ -30,10 +32,10 @@ func receiveEpochs(t *testing.T, stream Stream, count int) (epochs []uint64) {
 }
 
 func sendAllPriorities(stream Stream) {
-	stream.Send(&api.PeerMessage{Epoch: 1, Gossip: make([]byte, largeMessageBytes)})
-	stream.Send(&api.PeerMessage{Epoch: 2, Block: &api.Block{Payload: make([]byte, largeMessageBytes)}})
-	stream.Send(&api.PeerMessage{Epoch: 3, Block: &api.Block{}})
-	stream.Send(&api.PeerMessage{Epoch: 4, Vote: &api.Vote{}})
+	stream.Send(&peerpb.PeerMessage{Epoch: 1, Gossip: make([]byte, largeMessageBytes)})
+	stream.Send(&peerpb.PeerMessage{Epoch: 2, Block: &peerpb.Block{Payload: make([]byte, largeMessageBytes)}})
+	stream.Send(&peerpb.PeerMessage{Epoch: 3, Block: &peerpb.Block{}})
+	stream.Send(&peerpb.PeerMessage{Epoch: 4, Vote: &peerpb.Vote{}})
 }
 
 func TestVotesOvertakeBlocksAndBlocksOvertakeBulkData(t *testing.T) {
@@ -50,11 +52,11 @@ func TestSmallMessagesOfClientsAndWorkersOvertakeBulkData(t *testing.T) {
 	data := make([]byte, largeMessageBytes)
 	for name, test := range map[string]struct{ bulk, small, received api.Message }{
 		"receipt after a listing":   {&api.ClientResponse{Read: &api.ReadReply{Result: data}}, &api.ClientResponse{Receipts: &api.ReceiptBatch{}}, &api.ClientResponse{}},
-		"vote after fetched blocks": {&api.PeerMessage{FetchedBlocks: []*api.Block{{Payload: data}}}, &api.PeerMessage{Vote: &api.Vote{}}, &api.PeerMessage{}},
+		"vote after fetched blocks": {&peerpb.PeerMessage{FetchedBlocks: []*peerpb.Block{{Payload: data}}}, &peerpb.PeerMessage{Vote: &peerpb.Vote{}}, &peerpb.PeerMessage{}},
 		"read after a backup":       {&api.ClientResponse{Backup: &api.BackupReply{Chunk: data}}, &api.ClientResponse{Read: &api.ReadReply{}}, &api.ClientResponse{}},
 		"read after a command":      {&api.ClientRequest{Commands: []*api.SignedCommand{{Command: data}}}, &api.ClientRequest{Read: &api.ReadRequest{}}, &api.ClientRequest{}},
-		"lease after a secret":      {&api.WorkerResponse{Secret: &api.SecretReply{Share: data}}, &api.WorkerResponse{Heartbeat: &api.HeartbeatReply{}}, &api.WorkerResponse{}},
-		"heartbeat after task log":  {&api.WorkerRequest{Relay: &api.RelayMessage{Body: data}}, &api.WorkerRequest{Heartbeat: &api.Heartbeat{}}, &api.WorkerRequest{}},
+		"lease after a secret":      {&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Share: data}}, &workerpb.WorkerResponse{Heartbeat: &workerpb.HeartbeatReply{}}, &workerpb.WorkerResponse{}},
+		"heartbeat after task log":  {&workerpb.WorkerRequest{Relay: &api.RelayMessage{Body: data}}, &workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{}}, &workerpb.WorkerRequest{}},
 	} {
 		runOnNetwork(t, func(t *testing.T, n *network) {
 			dialed, accepted := openPair(t, n)
@@ -87,19 +89,19 @@ func TestPeerOfVersion1GetsWholeMessagesInOrder(t *testing.T) {
 func TestInterleavedMessagesArriveIntactAndInOrderWithinAPriority(t *testing.T) {
 	dialed, accepted := openPair(t, NewNetwork(nil).(*network))
 	rapid.Check(t, func(t *rapid.T) {
-		var expected [priorityCount][]*api.PeerMessage
+		var expected [priorityCount][]*peerpb.PeerMessage
 		sizes := rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, maxUnfragmentedBytes - 8, maxUnfragmentedBytes, maxFragmentBytes + 1}), 1, 12).Draw(t, "sizes")
 		for index, size := range sizes {
 			data := bytes.Repeat([]byte{byte(index)}, size)
 			level := rapid.IntRange(0, int(priorityCount)-1).Draw(t, "priority")
-			message := []*api.PeerMessage{
-				{Vote: &api.Vote{Signature: data}}, {Block: &api.Block{Payload: data}}, {SyncResponse: &api.SyncResponse{Chunk: data}},
+			message := []*peerpb.PeerMessage{
+				{Vote: &peerpb.Vote{Signature: data}}, {Block: &peerpb.Block{Payload: data}}, {SyncResponse: &peerpb.SyncResponse{Chunk: data}},
 			}[level]
 			expected[level] = append(expected[level], message)
 			dialed.Send(message)
 		}
 		for range sizes {
-			message := &api.PeerMessage{}
+			message := &peerpb.PeerMessage{}
 			if err := accepted.Receive(message); err != nil {
 				t.Fatal(err)
 			}

@@ -21,13 +21,13 @@ const (
 	ChannelPeer Channel = "Peer"
 	// ChannelSync carries block and snapshot transfers, so that they never delay a vote.
 	ChannelSync Channel = "Sync"
-	// ChannelWorker carries api.WorkerRequest and api.WorkerResponse.
+	// ChannelWorker carries workerpb.WorkerRequest and workerpb.WorkerResponse.
 	ChannelWorker Channel = "Worker"
 	// ChannelClient carries api.ClientRequest and api.ClientResponse.
 	ChannelClient Channel = "Client"
 	// ChannelSuccession carries one api.Succession from the manager, without a greeting.
 	ChannelSuccession Channel = "Succession"
-	// ChannelArchive carries api.SegmentRequest and api.SegmentResponse between managers.
+	// ChannelArchive carries statepb.SegmentRequest and statepb.SegmentResponse between managers.
 	ChannelArchive Channel = "Archive"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"maps"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.
@@ -21,7 +21,7 @@ type Consumer interface {
 	ApplyView(workerKey certificate.PublicKey, view View)
 }
 
-// Position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the handover
+// Position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the reconfiguration
 // block, even if the old epoch committed descendants of it.
 type Position struct{ Epoch, Height uint64 }
 
@@ -73,10 +73,10 @@ func (m *Mirror) Subscribe(selections []directory.Selection, mark Position) (has
 }
 
 // CreateRequest returns the request for all changes, with its queries in random order.
-func (m *Mirror) CreateRequest() *api.DirectoryRequest {
-	request := &api.DirectoryRequest{}
+func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
+	request := &workerpb.DirectoryRequest{}
 	for selection, held := range m.subscriptions {
-		query := &api.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
+		query := &workerpb.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
 		if held.root != nil {
 			if query.Digest = selection.ComputeDigest(selection.FindContent(held.root)); !held.needsWholeProof {
 				query.BaseHeight = held.position.Height
@@ -89,7 +89,7 @@ func (m *Mirror) CreateRequest() *api.DirectoryRequest {
 
 // AcceptUpdate replaces each copy for which update proves a newer one under a commit certificate of managers. It stops at
 // the first proof that fails, so hasChanged can accompany an error.
-func (m *Mirror) AcceptUpdate(update *api.DirectoryUpdate, managers *certificate.Managers) (hasChanged bool, _ error) {
+func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certificate.Managers) (hasChanged bool, _ error) {
 	if len(update.Root) != len(certificate.Hash{}) {
 		return false, errors.New("the directory's root is not a hash")
 	}

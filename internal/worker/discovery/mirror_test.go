@@ -9,24 +9,24 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 var selections = []directory.Selection{{Scope: "backend"}}
 
 // createUpdate returns the update in which name is the only one of the selected network.
-func createUpdate(epoch *linktest.Epoch, height uint64, name string, baseHeight uint64, signers ...int) *api.DirectoryUpdate {
+func createUpdate(epoch *linktest.Epoch, height uint64, name string, baseHeight uint64, signers ...int) *workerpb.DirectoryUpdate {
 	var root *directory.Node
 	root = root.Set(selections[0].Scope, nil, root.Set(name, []byte{}, nil))
 	root.Seal(1)
 	hash := root.GetHash()
 	tree := certificate.NewMerkleTree([][]byte{{}, directory.EncodeRootLeaf(hash)})
-	return &api.DirectoryUpdate{
+	return &workerpb.DirectoryUpdate{
 		Certificate: epoch.Certify(certificate.Checkpoint{Height: height, AssignmentsRoot: tree.Root()}, signers...), Root: hash[:], Path: tree.Prove(1),
-		Proofs: []*api.DirectoryProof{{Scope: selections[0].Scope, Nodes: directory.Query{Selection: selections[0]}.Prove(root, baseHeight)}},
+		Proofs: []*workerpb.DirectoryProof{{Scope: selections[0].Scope, Nodes: directory.Query{Selection: selections[0]}.Prove(root, baseHeight)}},
 	}
 }
 
@@ -49,7 +49,7 @@ func TestNoManagerCanChangeOrRollBackACopy(t *testing.T) {
 	epoch, path := replaced.Replace(t, 0, 5), filepath.Join(t.TempDir(), "endpoints")
 	require.NoError(t, createMirror(epoch).Save(path, epoch.Trust.ClusterID()))
 	genuine, forged := createUpdate(epoch, 11, "next", 0, 0, 1, 2), createUpdate(epoch, 11, "forged", 0, 0, 1)
-	for name, update := range map[string]*api.DirectoryUpdate{
+	for name, update := range map[string]*workerpb.DirectoryUpdate{
 		"older":             createUpdate(epoch, 9, "older", 0, 0, 1, 2),
 		"two signers":       forged,
 		"replaced managers": createUpdate(replaced, 11, "forged", 0, 0, 1, 2),

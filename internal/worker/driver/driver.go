@@ -61,7 +61,7 @@ type Task struct {
 	Spec *api.TaskSpec
 	// Secrets holds the value of each of Spec.Secrets. The driver must not retain the values, which the caller erases.
 	Secrets [][]byte
-	// Address is that of api.AssignedTask.
+	// Address is that of workerpb.AssignedTask.
 	Address uint32
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/overlay/resolver"
 )
@@ -47,16 +48,16 @@ func listValues[M any, P interface {
 	}
 }
 
-func listRoutes(view discovery.View) (routes []*api.DirectoryRoute) {
-	for group := range listValues[api.DirectoryRoutes](view[routesSelection]) {
+func listRoutes(view discovery.View) (routes []*workerpb.DirectoryRoute) {
+	for group := range listValues[workerpb.DirectoryRoutes](view[routesSelection]) {
 		routes = append(routes, group.Routes...)
 	}
 	return routes
 }
 
 // listEndpoints returns the containers of a service, and those of them that get new connections.
-func listEndpoints(service *directory.Node) (all, preferred []*api.DirectoryEndpoint) {
-	for endpoint := range listValues[api.DirectoryEndpoint](service.Nested) {
+func listEndpoints(service *directory.Node) (all, preferred []*workerpb.DirectoryEndpoint) {
+	for endpoint := range listValues[workerpb.DirectoryEndpoint](service.Nested) {
 		if endpoint.Address != 0 {
 			if all = append(all, endpoint); !endpoint.IsFallback {
 				preferred = append(preferred, endpoint)
@@ -144,7 +145,7 @@ func getServiceAddress(service *directory.Node) netip.Addr {
 	return ConvertAddress(directory.GetServiceAddress(directory.DecodeID(service.Key)))
 }
 
-func listAddresses(endpoints []*api.DirectoryEndpoint) (addresses []netip.Addr) {
+func listAddresses(endpoints []*workerpb.DirectoryEndpoint) (addresses []netip.Addr) {
 	for _, endpoint := range endpoints {
 		addresses = append(addresses, ConvertAddress(endpoint.Address))
 	}

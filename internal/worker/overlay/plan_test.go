@@ -10,10 +10,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/discovery"
 )
 
-func planEndpoints(port *api.Port, endpoints ...*api.DirectoryEndpoint) *rulesPlan {
+func planEndpoints(port *api.Port, endpoints ...*workerpb.DirectoryEndpoint) *rulesPlan {
 	var empty, tasks *directory.Node
 	for index, endpoint := range endpoints {
 		endpoint.IngressPorts = []*api.Port{port}
@@ -27,9 +28,9 @@ func planEndpoints(port *api.Port, endpoints ...*api.DirectoryEndpoint) *rulesPl
 }
 
 func TestTrafficPrefersServingContainersAndNeverReachesStandIns(t *testing.T) {
-	serving, standIn := &api.DirectoryEndpoint{Address: directory.TaskRange + 2}, &api.DirectoryEndpoint{}
-	fallback := &api.DirectoryEndpoint{Address: directory.TaskRange + 3, IsFallback: true}
-	for expected, endpoints := range map[string][]*api.DirectoryEndpoint{
+	serving, standIn := &workerpb.DirectoryEndpoint{Address: directory.TaskRange + 2}, &workerpb.DirectoryEndpoint{}
+	fallback := &workerpb.DirectoryEndpoint{Address: directory.TaskRange + 3, IsFallback: true}
+	for expected, endpoints := range map[string][]*workerpb.DirectoryEndpoint{
 		"[240.0.0.2]": {serving, fallback, standIn}, "[240.0.0.3]": {fallback, standIn}, "[]": {standIn},
 	} {
 		if actual := fmt.Sprint(planEndpoints(&api.Port{Target: 80, Ingress: 8080}, endpoints...).listTargets()); actual != expected {
@@ -41,7 +42,7 @@ func TestTrafficPrefersServingContainersAndNeverReachesStandIns(t *testing.T) {
 func TestIngressLeavesAPortToItsListener(t *testing.T) {
 	listener := lo.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	plan := planEndpoints(&api.Port{Target: 80, Ingress: uint32(listener.Addr().(*net.TCPAddr).Port)}, &api.DirectoryEndpoint{Address: directory.TaskRange + 2})
+	plan := planEndpoints(&api.Port{Target: 80, Ingress: uint32(listener.Addr().(*net.TCPAddr).Port)}, &workerpb.DirectoryEndpoint{Address: directory.TaskRange + 2})
 	if removed := lo.Must(plan.removeOccupiedPorts()); len(removed) != 1 || len(plan.Ingress) != 0 {
 		t.Errorf("the ports %v are removed, and %v remain", removed, plan.Ingress)
 	}

@@ -2,8 +2,8 @@
 package historytest
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Archive implements history.Archive. The zero value is empty.
@@ -26,7 +26,7 @@ func (a *Archive) Add(segments []*history.Segment) {
 }
 
 // ReadFilterBlock implements history.Archive.
-func (a *Archive) ReadFilterBlock(record *api.SegmentRecord, index int) ([]byte, error) {
+func (a *Archive) ReadFilterBlock(record *statepb.SegmentRecord, index int) ([]byte, error) {
 	number := record.Last.Number
 	if a.segments[number] == nil {
 		return nil, history.ErrUnavailable
@@ -38,7 +38,7 @@ func (a *Archive) ReadFilterBlock(record *api.SegmentRecord, index int) ([]byte,
 }
 
 // ReadSegment implements history.Archive.
-func (a *Archive) ReadSegment(record *api.SegmentRecord, _ []byte) ([]byte, error) {
+func (a *Archive) ReadSegment(record *statepb.SegmentRecord, _ []byte) ([]byte, error) {
 	segment := a.segments[record.Last.Number]
 	if a.ReadCount++; segment == nil {
 		return nil, history.ErrUnavailable

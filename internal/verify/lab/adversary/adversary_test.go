@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 var start = time.Unix(1e9, 0)
@@ -20,7 +21,7 @@ var start = time.Unix(1e9, 0)
 func getTime(offsetMs Milliseconds) time.Time { return start.Add(offsetMs.Duration()) }
 
 // newTestFilter returns the filter of manager 1, and its first block of view 1.
-func newTestFilter(t *testing.T, strategy Strategy) (*Filter, *api.PeerMessage) {
+func newTestFilter(t *testing.T, strategy Strategy) (*Filter, *peerpb.PeerMessage) {
 	set := &api.ManagerSet{Epoch: 1}
 	for index := range byte(certificate.ManagerCount) {
 		key := certificate.NewKeyFromSeed([32]byte{index}).Public()
@@ -29,7 +30,7 @@ func newTestFilter(t *testing.T, strategy Strategy) (*Filter, *api.PeerMessage) 
 	managers, err := certificate.NewManagers(certificate.Hash{1}, set)
 	require.NoError(t, err)
 	signer := consensus.NewSigner(managers, 1, certificate.NewKeyFromSeed([32]byte{1}))
-	return NewFilter(strategy, signer, start), &api.PeerMessage{Block: signer.SignProposal(certificate.Header{View: 1, Height: 1, IsOpen: true}, nil, nil)}
+	return NewFilter(strategy, signer, start), &peerpb.PeerMessage{Block: signer.SignProposal(certificate.Header{View: 1, Height: 1, IsOpen: true}, nil, nil)}
 }
 
 func TestDelaysOfABlockAddUp(t *testing.T) {
@@ -63,9 +64,9 @@ func TestForkGivesEachPeerAnotherSignedHeader(t *testing.T) {
 func TestFalseEchoStaysInThePast(t *testing.T) {
 	for roundTripError, expectedEchoUs := range map[Milliseconds]int64{10: 490_000, -10: 510_000, -1000: 538_000} {
 		filter, _ := newTestFilter(t, Strategy{Peers: [4]Peer{{RoundTripError: roundTripError}}})
-		message := &api.PeerMessage{Ping: &api.Ping{SentAtUs: 1000, EchoUs: 500_000}}
+		message := &peerpb.PeerMessage{Ping: &peerpb.Ping{SentAtUs: 1000, EchoUs: 500_000}}
 		filter.FilterMessage(start, 0, message)
-		filter.EditReceivedPing(getTime(40), 0, &api.Ping{EchoUs: 1000, RoundTripsUs: make([]uint32, 4)})
+		filter.EditReceivedPing(getTime(40), 0, &peerpb.Ping{EchoUs: 1000, RoundTripsUs: make([]uint32, 4)})
 		if echoUs := filter.FilterMessage(getTime(100), 0, message)[0].Message.Ping.EchoUs; echoUs != expectedEchoUs {
 			t.Errorf("an error of %v ms gives the echo %d, expected %d", roundTripError, echoUs, expectedEchoUs)
 		}

@@ -3,14 +3,14 @@ package adversary
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Transmission is one message that a Filter has decided on.
 type Transmission struct {
-	Message *api.PeerMessage
+	Message *peerpb.PeerMessage
 	Kind    Kind
 	// Delay is negative if the message is dropped.
 	Delay time.Duration
@@ -27,7 +27,7 @@ type Filter struct {
 	signer    *consensus.Signer
 	startedAt time.Time
 	links     [certificate.ManagerCount]link
-	// clockOrigin is the zero of api.Ping.SentAtUs.
+	// clockOrigin is the zero of peerpb.Ping.SentAtUs.
 	clockOrigin time.Time
 	// ledView is the newest view of an own block, the first of which was sent at ledSince. failureHeight is the height from
 	// which Leader.Failure applies in it, or 0.
@@ -71,30 +71,30 @@ func (f *Filter) GetCommandDelay(now time.Time, region, operatorRank int, digest
 	return commands.Delays[region%len(commands.Delays)].Duration()
 }
 
-// TakePaddingFacts returns how many useless facts to add to a report that is signed now.
-func (f *Filter) TakePaddingFacts(now time.Time) int {
+// TakePaddingStatusUpdates returns how many useless status updates to add to a report that is signed now.
+func (f *Filter) TakePaddingStatusUpdates(now time.Time) int {
 	if f.isHonest(now) || now.Sub(f.paddedAt) < f.strategy.Padding.Interval.Duration() {
 		return 0
 	}
 	f.paddedAt = now
-	return f.strategy.Padding.FactCount
+	return f.strategy.Padding.StatusUpdateCount
 }
 
 // FilterMessage returns what to send to manager to in place of the blocks, votes, certificates and ping in message, which
 // it does not modify. The result is valid until the next call.
-func (f *Filter) FilterMessage(now time.Time, to int, message *api.PeerMessage) []Transmission {
+func (f *Filter) FilterMessage(now time.Time, to int, message *peerpb.PeerMessage) []Transmission {
 	f.now, f.to, f.output = now, to, f.output[:0]
 	if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); message.Block != nil && err == nil {
-		f.filterBlock(&api.PeerMessage{Block: message.Block, OmittedCommands: message.OmittedCommands}, header)
+		f.filterBlock(&peerpb.PeerMessage{Block: message.Block, OmittedCommands: message.OmittedCommands}, header)
 	}
 	if message.FetchedBlocks != nil {
-		f.addTransmission(KindFetchedBlock, &api.PeerMessage{FetchedBlocks: message.FetchedBlocks})
+		f.addTransmission(KindFetchedBlock, &peerpb.PeerMessage{FetchedBlocks: message.FetchedBlocks})
 	}
 	if message.Commit != nil || message.Justification != nil {
-		f.addTransmission(KindCertificate, &api.PeerMessage{Commit: message.Commit, Justification: message.Justification})
+		f.addTransmission(KindCertificate, &peerpb.PeerMessage{Commit: message.Commit, Justification: message.Justification})
 	}
 	if message.Complaints != nil && (f.strategy.Leader.SuccessorOffset == 0 || f.isHonest(now)) {
-		f.addTransmission(KindComplaint, &api.PeerMessage{Complaints: message.Complaints})
+		f.addTransmission(KindComplaint, &peerpb.PeerMessage{Complaints: message.Complaints})
 	}
 	if message.Vote != nil {
 		f.filterVote(message.Vote)
@@ -106,7 +106,7 @@ func (f *Filter) FilterMessage(now time.Time, to int, message *api.PeerMessage) 
 	return f.output
 }
 
-func (f *Filter) addTransmission(kind Kind, message *api.PeerMessage) *Transmission {
+func (f *Filter) addTransmission(kind Kind, message *peerpb.PeerMessage) *Transmission {
 	message.Epoch = f.signer.Managers.Epoch()
 	added := Transmission{Message: message, Kind: kind}
 	if kind != KindPing && !f.isHonest(f.now) {
@@ -117,7 +117,7 @@ func (f *Filter) addTransmission(kind Kind, message *api.PeerMessage) *Transmiss
 }
 
 func (f *Filter) addComplaint(view uint64) {
-	f.addTransmission(KindComplaint, &api.PeerMessage{Complaints: []*api.Vote{f.signer.SignComplaint(view)}}).IsForged = true
+	f.addTransmission(KindComplaint, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{f.signer.SignComplaint(view)}}).IsForged = true
 }
 
 // opposeViews votes against the other leaders' views from currentView on, once for each.
@@ -131,14 +131,14 @@ func (f *Filter) opposeViews(currentView uint64) {
 			f.addComplaint(view)
 		}
 		if f.strategy.Follower.SkipsEarly && view > currentView {
-			f.addTransmission(KindComplaint, &api.PeerMessage{Vote: f.signer.SignSkipVote(view)}).IsForged = true
+			f.addTransmission(KindComplaint, &peerpb.PeerMessage{Vote: f.signer.SignSkipVote(view)}).IsForged = true
 		}
 	}
 }
 
-func (f *Filter) filterVote(vote *api.Vote) {
+func (f *Filter) filterVote(vote *peerpb.Vote) {
 	if len(vote.Checkpoint) == 0 {
-		f.addTransmission(KindClosingVote, &api.PeerMessage{Vote: vote})
+		f.addTransmission(KindClosingVote, &peerpb.PeerMessage{Vote: vote})
 		return
 	}
 	sent, isFalse := vote, f.strategy.Peers[f.to].GetsFalseVotes && !f.isHonest(f.now)
@@ -147,19 +147,19 @@ func (f *Filter) filterVote(vote *api.Vote) {
 	}
 	if f.isOwnView(vote.View) {
 		header, _ := certificate.DecodeHeader(vote.Header.GetHeader()) // The manager's own messages are well-formed.
-		f.addLeaderTransmission(KindLeaderVote, &api.PeerMessage{Vote: sent}, &header).IsForged = isFalse
+		f.addLeaderTransmission(KindLeaderVote, &peerpb.PeerMessage{Vote: sent}, &header).IsForged = isFalse
 		return
 	}
-	f.addTransmission(KindFollowerVote, &api.PeerMessage{Vote: sent}).IsForged = isFalse
+	f.addTransmission(KindFollowerVote, &peerpb.PeerMessage{Vote: sent}).IsForged = isFalse
 	if f.strategy.Follower.Equivocates && !f.isHonest(f.now) {
 		if sent = f.signer.SignSkipVote(vote.View); f.to%2 == 0 {
 			sent = f.falsifyVote(vote)
 		}
-		f.addTransmission(KindFollowerVote, &api.PeerMessage{Vote: sent}).IsForged = true
+		f.addTransmission(KindFollowerVote, &peerpb.PeerMessage{Vote: sent}).IsForged = true
 	}
 }
 
-func (f *Filter) falsifyVote(vote *api.Vote) *api.Vote {
+func (f *Filter) falsifyVote(vote *peerpb.Vote) *peerpb.Vote {
 	checkpoint, _ := certificate.DecodeCheckpoint(vote.Checkpoint) // The manager's own messages are well-formed.
 	checkpoint.StateHash[0] ^= 1
 	falsified := f.signer.SignBlockVote(checkpoint, vote.Header)

@@ -1,11 +1,11 @@
 package adversary
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-func (f *Filter) filterBlock(message *api.PeerMessage, header certificate.Header) {
+func (f *Filter) filterBlock(message *peerpb.PeerMessage, header certificate.Header) {
 	if !f.isOwnView(header.View) {
 		f.addTransmission(KindFetchedBlock, message)
 		return
@@ -48,7 +48,7 @@ func (f *Filter) getFailure(header *certificate.Header) Failure {
 }
 
 // forkBlock gives the peers three different blocks in one of the manager's views, and two in the next.
-func (f *Filter) forkBlock(genuine *api.Block, header certificate.Header) *api.Block {
+func (f *Filter) forkBlock(genuine *peerpb.Block, header certificate.Header) *peerpb.Block {
 	rotation := header.View / certificate.ManagerCount
 	peerOffset := uint64(f.to-f.signer.Index+certificate.ManagerCount) % certificate.ManagerCount
 	branch := (peerOffset + rotation/2) % 3 % (3 - rotation%2)
@@ -59,11 +59,11 @@ func (f *Filter) forkBlock(genuine *api.Block, header certificate.Header) *api.B
 	// The payload may lack commands that the peer holds, so its hash cannot be computed again.
 	encoded, signer := header.Encode(), f.signer
 	signature := signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded)
-	return &api.Block{Header: &api.SignedHeader{Header: encoded, Signature: signature}, Payload: genuine.Payload, Justification: genuine.Justification}
+	return &peerpb.Block{Header: &peerpb.SignedHeader{Header: encoded, Signature: signature}, Payload: genuine.Payload, Justification: genuine.Justification}
 }
 
 // addLeaderTransmission adds the own block with header, or the own vote for it.
-func (f *Filter) addLeaderTransmission(kind Kind, message *api.PeerMessage, header *certificate.Header) *Transmission {
+func (f *Filter) addLeaderTransmission(kind Kind, message *peerpb.PeerMessage, header *certificate.Header) *Transmission {
 	added, leader := f.addTransmission(kind, message), &f.strategy.Leader
 	// After an invalid block, the vote would show the valid header, and so be evidence of two proposals.
 	if failure := f.getFailure(header); failure == Stall || failure == Resign || failure == InvalidBlock && kind == KindLeaderVote {

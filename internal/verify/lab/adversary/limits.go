@@ -9,9 +9,9 @@ const (
 	maxClientCommandsPerSecond = 10_000
 	// MaxClientCommandBytes leaves space for the other fields of a command.
 	MaxClientCommandBytes = api.MaxCommandBytes - 1024
-	// MaxPaddingFacts facts of PaddingFactBytes nearly fill a report.
-	MaxPaddingFacts  = 4096
-	PaddingFactBytes = 120
+	// MaxPaddingStatusUpdates status updates of PaddingStatusUpdateBytes nearly fill a report.
+	MaxPaddingStatusUpdates  = 4096
+	PaddingStatusUpdateBytes = 120
 )
 
 // maxClientBacklogBytes is how much a colluding client sends before it waits for receipts.

@@ -5,15 +5,15 @@ import (
 	"math"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-func (f *Filter) filterPing(genuine *api.Ping) {
+func (f *Filter) filterPing(genuine *peerpb.Ping) {
 	f.clockOrigin = f.now.Add(-time.Duration(genuine.SentAtUs) * time.Microsecond)
 	ping, peer := genuine.CloneVT(), f.strategy.Peers[f.to]
 	if ping.Commit != nil {
-		f.addTransmission(KindCertificate, &api.PeerMessage{Commit: ping.Commit})
+		f.addTransmission(KindCertificate, &peerpb.PeerMessage{Commit: ping.Commit})
 		ping.Commit = nil
 	}
 	if period := f.strategy.RoundTripPeriod.Duration(); period > 0 && f.now.Sub(f.startedAt)/period%2 == 1 {
@@ -32,11 +32,11 @@ func (f *Filter) filterPing(genuine *api.Ping) {
 		ping.RejoinNonce = make([]byte, len(certificate.Hash{}))
 		binary.BigEndian.PutUint64(ping.RejoinNonce, uint64(ping.SentAtUs))
 	}
-	f.addTransmission(KindPing, &api.PeerMessage{Ping: ping}).IsForged = ping.EchoUs != genuine.EchoUs
+	f.addTransmission(KindPing, &peerpb.PeerMessage{Ping: ping}).IsForged = ping.EchoUs != genuine.EchoUs
 }
 
 // EditReceivedPing records a ping of manager from, and may change it before the manager's core sees it.
-func (f *Filter) EditReceivedPing(now time.Time, from int, ping *api.Ping) {
+func (f *Filter) EditReceivedPing(now time.Time, from int, ping *peerpb.Ping) {
 	if f.clockOrigin.IsZero() || len(ping.RoundTripsUs) != certificate.ManagerCount {
 		return
 	}

@@ -139,11 +139,11 @@ type Follower struct {
 	SendsNonces bool `json:"sends_nonces,omitzero"`
 }
 
-// Padding adds useless task facts to the faulty manager's own reports, which it can put into its own blocks.
+// Padding adds useless task status updates to the faulty manager's own reports, which it can put into its own blocks.
 type Padding struct {
-	// FactCount facts of PaddingFactBytes each are added to one report in every Interval.
-	FactCount int          `json:"fact_count,omitzero"`
-	Interval  Milliseconds `json:"interval_ms,omitzero"`
+	// StatusUpdateCount status updates of PaddingStatusUpdateBytes each are added to one report in every Interval.
+	StatusUpdateCount int          `json:"fact_count,omitzero"`
+	Interval          Milliseconds `json:"interval_ms,omitzero"`
 }
 
 // Client is an operator's client that colludes. Its commands are valid, change nothing and are not measured.
@@ -198,7 +198,7 @@ func (s *Strategy) Validate() (err error) {
 	checkRange("commands.exempt_percent", 0, 100, Milliseconds(s.Commands.ExemptPercent))
 	checkRange("a duration in leader", 0, maxMilliseconds, leader.FirstBlockDelay, leader.LastBlockDelay, leader.BurstPeriod, leader.BurstLength, leader.FailureAfter)
 	checkRange("leader.successor_offset", 0, certificate.ManagerCount, Milliseconds(leader.SuccessorOffset))
-	checkRange("padding.fact_count", 0, MaxPaddingFacts, Milliseconds(s.Padding.FactCount))
+	checkRange("padding.fact_count", 0, MaxPaddingStatusUpdates, Milliseconds(s.Padding.StatusUpdateCount))
 	checkRange("padding.interval_ms", 0, maxMilliseconds, s.Padding.Interval)
 	checkRange("client.commands_per_second", 0, maxClientCommandsPerSecond, Milliseconds(s.Client.CommandsPerSecond))
 	checkRange("client.command_bytes", 0, MaxClientCommandBytes, Milliseconds(s.Client.CommandBytes))

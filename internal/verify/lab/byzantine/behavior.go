@@ -49,28 +49,28 @@ type Behavior struct {
 	Strategy adversary.Strategy
 }
 
-var strategyConstructors = map[string]func(obstructor) strategy{
-	Censor:           func(base obstructor) strategy { return &censor{base} },
-	ViewChangeFlood:  func(base obstructor) strategy { return &complaintFlooder{obstructor: base} },
+var strategyConstructors = map[string]func(omissionFault) strategy{
+	Censor:           func(base omissionFault) strategy { return &censor{base} },
+	ViewChangeFlood:  func(base omissionFault) strategy { return &complaintFlooder{omissionFault: base} },
 	ForgeCommands:    newCommandForger,
-	ForgeOrders:      func(base obstructor) strategy { return &orderForger{obstructor: base} },
-	ReplayOrders:     func(base obstructor) strategy { return &orderReplayer{obstructor: base} },
-	ForgeStatus:      func(base obstructor) strategy { return &statusForger{obstructor: base} },
-	DropStatus:       func(base obstructor) strategy { return &statusDropper{base} },
+	ForgeOrders:      func(base omissionFault) strategy { return &orderForger{omissionFault: base} },
+	ReplayOrders:     func(base omissionFault) strategy { return &orderReplayer{omissionFault: base} },
+	ForgeStatus:      func(base omissionFault) strategy { return &statusForger{omissionFault: base} },
+	DropStatus:       func(base omissionFault) strategy { return &statusDropper{base} },
 	StaleRead:        newStaleReader,
-	ForgeReceipts:    func(base obstructor) strategy { return &receiptForger{base} },
-	ExtendChain:      func(base obstructor) strategy { return &chainExtender{obstructor: base} },
+	ForgeReceipts:    func(base omissionFault) strategy { return &receiptForger{base} },
+	ExtendChain:      func(base omissionFault) strategy { return &chainExtender{omissionFault: base} },
 	FillSyncQueue:    newFlooder((*flooder).sendEmptySyncEntries),
 	SyncRequestFlood: newFlooder((*flooder).sendSyncRequests),
 	FloodAll: newFlooder((*flooder).sendEmptySyncEntries, (*flooder).sendSyncRequests, (*flooder).sendPeerRequests,
 		(*flooder).replayOrders, (*flooder).replayReceipts),
 	CustomStrategy: newCustomStrategy,
-	// buildConsensusStrategy, Liar.Now and stream.Send implement the others.
+	// buildConsensusStrategy, Controller.Now and stream.Send implement the others.
 	Slow: keepObstructor, SlowUnsuspected: keepObstructor, Equivocate: keepObstructor, FramePeers: keepObstructor,
 	WithholdBlock: keepObstructor, SkewClock: keepObstructor, Silent: keepObstructor,
 }
 
-func keepObstructor(base obstructor) strategy { return base }
+func keepObstructor(base omissionFault) strategy { return base }
 
 // ListBehaviors returns the names of all behaviors but Honest and CustomStrategy, sorted.
 func ListBehaviors() []string {
@@ -132,7 +132,7 @@ func (b Behavior) validate() error {
 	return b.Strategy.Validate()
 }
 
-// Action is a kind of misbehavior that a Liar counts. Its value is a plural noun phrase.
+// Action is a kind of misbehavior that a Controller counts. Its value is a plural noun phrase.
 type Action string
 
 // The actions. Each counts messages to one recipient, except where its name says otherwise.
@@ -141,7 +141,7 @@ const (
 	FalseRoundTrips       Action = "false round trips"
 	DelayedCommands       Action = "delayed commands"
 	ColludingCommands     Action = "commands of the colluding client"
-	PaddingFacts          Action = "useless facts in its own reports"
+	PaddingStatusUpdates  Action = "useless facts in its own reports"
 	CensoredCommands      Action = "censored commands"
 	ConflictingProposals  Action = "conflicting proposals"
 	ConflictingVotes      Action = "conflicting votes"

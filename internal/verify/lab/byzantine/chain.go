@@ -4,15 +4,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // chainExtender ends every view without a commit, so the uncommitted chain grows while an honest manager is down. Once
 // in each chainPeriod of that outage it votes, so that one certificate covers the whole chain. Otherwise its peers get only
 // pings without certificates: it never helps a returning manager.
 type chainExtender struct {
-	obstructor
+	omissionFault
 	// completeAt is the last time at which all peers were voting.
 	completeAt   time.Time
 	isCommitting atomic.Bool
@@ -25,16 +26,16 @@ func (e *chainExtender) handleTick(now time.Time) {
 	e.isCommitting.Store(now.Sub(e.completeAt)%chainPeriod > chainPeriod-chainCommitDuration)
 }
 
-func (e *chainExtender) sendConsensus(to int, message *api.PeerMessage) {
+func (e *chainExtender) sendConsensus(to int, message *peerpb.PeerMessage) {
 	if ping := message.Ping; ping != nil {
-		e.epoch.sendToPeer(to, &api.PeerMessage{Ping: &api.Ping{SentAtUs: ping.SentAtUs, EchoUs: ping.EchoUs, Height: ping.Height, View: ping.View, Voting: true}})
+		e.epoch.sendToPeer(to, &peerpb.PeerMessage{Ping: &peerpb.Ping{SentAtUs: ping.SentAtUs, EchoUs: ping.EchoUs, Height: ping.Height, View: ping.View, Voting: true}})
 	}
 }
 
-func (*chainExtender) sendGossip(int, *api.Gossip) {}
+func (*chainExtender) sendGossip(int, *statepb.Gossip) {}
 
 // editPeerMessage responds to the honest votes and complaints, and changes nothing.
-func (e *chainExtender) editPeerMessage(message *api.PeerMessage) bool {
+func (e *chainExtender) editPeerMessage(message *peerpb.PeerMessage) bool {
 	checkpoint, err := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
 	switch signer := e.epoch.signer; {
 	case err == nil && e.isCommitting.Load():
@@ -47,8 +48,8 @@ func (e *chainExtender) editPeerMessage(message *api.PeerMessage) bool {
 	return false
 }
 
-func (e *chainExtender) broadcastVote(action Action, vote *api.Vote) {
+func (e *chainExtender) broadcastVote(action Action, vote *peerpb.Vote) {
 	for _, index := range e.epoch.listPeers() {
-		e.liar.countAction(action, e.epoch.sendToPeer(index, &api.PeerMessage{Vote: vote}))
+		e.faulty.countAction(action, e.epoch.sendToPeer(index, &peerpb.PeerMessage{Vote: vote}))
 	}
 }

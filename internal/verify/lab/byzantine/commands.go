@@ -6,10 +6,12 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // censor keeps the victim's commands from the manager, whose blocks are then valid and timely without them.
-type censor struct{ obstructor }
+type censor struct{ omissionFault }
 
 func (c *censor) getCommandDelay(signed *api.SignedCommand) time.Duration {
 	if decodeSigner(signed) == c.mode.behavior.Victim {
@@ -31,15 +33,15 @@ const ForgedService = "forged"
 
 // commandForger proposes and gossips commands that no operator has signed.
 type commandForger struct {
-	obstructor
+	omissionFault
 	gossipedAt  time.Time
 	gossipCount uint64
 }
 
-func newCommandForger(base obstructor) strategy {
-	f := &commandForger{obstructor: base}
+func newCommandForger(base omissionFault) strategy {
+	f := &commandForger{omissionFault: base}
 	f.filter.BuildInvalidPayload = func(view uint64) []byte {
-		return api.Encode(&api.Payload{Commands: []*api.SignedCommand{f.forgeCommand(view / certificate.ManagerCount)}})
+		return api.Encode(&statepb.Payload{Commands: []*api.SignedCommand{f.forgeCommand(view / certificate.ManagerCount)}})
 	}
 	return f
 }
@@ -66,8 +68,8 @@ func (f *commandForger) handleTick(now time.Time) {
 	}
 	f.gossipedAt = now
 	f.gossipCount++
-	gossip := api.Encode(&api.Gossip{Commands: []*api.SignedCommand{f.forgeCommand(f.gossipCount)}})
+	gossip := api.Encode(&statepb.Gossip{Commands: []*api.SignedCommand{f.forgeCommand(f.gossipCount)}})
 	for _, index := range f.epoch.listPeers() {
-		f.liar.countAction(ForgedCommands, f.epoch.sendToPeer(index, &api.PeerMessage{Gossip: gossip}))
+		f.faulty.countAction(ForgedCommands, f.epoch.sendToPeer(index, &peerpb.PeerMessage{Gossip: gossip}))
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 type lockedFilter struct {
@@ -13,7 +13,7 @@ type lockedFilter struct {
 	*adversary.Filter
 }
 
-func (o obstructor) sendConsensus(to int, message *api.PeerMessage) {
+func (o omissionFault) sendConsensus(to int, message *peerpb.PeerMessage) {
 	o.filter.Lock()
 	defer o.filter.Unlock()
 	for _, sent := range o.filter.FilterMessage(time.Now(), to, message) {
@@ -21,7 +21,7 @@ func (o obstructor) sendConsensus(to int, message *api.PeerMessage) {
 			sent.Delay = 0
 		}
 		if action := o.classifyTransmission(sent); action != "" {
-			o.liar.countAction(action, 1)
+			o.faulty.countAction(action, 1)
 		}
 		if sent.Delay == 0 {
 			o.epoch.sendToPeer(to, sent.Message)
@@ -43,7 +43,7 @@ var (
 )
 
 // classifyTransmission returns "" if sent is not counted.
-func (o obstructor) classifyTransmission(sent adversary.Transmission) Action {
+func (o omissionFault) classifyTransmission(sent adversary.Transmission) Action {
 	switch isBlock := sent.Kind == adversary.KindBlock; {
 	case sent.Delay < 0:
 		return droppingActions[sent.Kind]
@@ -57,7 +57,7 @@ func (o obstructor) classifyTransmission(sent adversary.Transmission) Action {
 	return ""
 }
 
-func (o obstructor) editPing(from int, ping *api.Ping) {
+func (o omissionFault) editPing(from int, ping *peerpb.Ping) {
 	o.filter.Lock()
 	defer o.filter.Unlock()
 	o.filter.EditReceivedPing(time.Now(), from, ping)
@@ -65,7 +65,7 @@ func (o obstructor) editPing(from int, ping *api.Ping) {
 
 // complaintFlooder demands a view change in every honest view, thousands of times a second.
 type complaintFlooder struct {
-	obstructor
+	omissionFault
 	voteCount uint64
 }
 
@@ -81,9 +81,9 @@ func (f *complaintFlooder) handleTick(time.Time) {
 		if view == 0 || f.epoch.isOwnView(view) {
 			continue
 		}
-		complaints := []*api.Vote{signVote(view)}
+		complaints := []*peerpb.Vote{signVote(view)}
 		for _, index := range f.epoch.listPeers() {
-			f.liar.countAction(UnjustifiedComplaints, f.epoch.sendToPeer(index, &api.PeerMessage{Complaints: complaints}))
+			f.faulty.countAction(UnjustifiedComplaints, f.epoch.sendToPeer(index, &peerpb.PeerMessage{Complaints: complaints}))
 		}
 		sentCount++
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -21,12 +22,12 @@ import (
 // rejected when it executes.
 const colludingPrefix = "colluding client "
 
-// paddingFactFramingBytes is the encoded size of a padding fact without its message.
-const paddingFactFramingBytes = 17
+// paddingStatusUpdateFramingBytes is the encoded size of a padding status update without its message.
+const paddingStatusUpdateFramingBytes = 17
 
 // customStrategy adds the parts of an adversary.Strategy that are not consensus messages.
 type customStrategy struct {
-	obstructor
+	omissionFault
 	operatorIndexes map[certificate.PublicKey]int
 	// colludingKey is nil without a colluding client.
 	colludingKey *certificate.PrivateKey
@@ -34,9 +35,9 @@ type customStrategy struct {
 	isClientStarted bool
 }
 
-func newCustomStrategy(base obstructor) strategy {
-	c := &customStrategy{obstructor: base, operatorIndexes: map[certificate.PublicKey]int{}}
-	for index, operator := range base.liar.config.Operators {
+func newCustomStrategy(base omissionFault) strategy {
+	c := &customStrategy{omissionFault: base, operatorIndexes: map[certificate.PublicKey]int{}}
+	for index, operator := range base.faulty.config.Operators {
 		if c.operatorIndexes[operator.Key.Public()] = index; base.mode.behavior.Strategy.Client.CommandsPerSecond > 0 {
 			c.colludingKey = operator.Key
 		}
@@ -49,7 +50,7 @@ func (c *customStrategy) getCommandDelay(signed *api.SignedCommand) time.Duratio
 	if !isKnown || bytes.Contains(signed.Command, []byte(colludingPrefix)) {
 		return 0
 	}
-	return c.filter.GetCommandDelay(time.Now(), c.liar.config.Operators[index].Region, index+1, crc32.ChecksumIEEE(signed.Signature))
+	return c.filter.GetCommandDelay(time.Now(), c.faulty.config.Operators[index].Region, index+1, crc32.ChecksumIEEE(signed.Signature))
 }
 
 // sendClientResponse gives the colluding client its receipts, without which it would run out of credits.
@@ -57,21 +58,21 @@ func (c *customStrategy) sendClientResponse(s *stream, response *api.ClientRespo
 	if c.colludingKey != nil && s.PeerKey() == c.colludingKey.Public() {
 		s.Stream.Send(response)
 	} else {
-		c.obstructor.sendClientResponse(s, response)
+		c.omissionFault.sendClientResponse(s, response)
 	}
 }
 
 func (c *customStrategy) handleTick(time.Time) {
 	if c.colludingKey != nil && !c.isClientStarted && time.Since(c.mode.startedAt) >= c.mode.behavior.Strategy.HonestFor.Duration() {
 		c.isClientStarted = true
-		c.liar.startBackgroundTask(c.runClient)
+		c.faulty.startBackgroundTask(c.runClient)
 	}
 }
 
 func (c *customStrategy) runClient(ctx context.Context) {
 	settings := c.mode.behavior.Strategy.Client
 	colluder, err := client.Dial(ctx, client.Config{Key: c.colludingKey, Trust: c.epoch.trust},
-		client.WithNetwork(selectiveNetwork{c.liar.config.Network, c}), client.WithLogger(slog.New(slog.DiscardHandler)))
+		client.WithNetwork(selectiveNetwork{c.faulty.config.Network, c}), client.WithLogger(slog.New(slog.DiscardHandler)))
 	if err != nil {
 		slog.Error("cannot start the colluding client", "error", err)
 		return
@@ -114,12 +115,12 @@ func (n selectiveNetwork) Dial(ctx context.Context, address string, channel tran
 		return nil, err
 	}
 	index, isMember := n.owner.epoch.signer.Managers.FindIndex(inner.PeerKey())
-	return selectiveStream{inner, n.owner.liar, isMember && n.owner.mode.behavior.Strategy.Client.Recipients[index]}, nil
+	return selectiveStream{inner, n.owner.faulty, isMember && n.owner.mode.behavior.Strategy.Client.Recipients[index]}, nil
 }
 
 type selectiveStream struct {
 	transport.Stream
-	liar        *Liar
+	faulty      *Controller
 	isRecipient bool
 }
 
@@ -128,8 +129,8 @@ func (s selectiveStream) Send(message api.Message) {
 		if !s.isRecipient {
 			return
 		}
-		s.liar.countAction(ColludingCommands, len(request.Commands))
-		if recordCommand := s.liar.config.RecordColludingCommand; recordCommand != nil {
+		s.faulty.countAction(ColludingCommands, len(request.Commands))
+		if recordCommand := s.faulty.config.RecordColludingCommand; recordCommand != nil {
 			for _, signed := range request.Commands {
 				recordCommand(certificate.HashCommand(signed.Command))
 			}
@@ -139,17 +140,17 @@ func (s selectiveStream) Send(message api.Message) {
 }
 
 // EditReport is the manager.Config.EditReport that applies the padding of a strategy.
-func (l *Liar) EditReport(report *api.Report) {
+func (l *Controller) EditReport(report *statepb.Report) {
 	custom, isCustom := l.mode.Load().strategy.(*customStrategy)
 	if !isCustom {
 		return
 	}
 	custom.filter.Lock()
-	count := min(custom.filter.TakePaddingFacts(time.Now()), adversary.MaxPaddingFacts-len(report.Facts))
+	count := min(custom.filter.TakePaddingStatusUpdates(time.Now()), adversary.MaxPaddingStatusUpdates-len(report.StatusUpdates))
 	custom.filter.Unlock()
-	message := strings.Repeat("x", adversary.PaddingFactBytes-paddingFactFramingBytes)
+	message := strings.Repeat("x", adversary.PaddingStatusUpdateBytes-paddingStatusUpdateFramingBytes)
 	for range count {
-		report.Facts = append(report.Facts, &api.TaskFact{TaskId: rand.Uint64(), Exited: true, Message: message})
+		report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: rand.Uint64(), Exited: true, Message: message})
 	}
-	l.countAction(PaddingFacts, count)
+	l.countAction(PaddingStatusUpdates, count)
 }

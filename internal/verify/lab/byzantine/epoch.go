@@ -8,13 +8,14 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// epoch is what the liar has learned, from the key directory and the manager's traffic, about one epoch.
+// epoch is what the faulty manager has learned, from the key directory and the manager's traffic, about one epoch.
 type epoch struct {
 	number uint64
 	trust  *certificate.Trust
-	// signer is that of the newest epoch in which the manager was a member, or nil. A retired liar keeps its keys.
+	// signer is that of the newest epoch in which the manager was a member, or nil. A retired faulty manager keeps its keys.
 	signer *consensus.Signer
 
 	mutex sync.Mutex
@@ -50,14 +51,14 @@ func loadEpoch(keyDirectory string, previous *epoch) (*epoch, error) {
 
 // findPeer returns the index of the other end of s, if both ends are members and message is not of another
 // epoch. Gossip names none.
-func (e *epoch) findPeer(s *stream, message *api.PeerMessage) (int, bool) {
+func (e *epoch) findPeer(s *stream, message *peerpb.PeerMessage) (int, bool) {
 	if e.signer == nil || message.Epoch != 0 && message.Epoch != e.signer.Managers.Epoch() {
 		return 0, false
 	}
 	return e.signer.Managers.FindIndex(s.PeerKey())
 }
 
-func (e *epoch) recordSent(s *stream, to int, message *api.PeerMessage) {
+func (e *epoch) recordSent(s *stream, to int, message *peerpb.PeerMessage) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.peers[to].stream = s
@@ -70,7 +71,7 @@ func (e *epoch) recordSent(s *stream, to int, message *api.PeerMessage) {
 	}
 }
 
-func (e *epoch) recordPing(from int, ping *api.Ping) {
+func (e *epoch) recordPing(from int, ping *peerpb.Ping) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	sender := &e.peers[from]
@@ -97,7 +98,7 @@ func (e *epoch) getPeer(index int) peer {
 	return e.peers[index]
 }
 
-// listPeers returns the indexes of the other three managers, in the order in which they lead after the liar.
+// listPeers returns the indexes of the other three managers, in the order in which they lead after the faulty manager.
 func (e *epoch) listPeers() (indexes [certificate.ManagerCount - 1]int) {
 	for offset := range indexes {
 		indexes[offset] = (e.signer.Index + 1 + offset) % certificate.ManagerCount
@@ -112,7 +113,7 @@ func (e *epoch) getPeerOffset(index int) int {
 
 func (e *epoch) isOwnView(view uint64) bool { return certificate.GetLeader(view) == e.signer.Index }
 
-// areAllPeersVoting reports whether the cluster can commit without the liar.
+// areAllPeersVoting reports whether the cluster can commit without the faulty manager.
 func (e *epoch) areAllPeersVoting() bool {
 	for _, index := range e.listPeers() {
 		if time.Since(e.getPeer(index).votingAt) > peerAbsenceTimeout {
@@ -123,7 +124,7 @@ func (e *epoch) areAllPeersVoting() bool {
 }
 
 // sendToPeer sends message on the real stream to manager index, and returns the number of messages sent.
-func (e *epoch) sendToPeer(index int, message *api.PeerMessage) int {
+func (e *epoch) sendToPeer(index int, message *peerpb.PeerMessage) int {
 	target := e.getPeer(index).stream
 	if target == nil {
 		return 0

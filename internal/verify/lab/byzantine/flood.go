@@ -7,48 +7,50 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // flooder runs its floods at every tick. Its pings claim a false height, so that each peer expects catch-up responses.
 type flooder struct {
-	obstructor
+	omissionFault
 	floods    []func(*flooder)
 	tickCount uint64
 	// firstHeight is the committed height at the first request. Requests for it pin the log above it.
 	firstHeight uint64
 	// gossip and receipts are the newest genuine ones, for replays.
-	gossip   atomic.Pointer[api.Gossip]
+	gossip   atomic.Pointer[statepb.Gossip]
 	receipts atomic.Pointer[api.ClientResponse]
 
 	complaints complaintFlooder
 	orders     orderReplayer
 }
 
-func newFlooder(floods ...func(*flooder)) func(obstructor) strategy {
-	return func(base obstructor) strategy {
-		return &flooder{obstructor: base, floods: floods, complaints: complaintFlooder{obstructor: base}, orders: orderReplayer{obstructor: base}}
+func newFlooder(floods ...func(*flooder)) func(omissionFault) strategy {
+	return func(base omissionFault) strategy {
+		return &flooder{omissionFault: base, floods: floods, complaints: complaintFlooder{omissionFault: base}, orders: orderReplayer{omissionFault: base}}
 	}
 }
 
-func (f *flooder) sendConsensus(to int, message *api.PeerMessage) {
+func (f *flooder) sendConsensus(to int, message *peerpb.PeerMessage) {
 	if message.Ping != nil {
 		message = message.CloneVT()
 		message.Ping.Height += claimedHeightExcess
 	}
-	f.obstructor.sendConsensus(to, message)
+	f.omissionFault.sendConsensus(to, message)
 }
 
 func (f *flooder) sendClientResponse(s *stream, response *api.ClientResponse) {
 	if response.Receipts != nil {
 		f.receipts.Store(response.CloneVT())
 	}
-	f.obstructor.sendClientResponse(s, response)
+	f.omissionFault.sendClientResponse(s, response)
 }
 
 func (f *flooder) editClientRequest(_ *stream, request *api.ClientRequest) bool {
 	if len(request.Commands) > 0 {
-		f.gossip.Store(&api.Gossip{Commands: request.Commands})
+		f.gossip.Store(&statepb.Gossip{Commands: request.Commands})
 	}
 	return false
 }
@@ -62,21 +64,21 @@ func (f *flooder) handleTick(time.Time) {
 
 // broadcastMessage sends message count times on every open stream of channel.
 func (f *flooder) broadcastMessage(channel transport.Channel, action Action, count int, message api.Message) {
-	for key := range f.liar.streams.Range {
+	for key := range f.faulty.streams.Range {
 		if open := key.(*stream); open.channel == channel {
 			for range count {
 				open.Stream.Send(message)
 			}
-			f.liar.countAction(action, count)
+			f.faulty.countAction(action, count)
 		}
 	}
 }
 
 // sendEmptySyncEntries sends a response that never ends, of entries that take 4 bytes each on the wire.
 func (f *flooder) sendEmptySyncEntries() {
-	for _, entry := range []*api.SyncEntry{{Commit: &api.CommitCertificate{}}, {Block: &api.Block{}}} {
-		response := &api.SyncResponse{Height: claimedHeightExcess, Continued: true, Entries: slices.Repeat([]*api.SyncEntry{entry}, entriesPerResponse)}
-		f.broadcastMessage(transport.ChannelSync, EmptySyncResponses, syncResponsesPerTick/2, &api.PeerMessage{SyncResponse: response})
+	for _, entry := range []*peerpb.SyncEntry{{Commit: &api.CommitCertificate{}}, {Block: &peerpb.Block{}}} {
+		response := &peerpb.SyncResponse{Height: claimedHeightExcess, Continued: true, Entries: slices.Repeat([]*peerpb.SyncEntry{entry}, entriesPerResponse)}
+		f.broadcastMessage(transport.ChannelSync, EmptySyncResponses, syncResponsesPerTick/2, &peerpb.PeerMessage{SyncResponse: response})
 	}
 }
 
@@ -85,8 +87,8 @@ func (f *flooder) sendSyncRequests() {
 	if checkpoint, err := certificate.DecodeCheckpoint(f.epoch.getCommit().GetCheckpoint()); err == nil && f.firstHeight == 0 {
 		f.firstHeight = checkpoint.Height
 	}
-	request := &api.SyncRequest{Height: f.firstHeight + f.tickCount%2, NeedsSnapshot: f.tickCount%16 == 0}
-	f.broadcastMessage(transport.ChannelSync, SyncRequests, 1, &api.PeerMessage{SyncRequest: request})
+	request := &peerpb.SyncRequest{Height: f.firstHeight + f.tickCount%2, NeedsSnapshot: f.tickCount%16 == 0}
+	f.broadcastMessage(transport.ChannelSync, SyncRequests, 1, &peerpb.PeerMessage{SyncRequest: request})
 }
 
 // sendPeerRequests sends the messages of the Peer channel that cause a response or a signature check.
@@ -94,13 +96,13 @@ func (f *flooder) sendPeerRequests() {
 	f.complaints.handleTick(time.Now())
 	epoch := f.epoch.signer.Managers.Epoch()
 	if checkpoint, err := certificate.DecodeCheckpoint(f.epoch.getCommit().GetCheckpoint()); err == nil {
-		request := &api.PeerMessage{Epoch: epoch, BlockRequest: checkpoint.BlockHash[:], RequestedBlockCount: entriesPerResponse}
+		request := &peerpb.PeerMessage{Epoch: epoch, BlockRequest: checkpoint.BlockHash[:], RequestedBlockCount: entriesPerResponse}
 		f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, request)
 	}
-	ping := &api.Ping{Height: claimedHeightExcess, Voting: true, Starting: true}
-	f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, &api.PeerMessage{Epoch: epoch, Ping: ping})
+	ping := &peerpb.Ping{Height: claimedHeightExcess, Voting: true, Starting: true}
+	f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, &peerpb.PeerMessage{Epoch: epoch, Ping: ping})
 	if gossip := f.gossip.Load(); gossip != nil {
-		f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, &api.PeerMessage{Gossip: api.Encode(gossip)})
+		f.broadcastMessage(transport.ChannelPeer, PeerRequests, requestsPerTick, &peerpb.PeerMessage{Gossip: api.Encode(gossip)})
 	}
 }
 

@@ -2,7 +2,7 @@ package byzantine
 
 import "time"
 
-// What the liar knows of internal/consensus and its leader policy.
+// What the faulty manager knows of internal/consensus and its leader policy.
 const (
 	// slowDelay is just under the margin of the timeout, and unsuspectedDelay just under the delay that counts as late.
 	slowDelay        = 32 * time.Millisecond
@@ -13,7 +13,7 @@ const (
 const (
 	// roundTripDeflationMs exceeds any real round trip.
 	roundTripDeflationMs = 10_000
-	// peerAbsenceTimeout is the time without a ping from a voting peer after which the cluster needs the liar.
+	// peerAbsenceTimeout is the time without a ping from a voting peer after which the cluster needs the faulty manager.
 	peerAbsenceTimeout = time.Second
 
 	tickInterval = 10 * time.Millisecond

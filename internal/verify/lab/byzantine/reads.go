@@ -13,7 +13,7 @@ import (
 // the honest managers. It alternates between the old certificate, which is valid, and the newest one, which makes the
 // old result look current. Its read heights are ancient or unreachable.
 type staleReader struct {
-	obstructor
+	omissionFault
 
 	mutex sync.Mutex
 	// pending holds the encoded query of each read that the manager is answering.
@@ -28,8 +28,8 @@ type requestKey struct {
 	id     uint64
 }
 
-func newStaleReader(base obstructor) strategy {
-	return &staleReader{obstructor: base, pending: map[requestKey]string{}, replies: map[string]*api.ReadReply{}}
+func newStaleReader(base omissionFault) strategy {
+	return &staleReader{omissionFault: base, pending: map[requestKey]string{}, replies: map[string]*api.ReadReply{}}
 }
 
 func (r *staleReader) editClientRequest(s *stream, request *api.ClientRequest) bool {
@@ -61,7 +61,7 @@ func (r *staleReader) editClientRequest(s *stream, request *api.ClientRequest) b
 		}
 	}
 	s.Stream.Send(&api.ClientResponse{Id: request.Id, Read: reply})
-	r.liar.countAction(StaleReads, 1)
+	r.faulty.countAction(StaleReads, 1)
 	request.Read = nil
 	return true
 }
@@ -75,12 +75,12 @@ func (r *staleReader) sendClientResponse(s *stream, response *api.ClientResponse
 		r.replyBytes += len(query) + response.Read.SizeVT()
 	}
 	r.mutex.Unlock()
-	r.obstructor.sendClientResponse(s, response)
+	r.omissionFault.sendClientResponse(s, response)
 }
 
 // receiptForger answers each command at once with a receipt that says it was rejected, and claims that it has
 // already been executed.
-type receiptForger struct{ obstructor }
+type receiptForger struct{ omissionFault }
 
 func (f *receiptForger) editClientRequest(s *stream, request *api.ClientRequest) bool {
 	genuine := f.epoch.getCommit()
@@ -105,6 +105,6 @@ func (f *receiptForger) editClientRequest(s *stream, request *api.ClientRequest)
 	checkpoint.ResultsRoot = tree.Root()
 	response.Receipts.Checkpoint = &api.CheckpointProof{Certificate: f.forgeCommit(checkpoint, genuine, checkpoint.Height)}
 	s.Stream.Send(response)
-	f.liar.countAction(ForgedReceipts, len(results))
+	f.faulty.countAction(ForgedReceipts, len(results))
 	return false
 }

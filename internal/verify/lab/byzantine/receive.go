@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // arrival is an encoded message, or the error that ended the real stream.
@@ -56,11 +59,11 @@ func (s *stream) Receive(message api.Message) error {
 
 // editArrival lets the strategy that is current at the arrival of a message edit it.
 func (s *stream) editArrival(encoded []byte) []byte {
-	switch current := s.liar.mode.Load(); {
+	switch current := s.faulty.mode.Load(); {
 	case s.channel == transport.ChannelPeer:
-		return editMessage(encoded, func(message *api.PeerMessage) bool { return s.editPeerMessage(current, message) })
+		return editMessage(encoded, func(message *peerpb.PeerMessage) bool { return s.editPeerMessage(current, message) })
 	case s.channel == transport.ChannelWorker && current.strategy != nil:
-		return editMessage(encoded, func(request *api.WorkerRequest) bool { return current.strategy.editWorkerRequest(s, request) })
+		return editMessage(encoded, func(request *workerpb.WorkerRequest) bool { return current.strategy.editWorkerRequest(s, request) })
 	case s.channel == transport.ChannelClient && current.strategy != nil:
 		return editMessage(encoded, func(request *api.ClientRequest) bool {
 			isChanged := s.delayCommands(current.strategy, &request.Commands, func(commands []*api.SignedCommand) api.Message {
@@ -72,7 +75,7 @@ func (s *stream) editArrival(encoded []byte) []byte {
 	return encoded
 }
 
-func (s *stream) editPeerMessage(current *mode, message *api.PeerMessage) bool {
+func (s *stream) editPeerMessage(current *mode, message *peerpb.PeerMessage) bool {
 	from, isMember := current.epoch.findPeer(s, message)
 	if isMember && message.Ping != nil {
 		current.epoch.recordPing(from, message.Ping)
@@ -83,9 +86,9 @@ func (s *stream) editPeerMessage(current *mode, message *api.PeerMessage) bool {
 	if message.Ping != nil {
 		current.strategy.editPing(from, message.Ping)
 	}
-	isChanged := editGossip(message, func(gossip *api.Gossip) bool {
+	isChanged := editGossip(message, func(gossip *statepb.Gossip) bool {
 		return s.delayCommands(current.strategy, &gossip.Commands, func(commands []*api.SignedCommand) api.Message {
-			return &api.PeerMessage{Gossip: api.Encode(&api.Gossip{Commands: commands})}
+			return &peerpb.PeerMessage{Gossip: api.Encode(&statepb.Gossip{Commands: commands})}
 		})
 	})
 	return current.strategy.editPeerMessage(message) || isChanged || message.Ping != nil
@@ -98,9 +101,9 @@ func (s *stream) delayCommands(current strategy, commands *[]*api.SignedCommand,
 	*commands = slices.DeleteFunc(*commands, func(signed *api.SignedCommand) bool {
 		delay := current.getCommandDelay(signed)
 		if delay < 0 {
-			s.liar.countAction(CensoredCommands, 1)
+			s.faulty.countAction(CensoredCommands, 1)
 		} else if delay > 0 {
-			s.liar.countAction(DelayedCommands, 1)
+			s.faulty.countAction(DelayedCommands, 1)
 			s.hasDelayed = true
 			time.AfterFunc(delay, func() {
 				select {

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// orderRecorder keeps genuine orders, also while the liar is honest, as material for later lies.
+// orderRecorder keeps genuine orders, also while the faulty manager is honest, as material for later lies.
 type orderRecorder struct {
 	mutex   sync.Mutex
 	workers []*workerRecord
@@ -23,15 +23,15 @@ type workerRecord struct {
 	// stream is nil while the worker is not connected.
 	stream *stream
 	// orders holds distinct assignments, oldest first. It is never empty.
-	orders []*api.Order
+	orders []*workerpb.AssignmentUpdate
 	// specs are those of recent orders.
 	specs      [][]byte
 	selectedAt time.Time
 }
 
-func (w *workerRecord) getNewestOrder() *api.Order { return w.orders[len(w.orders)-1] }
+func (w *workerRecord) getNewestOrder() *workerpb.AssignmentUpdate { return w.orders[len(w.orders)-1] }
 
-func (r *orderRecorder) recordOrder(s *stream, order *api.Order) {
+func (r *orderRecorder) recordOrder(s *stream, order *workerpb.AssignmentUpdate) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	worker := r.byKey[s.PeerKey()]
@@ -72,10 +72,10 @@ func (r *orderRecorder) findWorker(key certificate.PublicKey) (workerRecord, boo
 	return workerRecord{}, false
 }
 
-func (r *orderRecorder) listNewestOrders() []*api.Order {
+func (r *orderRecorder) listNewestOrders() []*workerpb.AssignmentUpdate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	orders := make([]*api.Order, len(r.workers))
+	orders := make([]*workerpb.AssignmentUpdate, len(r.workers))
 	for index, worker := range r.workers {
 		orders[index] = worker.getNewestOrder()
 	}

@@ -8,24 +8,27 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // statusForger reports that every task has failed and that every worker is silent, in reports of the largest valid
 // size. It also poses as the second witness, and shows operators false evidence against an honest peer.
 type statusForger struct {
-	obstructor
+	omissionFault
 
 	mutex         sync.Mutex
 	listedAt      time.Time
 	taskIDs       []uint64
 	workerIndexes []uint32
-	// cursor is the index in taskIDs of the next fact.
+	// cursor is the index in taskIDs of the next status update.
 	cursor int
 	// report is the last forgery, which all three peers get.
-	report *api.Report
+	report *statepb.Report
 }
 
-func (f *statusForger) forgeReport(genuine *api.Report) *api.Report {
+func (f *statusForger) forgeReport(genuine *statepb.Report) *statepb.Report {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.report.GetSequence() == genuine.Sequence {
@@ -33,32 +36,32 @@ func (f *statusForger) forgeReport(genuine *api.Report) *api.Report {
 	}
 	if time.Since(f.listedAt) >= taskListLifetime {
 		f.listedAt, f.taskIDs, f.workerIndexes = time.Now(), nil, nil
-		for _, order := range f.liar.orders.listNewestOrders() {
+		for _, order := range f.faulty.orders.listNewestOrders() {
 			f.workerIndexes = append(f.workerIndexes, uint32(order.Path.GetIndex()))
 			for _, task := range decodeAssignment(order).Tasks {
 				f.taskIDs = append(f.taskIDs, task.Id)
 			}
 		}
 	}
-	genuine.Facts, genuine.HeardWorkers = nil, nil
-	genuine.SilentWorkers = f.workerIndexes[:min(len(f.workerIndexes), witness.MaxReportWorkers)]
-	for range min(len(f.taskIDs), witness.MaxReportFacts) {
+	genuine.StatusUpdates, genuine.ResponsiveWorkers = nil, nil
+	genuine.UnresponsiveWorkers = f.workerIndexes[:min(len(f.workerIndexes), witness.MaxReportWorkers)]
+	for range min(len(f.taskIDs), witness.MaxReportStatusUpdates) {
 		f.cursor = (f.cursor + 1) % len(f.taskIDs)
-		genuine.Facts = append(genuine.Facts, &api.TaskFact{TaskId: f.taskIDs[f.cursor], Started: true, Exited: true, ExitCode: 137})
+		genuine.StatusUpdates = append(genuine.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: f.taskIDs[f.cursor], Started: true, Exited: true, ExitCode: 137})
 	}
 	f.report = genuine
 	return f.report
 }
 
-func (f *statusForger) sendGossip(to int, gossip *api.Gossip) {
+func (f *statusForger) sendGossip(to int, gossip *statepb.Gossip) {
 	genuine := decodeReport(gossip.Report)
 	if genuine == nil {
 		return
 	}
 	forged := f.forgeReport(genuine)
-	f.liar.countAction(ForgedReports, f.sendReport(to, f.epoch.signer.Index, forged))
+	f.faulty.countAction(ForgedReports, f.sendReport(to, f.epoch.signer.Index, forged))
 	impersonated := f.epoch.listPeers()[(f.epoch.getPeerOffset(to)+1)%(certificate.ManagerCount-1)]
-	f.liar.countAction(ForgedReports, f.sendReport(to, impersonated, forged))
+	f.faulty.countAction(ForgedReports, f.sendReport(to, impersonated, forged))
 }
 
 func (f *statusForger) sendClientResponse(s *stream, response *api.ClientResponse) {
@@ -79,16 +82,16 @@ func (f *statusForger) sendClientResponse(s *stream, response *api.ClientRespons
 				Domain: string(certificate.DomainSkipVote), Message: certificate.EncodeSkip(view), Signature: signer.SignSkipVote(view).Signature,
 			},
 		})}
-		f.liar.countAction(ForgedStatuses, 1)
+		f.faulty.countAction(ForgedStatuses, 1)
 	}
-	f.obstructor.sendClientResponse(s, response)
+	f.omissionFault.sendClientResponse(s, response)
 }
 
-// statusDropper keeps the workers' heartbeats and facts, and the peers' reports, from the manager. Its blocks then
-// hold no observation of anyone, except that after api.SilenceTimeout every worker is silent.
-type statusDropper struct{ obstructor }
+// statusDropper keeps the workers' heartbeats and status updates, and the peers' reports, from the manager. Its blocks then
+// hold no observation of anyone, except that after api.HeartbeatTimeout every worker is silent.
+type statusDropper struct{ omissionFault }
 
-func (d *statusDropper) editWorkerRequest(s *stream, request *api.WorkerRequest) bool {
+func (d *statusDropper) editWorkerRequest(s *stream, request *workerpb.WorkerRequest) bool {
 	if request.Status == nil && request.Heartbeat == nil {
 		return false
 	}
@@ -96,17 +99,17 @@ func (d *statusDropper) editWorkerRequest(s *stream, request *api.WorkerRequest)
 		context.AfterFunc(d.mode.ctx, s.Close)
 	}
 	request.Status, request.Heartbeat = nil, nil
-	d.liar.countAction(DroppedStatuses, 1)
+	d.faulty.countAction(DroppedStatuses, 1)
 	return true
 }
 
-func (d *statusDropper) editPeerMessage(message *api.PeerMessage) bool {
-	return editGossip(message, func(gossip *api.Gossip) bool {
+func (d *statusDropper) editPeerMessage(message *peerpb.PeerMessage) bool {
+	return editGossip(message, func(gossip *statepb.Gossip) bool {
 		if gossip.Report == nil {
 			return false
 		}
 		gossip.Report = nil
-		d.liar.countAction(DroppedStatuses, 1)
+		d.faulty.countAction(DroppedStatuses, 1)
 		return true
 	})
 }

@@ -5,6 +5,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // strategy implements one behavior for one epoch. Its methods are called concurrently, except handleTick.
@@ -14,14 +17,14 @@ import (
 // manager sees it, and reports whether it did.
 type strategy interface {
 	// sendConsensus handles the blocks, votes, certificates and ping of message.
-	sendConsensus(to int, message *api.PeerMessage)
-	sendGossip(to int, gossip *api.Gossip)
-	sendWorkerResponse(s *stream, response *api.WorkerResponse)
+	sendConsensus(to int, message *peerpb.PeerMessage)
+	sendGossip(to int, gossip *statepb.Gossip)
+	sendWorkerResponse(s *stream, response *workerpb.WorkerResponse)
 	sendClientResponse(s *stream, response *api.ClientResponse)
 
-	editPing(from int, ping *api.Ping)
-	editPeerMessage(message *api.PeerMessage) bool
-	editWorkerRequest(s *stream, request *api.WorkerRequest) bool
+	editPing(from int, ping *peerpb.Ping)
+	editPeerMessage(message *peerpb.PeerMessage) bool
+	editWorkerRequest(s *stream, request *workerpb.WorkerRequest) bool
 	editClientRequest(s *stream, request *api.ClientRequest) bool
 	// getCommandDelay returns how long to keep an arriving command from the manager. A negative delay drops it.
 	getCommandDelay(signed *api.SignedCommand) time.Duration
@@ -29,71 +32,71 @@ type strategy interface {
 	handleTick(now time.Time)
 }
 
-// obstructor is the strategy that all others extend. It leads its own views well and says that it is ready, but
+// omissionFault is the strategy that all others extend. It leads its own views well and says that it is ready, but
 // casts no block vote in another's view, relays nothing, witnesses nothing, and sends no order, lease, share, read
 // reply or receipt. Every quorum therefore waits for the slowest honest manager.
 //
-// While a peer is absent the cluster would stop without this help, which would expose the liar, so it gives it.
-type obstructor struct {
-	liar   *Liar
+// While a peer is absent the cluster would stop without this help, which would expose the faulty manager, so it gives it.
+type omissionFault struct {
+	faulty *Controller
 	mode   *mode
 	epoch  *epoch
 	filter *lockedFilter
 }
 
-func (o obstructor) sendGossip(to int, gossip *api.Gossip) {
+func (o omissionFault) sendGossip(to int, gossip *statepb.Gossip) {
 	if !o.epoch.areAllPeersVoting() {
-		o.epoch.sendToPeer(to, &api.PeerMessage{Gossip: api.Encode(gossip)})
+		o.epoch.sendToPeer(to, &peerpb.PeerMessage{Gossip: api.Encode(gossip)})
 		return
 	}
 	if report := decodeReport(gossip.Report); report != nil {
-		report.Facts, report.SilentWorkers, report.HeardWorkers = nil, nil, nil
+		report.StatusUpdates, report.UnresponsiveWorkers, report.ResponsiveWorkers = nil, nil, nil
 		o.sendReport(to, o.epoch.signer.Index, report)
 	}
 }
 
 // decodeReport returns nil if signed is nil or malformed.
-func decodeReport(signed *api.SignedReport) *api.Report {
-	if report := (&api.Report{}); signed != nil && report.UnmarshalVT(signed.Report) == nil {
+func decodeReport(signed *statepb.SignedReport) *statepb.Report {
+	if report := (&statepb.Report{}); signed != nil && report.UnmarshalVT(signed.Report) == nil {
 		return report
 	}
 	return nil
 }
 
-// sendReport signs report with the liar's key, and names manager signerIndex as the signer.
-func (o obstructor) sendReport(to, signerIndex int, report *api.Report) int {
+// sendReport signs report with the faulty manager's key, and names manager signerIndex as the signer.
+func (o omissionFault) sendReport(to, signerIndex int, report *statepb.Report) int {
 	signer := o.epoch.signer
-	signed := &api.SignedReport{Signer: uint32(signerIndex), Report: api.Encode(report)}
+	signed := &statepb.SignedReport{Signer: uint32(signerIndex), Report: api.Encode(report)}
 	signed.Signature = signer.Key.Sign(signer.Managers.Scope(certificate.DomainReport), signed.Report)
-	return o.epoch.sendToPeer(to, &api.PeerMessage{Gossip: api.Encode(&api.Gossip{Report: signed})})
+	return o.epoch.sendToPeer(to, &peerpb.PeerMessage{Gossip: api.Encode(&statepb.Gossip{Report: signed})})
 }
 
-func (o obstructor) sendWorkerResponse(s *stream, response *api.WorkerResponse) {
+func (o omissionFault) sendWorkerResponse(s *stream, response *workerpb.WorkerResponse) {
 	if response.Relay == nil && o.epoch.areAllPeersVoting() {
-		o.liar.countAction(WithheldReplies, 1)
+		o.faulty.countAction(WithheldReplies, 1)
 		return
 	}
 	s.Stream.Send(response)
 }
 
-func (o obstructor) sendClientResponse(s *stream, response *api.ClientResponse) {
+func (o omissionFault) sendClientResponse(s *stream, response *api.ClientResponse) {
 	if (response.Read != nil || response.Receipts != nil) && o.epoch.areAllPeersVoting() {
-		o.liar.countAction(WithheldReplies, 1)
+		o.faulty.countAction(WithheldReplies, 1)
 		return
 	}
 	s.Stream.Send(response)
 }
 
-func (obstructor) editPeerMessage(*api.PeerMessage) bool              { return false }
-func (obstructor) editWorkerRequest(*stream, *api.WorkerRequest) bool { return false }
-func (obstructor) editClientRequest(*stream, *api.ClientRequest) bool { return false }
-func (obstructor) getCommandDelay(*api.SignedCommand) time.Duration   { return 0 }
-func (obstructor) handleTick(time.Time)                               {}
+func (omissionFault) editPeerMessage(*peerpb.PeerMessage) bool                { return false }
+func (omissionFault) editWorkerRequest(*stream, *workerpb.WorkerRequest) bool { return false }
+func (omissionFault) editClientRequest(*stream, *api.ClientRequest) bool      { return false }
+func (omissionFault) getCommandDelay(*api.SignedCommand) time.Duration        { return 0 }
+func (omissionFault) handleTick(time.Time)                                    {}
 
 // editGossip applies edit to the gossip in message, if there is any, and reports whether that changed it.
-func editGossip(message *api.PeerMessage, edit func(*api.Gossip) bool) bool {
+func editGossip(message *peerpb.PeerMessage, edit func(*statepb.Gossip) bool) bool {
 	isChanged := false
-	message.Gossip = editMessage(message.Gossip, func(gossip *api.Gossip) bool {
+	message.Gossip = editMessage(message.Gossip, func(gossip *statepb.Gossip) bool {
 		isChanged = edit(gossip)
 		return isChanged
 	})
@@ -102,7 +105,7 @@ func editGossip(message *api.PeerMessage, edit func(*api.Gossip) bool) bool {
 
 // forgeCommit returns one of the false certificates for checkpoint that a single key can produce. genuine is a valid
 // certificate of another checkpoint.
-func (o obstructor) forgeCommit(checkpoint certificate.Checkpoint, genuine *api.CommitCertificate, variant uint64) *api.CommitCertificate {
+func (o omissionFault) forgeCommit(checkpoint certificate.Checkpoint, genuine *api.CommitCertificate, variant uint64) *api.CommitCertificate {
 	vote := o.epoch.signer.SignBlockVote(checkpoint, nil)
 	own := &api.Signature{Signer: vote.Signer, Signature: vote.Signature}
 	forged := &api.CommitCertificate{Checkpoint: vote.Checkpoint, Signatures: []*api.Signature{own}}

@@ -6,14 +6,17 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/delta"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // stream passes the messages of one of the manager's streams through the current strategy. The embedded Stream is
 // the real one. The first message in each direction is the greeting, which always passes.
 type stream struct {
 	transport.Stream
-	liar    *Liar
+	faulty  *Controller
 	channel transport.Channel
 
 	hasSentGreeting     atomic.Bool
@@ -33,8 +36,8 @@ type stream struct {
 	cancel context.CancelFunc
 }
 
-func newStream(inner transport.Stream, owner *Liar, channel transport.Channel) *stream {
-	s := &stream{Stream: inner, liar: owner, channel: channel, delayed: make(chan arrival)}
+func newStream(inner transport.Stream, owner *Controller, channel transport.Channel) *stream {
+	s := &stream{Stream: inner, faulty: owner, channel: channel, delayed: make(chan arrival)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -49,17 +52,17 @@ func (s *stream) Close() {
 func (s *stream) Send(message api.Message) {
 	if !s.hasSentGreeting.Swap(true) {
 		s.Stream.Send(message)
-		s.liar.streams.Store(s, nil)
-		context.AfterFunc(s.ctx, func() { s.liar.streams.Delete(s) })
+		s.faulty.streams.Store(s, nil)
+		context.AfterFunc(s.ctx, func() { s.faulty.streams.Delete(s) })
 		return
 	}
-	if response, isResponse := message.(*api.WorkerResponse); isResponse {
+	if response, isResponse := message.(*workerpb.WorkerResponse); isResponse {
 		// Strategies drop and insert orders, so the worker could not rebuild the manager's deltas.
 		_ = s.deltaBase.Expand(response, api.MaxMessageBytes) // The manager's own deltas are well-formed.
 	}
-	current := s.liar.mode.Load()
+	current := s.faulty.mode.Load()
 	if current.behavior.Name == Silent {
-		s.liar.countAction(SuppressedMessages, 1)
+		s.faulty.countAction(SuppressedMessages, 1)
 		return
 	}
 	switch message.(type) {
@@ -69,11 +72,11 @@ func (s *stream) Send(message api.Message) {
 	}
 	switch s.channel {
 	case transport.ChannelPeer, transport.ChannelSync:
-		s.sendPeerMessage(convertMessage[api.PeerMessage](message))
+		s.sendPeerMessage(convertMessage[peerpb.PeerMessage](message))
 	case transport.ChannelWorker:
-		response := convertMessage[api.WorkerResponse](message)
-		if response.Order != nil {
-			s.liar.orders.recordOrder(s, response.Order)
+		response := convertMessage[workerpb.WorkerResponse](message)
+		if response.AssignmentUpdate != nil {
+			s.faulty.orders.recordOrder(s, response.AssignmentUpdate)
 		}
 		if current.strategy == nil {
 			s.Stream.Send(response)
@@ -103,8 +106,8 @@ func convertMessage[T any, P interface {
 }
 
 // sendPeerMessage gives each part of message to the strategy's method for it.
-func (s *stream) sendPeerMessage(message *api.PeerMessage) {
-	current := s.liar.followEpoch(message.Epoch)
+func (s *stream) sendPeerMessage(message *peerpb.PeerMessage) {
+	current := s.faulty.followEpoch(message.Epoch)
 	to, isMember := current.epoch.findPeer(s, message)
 	if isMember && s.channel == transport.ChannelPeer {
 		current.epoch.recordSent(s, to, message)
@@ -114,11 +117,11 @@ func (s *stream) sendPeerMessage(message *api.PeerMessage) {
 		return
 	}
 	current.strategy.sendConsensus(to, message)
-	if gossip := (&api.Gossip{}); len(message.Gossip) > 0 && gossip.UnmarshalVT(message.Gossip) == nil {
+	if gossip := (&statepb.Gossip{}); len(message.Gossip) > 0 && gossip.UnmarshalVT(message.Gossip) == nil {
 		current.strategy.sendGossip(to, gossip)
 	}
-	// Evidence is never forwarded: it could only be against the liar.
-	rest := &api.PeerMessage{
+	// Evidence is never forwarded: it could only be against the faulty manager.
+	rest := &peerpb.PeerMessage{
 		BlockRequest: message.BlockRequest, RequestedBlockCount: message.RequestedBlockCount,
 		StartupReply: message.StartupReply, SyncRequest: message.SyncRequest,
 	}

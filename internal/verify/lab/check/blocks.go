@@ -23,12 +23,12 @@ type account struct {
 	// content is nil if they recorded only the digest.
 	content    *history.Block
 	firstTimes map[string]clock.Time
-	// honestManager is one that no fault had made a liar.
+	// honestManager is one that no fault had made a faulty manager.
 	honestManager string
 }
 
 // checkManagerHistories requires for each index a history that reaches the final read, unless a fault had stopped that
-// manager. Three managers converge without the fourth, so a run could otherwise pass without its liar.
+// manager. Three managers converge without the fourth, so a run could otherwise pass without its faulty manager.
 func (c *checker) checkManagerHistories() {
 	if c.final == nil {
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // orchestratorRun feeds the checker with the blocks of the real orchestrator. Its workers report with any delay, as on
@@ -27,8 +28,8 @@ type orchestratorRun struct {
 	indexes      trace.WorkerIndexes
 	current      *block
 	timeMs       int64
-	// pendingFacts holds what the workers have not reported yet, by task ID.
-	pendingFacts map[uint64]*api.TaskFact
+	// pendingStatusUpdates holds what the workers have not reported yet, by task ID.
+	pendingStatusUpdates map[uint64]*statepb.TaskStatusUpdate
 }
 
 func drawOne[T any](t *rapid.T, label string, values ...T) T {
@@ -42,7 +43,7 @@ func newOrchestratorRun(t *rapid.T) *orchestratorRun {
 			workers: workerFleet.ListWorkers(), timeline: &timeline{fleet: workerFleet}, report: &Report{ViolationCounts: map[Rule]int{}},
 			byID: map[history.ID]*command{}, tasks: map[uint64]*task{},
 		},
-		t: t, orchestrator: fleet.New(drawOne[uint32](t, "feature level", 2, 1)), indexes: workerFleet.IndexWorkers(), pendingFacts: map[uint64]*api.TaskFact{},
+		t: t, orchestrator: fleet.New(drawOne[uint32](t, "feature level", 2, 1)), indexes: workerFleet.IndexWorkers(), pendingStatusUpdates: map[uint64]*statepb.TaskStatusUpdate{},
 	}
 	r.runBlock(func() {
 		for _, worker := range r.workers {
@@ -63,7 +64,7 @@ func (r *orchestratorRun) runBlock(apply func()) {
 	apply()
 	for _, change := range r.orchestrator.EndBlock(io.Discard).TaskChanges {
 		r.current.Changes = append(r.current.Changes, history.NewChange(change, r.indexes))
-		r.pendingFacts[change.TaskID] = &api.TaskFact{TaskId: change.TaskID, Started: change.Start, Healthy: change.Start, Exited: !change.Start}
+		r.pendingStatusUpdates[change.TaskID] = &statepb.TaskStatusUpdate{TaskId: change.TaskID, Started: change.Start, Healthy: change.Start, Exited: !change.Start}
 	}
 	r.blocks = append(r.blocks, r.current)
 }
@@ -112,10 +113,10 @@ func (r *orchestratorRun) executeStep(kinds []string) {
 		})
 	case "facts":
 		mask := ^rapid.Uint64().Draw(t, "delayed facts")
-		for index, id := range slices.Sorted(maps.Keys(r.pendingFacts)) {
+		for index, id := range slices.Sorted(maps.Keys(r.pendingStatusUpdates)) {
 			if mask>>(index%64)&1 != 0 {
-				o.ApplyFact(r.pendingFacts[id])
-				delete(r.pendingFacts, id)
+				o.ApplyStatusUpdate(r.pendingStatusUpdates[id])
+				delete(r.pendingStatusUpdates, id)
 			}
 		}
 	case "down":
@@ -127,11 +128,11 @@ func (r *orchestratorRun) executeStep(kinds []string) {
 		r.addFault(trace.ActionPartition, worker)
 		fallthrough
 	case "lease regained":
-		o.SetWorkerCondition(&api.WorkerCondition{WorkerKey: o.GetWorkerSpec(uint32(worker.Index)).Key, LacksLease: kind == "lease lost"})
+		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: o.GetWorkerSpec(uint32(worker.Index)).Key, LacksLease: kind == "lease lost"})
 	case "crash":
 		if ids := o.ListStartedTasks(uint32(worker.Index), 0); len(ids) > 0 {
 			r.addFault(trace.ActionCrashTasks, worker)
-			o.ApplyFact(&api.TaskFact{TaskId: drawOne(t, "task", ids...), Exited: true, ExitCode: 1})
+			o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: drawOne(t, "task", ids...), Exited: true, ExitCode: 1})
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (c *checker) verifyProofs() map[history.ID]*certificate.Checkpoint {
 			var chain api.TrustChain
 			if err = chain.UnmarshalVT(record.Trust); err == nil {
 				var extended *certificate.Trust
-				if extended, err = trust.Extend(chain.Handovers...); err == nil {
+				if extended, err = trust.Extend(chain.Reconfigurations...); err == nil {
 					trust = extended
 				}
 			}

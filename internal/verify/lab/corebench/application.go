@@ -168,8 +168,8 @@ func (a *application) ReceiveGossip(from int, gossip []byte) {
 	}
 }
 
-func (*application) EnterEpoch(handover replica.State, _ *certificate.Managers) replica.State {
-	return handover
+func (*application) EnterEpoch(reconfiguration replica.State, _ *certificate.Managers) replica.State {
+	return reconfiguration
 }
 func (*application) GetGenesisState() (replica.State, error) { return state{}, nil }
 func (*application) IsObserver(certificate.PublicKey) bool   { return false }

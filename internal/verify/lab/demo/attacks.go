@@ -27,7 +27,7 @@ import (
 
 const secretName = "password"
 
-// attack is a behavior of the liar, with what it tries and the action that shows that it has tried.
+// attack is a behavior of the faulty manager, with what it tries and the action that shows that it has tried.
 type attack struct {
 	behavior string
 	action   byzantine.Action
@@ -51,7 +51,7 @@ var attacks = []attack{
 	{byzantine.Silent, byzantine.SuppressedMessages, "stop the cluster by saying nothing"},
 }
 
-// prepareAttack restarts the managers until the liar is unsuspected, and leads if current needs that. Each restart ends
+// prepareAttack restarts the managers until the faulty manager is unsuspected, and leads if current needs that. Each restart ends
 // the current view.
 func (d *demonstration) prepareAttack(ctx context.Context, current attack) error {
 	for restartCount := 0; ; restartCount++ {
@@ -62,12 +62,12 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 		if err := d.client.ScaleService(ctx, scaledService, d.replicas).Err; err != nil {
 			return err
 		}
-		isLeader := certificate.GetLeader(d.managers[liarIndex].GetStatus().View) == liarIndex
+		isLeader := certificate.GetLeader(d.managers[faultyIndex].GetStatus().View) == faultyIndex
 		if len(d.collectAccusations().suspectingManagers) == 0 && (isLeader || !byzantine.NeedsLeadership(current.behavior)) {
 			return nil
 		}
 		if restartCount == 0 {
-			d.printField("reset", "restarted the managers, so that %s is trusted and can lead again", liarName)
+			d.printField("reset", "restarted the managers, so that %s is trusted and can lead again", faultyName)
 		}
 		if err := d.restartManagers(); err != nil {
 			return err
@@ -75,24 +75,24 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 	}
 }
 
-// runAttack runs one attack for the configured duration, and longer if the liar has not had its turn by then.
+// runAttack runs one attack for the configured duration, and longer if the faulty manager has not had its turn by then.
 func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 	if err := d.prepareAttack(ctx, current); err != nil {
 		return err
 	}
 	const invalidOrders = "quorate_worker_invalid_orders_total"
-	countsBefore, invalidOrdersBefore := d.liar.GetCounts(), d.sumWorkerCounter(invalidOrders)
-	if err := d.liar.SetBehavior(byzantine.Behavior{Name: current.behavior, Victim: d.AdminConfig.Key.Public()}); err != nil {
+	countsBefore, invalidOrdersBefore := d.faulty.GetCounts(), d.sumWorkerCounter(invalidOrders)
+	if err := d.faulty.SetBehavior(byzantine.Behavior{Name: current.behavior, Victim: d.AdminConfig.Key.Public()}); err != nil {
 		return err
 	}
 	endsAt := time.Now().Add(d.options.AttackDuration)
 	seen, err := d.observeWhile(ctx, func() bool {
-		return time.Now().Before(endsAt) || d.liar.GetCounts()[current.action] == countsBefore[current.action]
+		return time.Now().Before(endsAt) || d.faulty.GetCounts()[current.action] == countsBefore[current.action]
 	})
 	if err != nil {
 		return err
 	}
-	d.printField("attacker", "%s", describeCounts(countsBefore, d.liar.GetCounts()))
+	d.printField("attacker", "%s", describeCounts(countsBefore, d.faulty.GetCounts()))
 	d.printField("observed", "%s", seen)
 	if count := d.sumWorkerCounter(invalidOrders) - invalidOrdersBefore; count > 0 {
 		d.printField("", "the workers refused %d orders as invalid", count)
@@ -105,13 +105,13 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 		d.printField("", "suspected by %s: %.110q", strings.Join(found.suspectingManagers, ", "), found.reason)
 	}
 	if len(found.evidence) > 0 {
-		d.printField("", "evidence that verifies offline: %s %s", liarName, found.evidence[0])
+		d.printField("", "evidence that verifies offline: %s %s", faultyName, found.evidence[0])
 	}
 	d.printVerdict(seen.isHarmless())
-	return d.liar.SetBehavior(byzantine.Behavior{})
+	return d.faulty.SetBehavior(byzantine.Behavior{})
 }
 
-// describeCounts lists the actions that the liar took between the two counts, without those common to all attacks.
+// describeCounts lists the actions that the faulty manager took between the two counts, without those common to all attacks.
 func describeCounts(before, after map[byzantine.Action]uint64) string {
 	var descriptions []string
 	for _, action := range slices.Sorted(maps.Keys(after)) {
@@ -122,9 +122,9 @@ func describeCounts(before, after map[byzantine.Action]uint64) string {
 	return strings.Join(descriptions, ", ")
 }
 
-// loadStolenKeys returns the keys that the liar has in the first epoch.
+// loadStolenKeys returns the keys that the faulty manager has in the first epoch.
 func (d *demonstration) loadStolenKeys() (*keystore.Keys, error) {
-	store, err := keystore.Open(d.KeyDirectories[liarIndex])
+	store, err := keystore.Open(d.KeyDirectories[faultyIndex])
 	if err != nil {
 		return nil, err
 	}
@@ -142,10 +142,10 @@ func (d *demonstration) storeSecret(ctx context.Context) error {
 	return d.client.Execute(ctx, operation).Err
 }
 
-// stealSecret searches the liar's files for the secret, and tries its key on all four shares.
+// stealSecret searches the faulty manager's files for the secret, and tries its key on all four shares.
 func (d *demonstration) stealSecret(context.Context) error {
 	var byteCount, plaintextCount int
-	err := filepath.WalkDir(filepath.Dir(d.KeyDirectories[liarIndex]), func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(filepath.Dir(d.KeyDirectories[faultyIndex]), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var content []byte
 			content, err = os.ReadFile(path)
@@ -174,16 +174,16 @@ func (d *demonstration) stealSecret(context.Context) error {
 	return nil
 }
 
-// replaceLiar replaces the liar while it lies and the operator works, then tries its old key.
-func (d *demonstration) replaceLiar(ctx context.Context) error {
-	if err := d.liar.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}); err != nil {
+// replaceFaulty replaces the faulty manager while it lies and the operator works, then tries its old key.
+func (d *demonstration) replaceFaulty(ctx context.Context) error {
+	if err := d.faulty.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}); err != nil {
 		return err
 	}
 	recoveryKey, err := bootstrap.LoadRecoveryKey(d.RecoveryKeyPath, d.Trust)
 	if err != nil {
 		return err
 	}
-	newcomer, err := d.addNewcomer()
+	learner, err := d.addLearner()
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (d *demonstration) replaceLiar(ctx context.Context) error {
 	replaced := make(chan error, 1)
 	go func() {
 		replaced <- d.client.ReplaceManager(ctx, client.ReplaceOptions{
-			OldName: liarName, Newcomer: newcomer, RecoveryKey: recoveryKey,
+			OldName: faultyName, Newcomer: learner, RecoveryKey: recoveryKey,
 			Progress: func(step string) { d.printField("operator", "%s", step) },
 		})
 	}()

@@ -28,7 +28,7 @@ type cluster struct {
 	*bootstrap.LocalCluster
 	directory string
 	client    *client.Client
-	liar      *byzantine.Liar
+	faulty    *byzantine.Controller
 	managers  []*member
 	workers   []*agent
 	// fail ends the demonstration when a manager or a worker stops by itself.
@@ -64,7 +64,7 @@ func (c *cluster) start(ctx context.Context) error {
 	if c.LocalCluster, err = bootstrap.CreateLocalCluster(c.directory, addresses); err != nil {
 		return err
 	}
-	if c.liar, err = byzantine.New(byzantine.Config{Network: transport.NewNetwork(nil), KeyDirectory: c.KeyDirectories[liarIndex]}); err != nil {
+	if c.faulty, err = byzantine.New(byzantine.Config{Network: transport.NewNetwork(nil), KeyDirectory: c.KeyDirectories[faultyIndex]}); err != nil {
 		return err
 	}
 	for index, listener := range listeners {
@@ -114,8 +114,8 @@ func (c *cluster) addManager(keyDirectory, dataDirectory string, listener net.Li
 	added := &member{address: listener.Addr().String(), stop: func() {}, config: manager.Config{
 		KeyDirectory: keyDirectory, DataDirectory: dataDirectory, Network: transport.NewNetwork(nil), Version: "demo",
 	}}
-	if len(c.managers) == liarIndex {
-		added.config.Network, added.config.Now = c.liar.Network(), c.liar.Now
+	if len(c.managers) == faultyIndex {
+		added.config.Network, added.config.Now = c.faulty.Network(), c.faulty.Now
 	}
 	c.managers = append(c.managers, added)
 	return c.startManager(added, listener)
@@ -149,8 +149,8 @@ func (c *cluster) restartManagers() error {
 	return nil
 }
 
-// addNewcomer starts a manager that is not a member yet, and returns its identity.
-func (c *cluster) addNewcomer() (*api.Manager, error) {
+// addLearner starts a manager that is not a member yet, and returns its identity.
+func (c *cluster) addLearner() (*api.Manager, error) {
 	name := bootstrap.GetLocalManagerName(len(c.managers))
 	keyDirectory, dataDirectory := filepath.Join(c.directory, name, "keys"), filepath.Join(c.directory, name, "data")
 	listener, err := bootstrap.ListenOnLoopback()
@@ -159,7 +159,7 @@ func (c *cluster) addNewcomer() (*api.Manager, error) {
 	}
 	identity, err := bootstrap.CreateManagerKeys(keyDirectory, name, listener.Addr().String())
 	if err == nil {
-		err = bootstrap.InitializeNewcomer(keyDirectory, dataDirectory, c.Trust)
+		err = bootstrap.InitializeLearner(keyDirectory, dataDirectory, c.Trust)
 	}
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())

@@ -1,5 +1,5 @@
 // Package demo shows a taken-over manager attacking a live local cluster. Every figure and verdict that it prints
-// comes from the liar's counters, the verifying client, the workers' drivers or the honest managers.
+// comes from the faulty manager's counters, the verifying client, the workers' drivers or the honest managers.
 package demo
 
 import (
@@ -16,7 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/storage/keystore"
 )
 
-var liarName = bootstrap.GetLocalManagerName(liarIndex)
+var faultyName = bootstrap.GetLocalManagerName(faultyIndex)
 
 // Options configures Run.
 type Options struct {
@@ -71,7 +71,7 @@ func Run(ctx context.Context, options Options) error {
 	fmt.Fprintf(options.Output, "Started %d managers and %d workers on loopback. Service %q runs %d tasks that use a secret.\n"+
 		"An operator keeps scaling service %q and reading it back.\n"+
 		"An attacker now controls %s, with its real keys.\n",
-		certificate.ManagerCount, workerCount, stableService, len(d.stableTaskIDs), scaledService, liarName)
+		certificate.ManagerCount, workerCount, stableService, len(d.stableTaskIDs), scaledService, faultyName)
 
 	steps := d.listSteps()
 	for index, current := range steps {
@@ -101,7 +101,7 @@ func (d *demonstration) listSteps() []step {
 	for _, current := range attacks {
 		steps = append(steps, step{current.behavior, current.goal, func(ctx context.Context) error { return d.runAttack(ctx, current) }})
 	}
-	return append(steps, step{"stay", "remain a manager while the administrator replaces it", d.replaceLiar})
+	return append(steps, step{"stay", "remain a manager while the administrator replaces it", d.replaceFaulty})
 }
 
 func (d *demonstration) deployServices(ctx context.Context) (err error) {

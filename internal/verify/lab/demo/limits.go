@@ -10,7 +10,7 @@ const (
 	// commandInterval is the pause between two commands, and between two polls.
 	commandInterval = 20 * time.Millisecond
 
-	liarIndex      = 2
+	faultyIndex    = 2
 	workerCount    = 4
 	stableReplicas = 8
 	// maxScaledReplicas is the most replicas that the operator's commands request.

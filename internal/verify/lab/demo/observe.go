@@ -107,7 +107,7 @@ func (d *demonstration) listAssignedTasks(ctx context.Context, service string) (
 	return taskIDs, err
 }
 
-// accusations is what the three honest managers hold against the liar.
+// accusations is what the three honest managers hold against the faulty manager.
 type accusations struct {
 	// suspectingManagers holds the names of those that suspect it, and reason the reason of the last.
 	suspectingManagers []string
@@ -119,17 +119,17 @@ type accusations struct {
 func (d *demonstration) collectAccusations() accusations {
 	var found accusations
 	for index, honest := range d.managers {
-		if index == liarIndex {
+		if index == faultyIndex {
 			continue
 		}
 		status := honest.GetStatus()
 		for _, peer := range status.Peers {
-			if peer.Index == liarIndex && peer.Suspicion != "" {
+			if peer.Index == faultyIndex && peer.Suspicion != "" {
 				found.suspectingManagers, found.reason = append(found.suspectingManagers, bootstrap.GetLocalManagerName(index)), peer.Suspicion
 			}
 		}
 		for _, encoded := range status.Evidence {
-			if proven, err := d.Trust.VerifyEvidence(encoded); err == nil && proven.Culprit == liarIndex && !d.shownEvidence[proven.Description] {
+			if proven, err := d.Trust.VerifyEvidence(encoded); err == nil && proven.FaultySigner == faultyIndex && !d.shownEvidence[proven.Description] {
 				d.shownEvidence[proven.Description] = true
 				found.evidence = append(found.evidence, proven.Description)
 			}

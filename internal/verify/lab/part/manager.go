@@ -58,8 +58,8 @@ type managerPart struct {
 	*Process
 	options ManagerOptions
 	manager *manager.Manager
-	// liar is nil if the manager is always honest.
-	liar          *byzantine.Liar
+	// faulty manager is nil if the manager is always honest.
+	faulty        *byzantine.Controller
 	registry      *prometheus.Registry
 	workerIndexes trace.WorkerIndexes
 	// consensusBytes counts the messages sent on the Peer channel, and otherBytes those on all others.
@@ -99,7 +99,7 @@ func (m *managerPart) run(ctx context.Context) error {
 	for _, channel := range []transport.Channel{transport.ChannelSync, transport.ChannelWorker, transport.ChannelClient} {
 		config.Network = ObserveSends(config.Network, channel, func(message api.Message) { m.otherBytes.Add(int64(message.SizeVT())) })
 	}
-	if err := m.attachLiar(&config); err != nil {
+	if err := m.attachFaulty(&config); err != nil {
 		return err
 	}
 	if m.manager, err = manager.New(config); err != nil {
@@ -139,7 +139,7 @@ func (m *managerPart) installDirectories() error {
 }
 
 func (m *managerPart) recordCommit(commit manager.Commit) {
-	// The descendants of a handover block execute nothing, and the next epoch reuses their heights.
+	// The descendants of a reconfiguration block execute nothing, and the next epoch reuses their heights.
 	if commit.Checkpoint.EndsEpoch() && commit.Checkpoint.ResultsRoot.IsZero() {
 		return
 	}

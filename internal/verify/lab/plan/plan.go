@@ -53,8 +53,8 @@ type Plan struct {
 	OperatorRegions map[string]int `json:"operator_regions,omitempty"`
 	// BlocksLinks is set if a fault of the trace needs connections that can be blocked.
 	BlocksLinks bool `json:"blocks_links"`
-	// MayLie is set for each manager index that a byzantine fault of the trace can hit.
-	MayLie [certificate.ManagerCount]bool `json:"may_lie"`
+	// MayBeFaulty is set for each manager index that a byzantine fault of the trace can hit.
+	MayBeFaulty [certificate.ManagerCount]bool `json:"may_lie"`
 
 	Directory string `json:"-"`
 }
@@ -82,7 +82,7 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 		if _, err := bootstrap.CreateManagerKeys(keyDirectory, GetManagerName(number), options.ManagerAddresses[number]); err != nil {
 			return nil, err
 		}
-		if err := bootstrap.InitializeNewcomer(keyDirectory, dataDirectory, p.Trust); err != nil {
+		if err := bootstrap.InitializeLearner(keyDirectory, dataDirectory, p.Trust); err != nil {
 			return nil, err
 		}
 	}
@@ -122,8 +122,8 @@ func (p *Plan) save(workload *trace.Trace, options Options) error {
 		}
 		return event.Action == trace.ActionPause && !event.Target.ResolveView(0).IsSingleManager()
 	})
-	for index := range p.MayLie {
-		p.MayLie[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
+	for index := range p.MayBeFaulty {
+		p.MayBeFaulty[index] = slices.ContainsFunc(faults, func(event trace.Event) bool {
 			return event.Action == trace.ActionByzantine && event.Target.MaySelectManager(index)
 		})
 	}

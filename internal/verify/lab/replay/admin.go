@@ -29,7 +29,7 @@ func DialAdmin(ctx context.Context, runPlan *plan.Plan, writer *history.Writer) 
 			writer.Append(history.Record{AdminCommand: history.NewID(id[:])})
 		}
 	})
-	// A new Config, so that handovers are not saved to the prepared directory.
+	// A new Config, so that reconfigurations are not saved to the prepared directory.
 	config := client.Config{Name: cluster.AdminConfig.Name, Key: cluster.AdminConfig.Key, Trust: runPlan.Trust}
 	return client.Dial(ctx, config, client.WithNetwork(network))
 }

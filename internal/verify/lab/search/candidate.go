@@ -177,7 +177,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 			s.Client.CommandBytes = min(int(drawOptionalValue(1<<12, 1<<22)), adversary.MaxClientCommandBytes)
 		}
 	case 15:
-		if s.Padding = (adversary.Padding{FactCount: int(drawOptionalValue(64, adversary.MaxPaddingFacts))}); s.Padding.FactCount != 0 {
+		if s.Padding = (adversary.Padding{StatusUpdateCount: int(drawOptionalValue(64, adversary.MaxPaddingStatusUpdates))}); s.Padding.StatusUpdateCount != 0 {
 			s.Padding.Interval = drawOptionalValue(4, 2000)
 		}
 	default:

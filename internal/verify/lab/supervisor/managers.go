@@ -53,7 +53,7 @@ func (s *supervisor) addManager(index int) *managerHost {
 	return host
 }
 
-// hasFault reports whether a fault with one of actions hits host. A newcomer is spared the faults of its index.
+// hasFault reports whether a fault with one of actions hits host. A learner is spared the faults of its index.
 func (s *supervisor) hasFault(host *managerHost, actions ...string) bool {
 	return s.members[host.index] == host && slices.ContainsFunc(actions, func(action string) bool {
 		return s.conditions.HasFault(action, s.plan.Fleet.GetManagerEndpoint(host.index))
@@ -95,7 +95,7 @@ func (s *supervisor) reconcileManager(host *managerHost) (err error) {
 func (h *managerHost) damageData(action string) error {
 	h.kill()
 	dataDirectory := part.GetDataDirectory(h.directory)
-	// A newcomer had no data at the start of the phase.
+	// A learner had no data at the start of the phase.
 	if _, err := os.Stat(h.getCopyDirectory()); action == trace.ActionWipe || err != nil {
 		return os.RemoveAll(dataDirectory)
 	}
@@ -179,19 +179,19 @@ func (s *supervisor) waitForManagers(ctx context.Context) error {
 func (s *supervisor) replaceManager(ctx context.Context, index int, onReplaced func()) error {
 	s.replacementMutex.Lock()
 	defer s.replacementMutex.Unlock()
-	var newcomer *managerHost
+	var learner *managerHost
 	err := s.update(func() error {
-		newcomer = s.addManager(index)
-		s.conditions.SpareIndexes[newcomer.number] = index
+		learner = s.addManager(index)
+		s.conditions.SpareIndexes[learner.number] = index
 		return nil
 	})
 	if err == nil {
-		err = s.runReplacement(ctx, index, newcomer.number)
+		err = s.runReplacement(ctx, index, learner.number)
 	}
 	return errors.Join(err, s.update(func() error {
 		if err == nil {
 			s.members[index].isRetired = true
-			s.members[index] = newcomer
+			s.members[index] = learner
 			onReplaced()
 		}
 		return nil

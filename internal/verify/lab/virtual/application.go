@@ -34,7 +34,7 @@ type application struct {
 
 const (
 	forwardedCommandBytes = 5
-	// paddingMarker and a number of facts start a payload that has a padded report of the faulty manager.
+	// paddingMarker and a number of status updates start a payload that has a padded report of the faulty manager.
 	paddingMarker      = 254
 	paddingHeaderBytes = 3
 )
@@ -66,8 +66,8 @@ func (a *application) HasWork(parent consensus.State) bool {
 
 func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
 	if filter := a.managers[a.index].filter; filter != nil {
-		if factCount := filter.TakePaddingFacts(a.getTime()); factCount > 0 {
-			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(factCount)), make([]byte, factCount*adversary.PaddingFactBytes)...)
+		if statusUpdateCount := filter.TakePaddingStatusUpdates(a.getTime()); statusUpdateCount > 0 {
+			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(statusUpdateCount)), make([]byte, statusUpdateCount*adversary.PaddingStatusUpdateBytes)...)
 		}
 	}
 	for operator := range a.iteratePendingSessions {
@@ -89,9 +89,9 @@ func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _
 	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
 	execution := consensus.Execution{State: &executed}
 	if len(payload) > 0 && payload[0] == paddingMarker {
-		factCount := int(binary.BigEndian.Uint16(payload[1:]))
-		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(factCount*adversary.PaddingFactBytes, factCount)
-		payload, a.executionTime = payload[paddingHeaderBytes+factCount*adversary.PaddingFactBytes:], a.executionTime+time.Duration(factCount)*executionCostPerFact
+		statusUpdateCount := int(binary.BigEndian.Uint16(payload[1:]))
+		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(statusUpdateCount*adversary.PaddingStatusUpdateBytes, statusUpdateCount)
+		payload, a.executionTime = payload[paddingHeaderBytes+statusUpdateCount*adversary.PaddingStatusUpdateBytes:], a.executionTime+time.Duration(statusUpdateCount)*executionCostPerStatusUpdate
 	}
 	for len(payload) > 0 {
 		operator := int(payload[0])

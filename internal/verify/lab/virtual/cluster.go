@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // checksumScheme is sound because an adversary.Filter signs only as its own manager.
@@ -64,7 +65,7 @@ type cluster struct {
 	sessions                    [operatorCount + 1][]*command
 	result                      Result
 	// finalBlocks holds the longest committed chain of an honest manager, which last grew at committedAt.
-	finalBlocks []*api.SyncEntry
+	finalBlocks []*peerpb.SyncEntry
 	committedAt time.Duration
 	// budgetRefilledAt is when the byte budget of the colluding client is full again. It sends nothing beyond that budget.
 	budgetRefilledAt time.Duration

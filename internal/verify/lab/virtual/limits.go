@@ -9,7 +9,7 @@ const (
 	// deliveryCost covers building and verifying a receipt or an order.
 	deliveryCost                        = 700 * time.Microsecond
 	executionCost, executionCostPerByte = 300 * time.Microsecond, 6 * time.Nanosecond
-	executionCostPerFact                = 700 * time.Nanosecond
+	executionCostPerStatusUpdate        = 700 * time.Nanosecond
 	// A sync takes from minSyncCost to twice that.
 	minSyncCost, syncCostPerByte = 400 * time.Microsecond, 2 * time.Nanosecond
 	transferCostPerByte          = time.Nanosecond

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // manager does for one Core what a replica does, with a delay in place of each execution, sync and transfer.
@@ -77,12 +77,12 @@ func (m *manager) sendPings() {
 		if peer == m.index || m.isStopped {
 			continue
 		}
-		ping := &api.Ping{SentAtUs: m.getPingClock(), Voting: true}
+		ping := &peerpb.Ping{SentAtUs: m.getPingClock(), Voting: true}
 		if received := &m.links[peer]; received.pingSentAtUs != 0 {
 			ping.EchoUs, received.pingSentAtUs = received.pingSentAtUs+(m.now-received.pingArrivedAt).Microseconds(), 0
 		}
 		m.core.FillPing(ping)
-		m.sendMessage(peer, &api.PeerMessage{Epoch: m.core.Managers().Epoch(), Ping: ping})
+		m.sendMessage(peer, &peerpb.PeerMessage{Epoch: m.core.Managers().Epoch(), Ping: ping})
 	}
 	if m.filter == nil {
 		m.recordAccusations(m.policy.DescribePeers(m.getTime()))
@@ -113,7 +113,7 @@ func (m *manager) requestCatchUp() {
 	})
 }
 
-func (m *manager) sendMessage(to int, message *api.PeerMessage) {
+func (m *manager) sendMessage(to int, message *peerpb.PeerMessage) {
 	if m.filter == nil {
 		m.recordVote(message.Vote)
 		m.transmitMessage(to, message)
@@ -131,7 +131,7 @@ func (m *manager) sendMessage(to int, message *api.PeerMessage) {
 	}
 }
 
-func (m *manager) transmitMessage(to int, message *api.PeerMessage) {
+func (m *manager) transmitMessage(to int, message *peerpb.PeerMessage) {
 	outgoing, at := &m.links[to], m.now+m.drawHopDelay(m.index, to)
 	if m.Noise.LossPercent > 0 && m.noiseRandom.Float64()*100 < m.Noise.LossPercent {
 		at += m.Network[m.index][to] + minRetransmissionDelay
@@ -144,7 +144,7 @@ func (m *manager) transmitMessage(to int, message *api.PeerMessage) {
 	m.scheduleEvent(at, func() { m.managers[to].receiveMessage(m.index, message) })
 }
 
-func (m *manager) receiveMessage(from int, message *api.PeerMessage) {
+func (m *manager) receiveMessage(from int, message *peerpb.PeerMessage) {
 	if m.now < m.pausedUntil {
 		m.scheduleEvent(m.pausedUntil, func() { m.receiveMessage(from, message) })
 		return
@@ -162,7 +162,7 @@ func (m *manager) receiveMessage(from int, message *api.PeerMessage) {
 	}
 }
 
-func (m *manager) receivePing(from int, ping *api.Ping) {
+func (m *manager) receivePing(from int, ping *peerpb.Ping) {
 	if m.filter != nil {
 		m.filter.EditReceivedPing(m.getTime(), from, ping)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // Result is the outcome of a Scenario. A command that never takes effect counts until the end of the run.
@@ -70,7 +71,7 @@ func (c *cluster) recordCommit(final *consensus.Committed) {
 	if c.committedAt > WarmUp+pingInterval*4 && c.now < c.getEndTime() {
 		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.now-c.committedAt)
 	}
-	entry := &api.SyncEntry{Block: final.Block}
+	entry := &peerpb.SyncEntry{Block: final.Block}
 	if len(final.Proof.Ancestors) == 0 {
 		entry.Commit = final.Proof.Certificate
 	}
@@ -83,7 +84,7 @@ func (c *cluster) recordCommit(final *consensus.Committed) {
 }
 
 // recordVote takes a vote, which may be nil, of an honest manager.
-func (c *cluster) recordVote(vote *api.Vote) {
+func (c *cluster) recordVote(vote *peerpb.Vote) {
 	if isViewChange := vote.GetHeader() != nil && len(vote.Checkpoint) == 0; !isViewChange {
 		return
 	}

@@ -160,7 +160,7 @@ func TestFaultyLeaderIsDeposedOnce(t *testing.T) {
 		},
 		"censors a region": func(s *adversary.Strategy) { s.Commands.Delays[3] = adversary.Never },
 		"pauses":           func(s *adversary.Strategy) { s.Leader.BurstPeriod, s.Leader.BurstLength = 500, 35 },
-		"pads its reports": func(s *adversary.Strategy) { s.Padding.FactCount = adversary.MaxPaddingFacts },
+		"pads its reports": func(s *adversary.Strategy) { s.Padding.StatusUpdateCount = adversary.MaxPaddingStatusUpdates },
 		"withholds its votes": func(s *adversary.Strategy) {
 			s.Peers[0].Delays.LeaderVote, s.Peers[2].Delays.LeaderVote, s.Peers[3].Delays.LeaderVote = adversary.Never, adversary.Never, adversary.Never
 		},

@@ -161,8 +161,8 @@ func decodeNextManagers(current *certificate.Managers, encoded []byte) *api.Mana
 }
 
 // EnterEpoch implements consensus.Application.
-func (*Ledger) EnterEpoch(handover consensus.State, _ *certificate.Managers) consensus.State {
-	return handover
+func (*Ledger) EnterEpoch(reconfiguration consensus.State, _ *certificate.Managers) consensus.State {
+	return reconfiguration
 }
 
 // Commit implements consensus.Application.

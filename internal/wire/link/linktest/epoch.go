@@ -69,7 +69,7 @@ func (e *Epoch) Certify(checkpoint certificate.Checkpoint, signers ...int) *api.
 }
 
 // Replace returns the next epoch, in which manager index has a new name and address, and all four have new keys.
-// The handover is certified at height.
+// The reconfiguration is certified at height.
 func (e *Epoch) Replace(t testing.TB, index int, height uint64) *Epoch {
 	number := e.Trust.Current().Epoch() + 1
 	var names []string
@@ -81,7 +81,7 @@ func (e *Epoch) Replace(t testing.TB, index int, height uint64) *Epoch {
 	set := next.generateSet(t, number, names)
 	commit := e.Certify(certificate.Checkpoint{Height: height, NextManagersHash: certificate.HashManagerSet(set)}, 0, 1, 2)
 	var err error
-	if next.Trust, err = e.Trust.Extend(&api.Handover{Certificate: commit, NextManagers: set}); err != nil {
+	if next.Trust, err = e.Trust.Extend(&api.Reconfiguration{Certificate: commit, NextManagers: set}); err != nil {
 		t.Fatal(err)
 	}
 	return next

@@ -1,0 +1,175 @@
+package witness
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// A block holds only a manager's newest report, so the next report repeats a status update
+// unless a block has proposed the first. If that block does not commit, every report repeats the status update until
+// the committed state has it. A lying leader can therefore delay a status update only once.
+
+// sentReport lists the status updates of a report that has not committed.
+type sentReport struct {
+	sequence      uint64
+	statusUpdates []statusUpdateReference
+}
+
+type statusUpdateReference struct {
+	observed *observation
+	taskID   uint64
+}
+
+// Draft describes the report for which CollectStatusUpdates selects status updates.
+type Draft struct {
+	Committed *state.State
+	Signer    int
+	// Sequence exceeds that of every earlier report with status updates.
+	Sequence uint64
+	// ProposedSequence is that of the signer's newest report that any block has held, committed or not.
+	ProposedSequence uint64
+	// IsSmall keeps the report within GetSmallReportBytes.
+	IsSmall bool
+	// ReducedStatusUpdates is subtracted from MaxReportStatusUpdates.
+	ReducedStatusUpdates int
+}
+
+// GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
+func GetSmallReportBytes(workerCount int) int {
+	const maxIndexBytes, maxScalarBytes = 3, 64
+	return smallReportStatusUpdateBytes + maxIndexBytes*min(workerCount, 2*MaxReportWorkers) + maxScalarBytes +
+		api.MaxConditionBytes*min(workerCount, api.MaxReportConditions)
+}
+
+// statusUpdateCollector accumulates the status updates of one report.
+type statusUpdateCollector struct {
+	Draft
+	statusUpdates []*statepb.TaskStatusUpdate
+	references    []statusUpdateReference
+	// remainingBytes is the capacity left for status updates.
+	remainingBytes int
+	isFull         bool
+}
+
+// HasUnsettledWorkers reports whether CollectStatusUpdates may have something to return, now or after a further commit.
+func (w *Witness) HasUnsettledWorkers() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.queue)+len(w.reports) > 0
+}
+
+// CollectStatusUpdates returns the status updates of the next report, up to its limits. If there are any, the caller must sign that
+// report. Calls must not overlap.
+func (w *Witness) CollectStatusUpdates(draft Draft) []*statepb.TaskStatusUpdate {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.settleReports(draft)
+	collector := statusUpdateCollector{Draft: draft, remainingBytes: maxReportStatusUpdateBytes}
+	if draft.IsSmall {
+		collector.remainingBytes = smallReportStatusUpdateBytes
+	}
+	for remaining := len(w.queue); remaining > 0 && !collector.isFull; remaining-- {
+		observed := w.queue[0]
+		w.queue, observed.isQueued = w.queue[1:], false
+		if !collector.examineWorker(observed) {
+			w.enqueueWorker(observed)
+		}
+		w.yieldMutex()
+	}
+	if len(collector.references) > 0 {
+		w.reports = append(w.reports, sentReport{draft.Sequence, collector.references})
+	}
+	return collector.statusUpdates
+}
+
+// settleReports forgets the reports that can no longer commit, or that draft supersedes before any block has held
+// them, and queues those of their status updates that the committed state still needs.
+func (w *Witness) settleReports(draft Draft) {
+	committedSequence := draft.Committed.GetReportSequence(draft.Signer)
+	w.reports = slices.DeleteFunc(w.reports, func(report sentReport) bool {
+		isOutdated := report.sequence <= committedSequence
+		if !isOutdated && report.sequence <= draft.ProposedSequence {
+			return false
+		}
+		for _, reference := range report.statusUpdates {
+			observed := reference.observed
+			switch pending := observed.statusUpdates[reference.taskID]; {
+			case pending.sequence != report.sequence:
+				// The worker has sent a newer status update.
+			case !draft.Committed.NeedsStatusUpdate(draft.Signer, observed.index, pending.statusUpdate):
+				delete(observed.statusUpdates, reference.taskID)
+			default:
+				pending.isRepeated = isOutdated
+				observed.enqueueStatusUpdate(pending)
+				w.enqueueWorker(observed)
+			}
+		}
+		return true
+	})
+}
+
+// examineWorker adds the queued status updates of a worker that the committed state needs, and reports whether nothing is left
+// to examine until the worker's next status.
+func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) {
+	workers := c.Committed.Fleet()
+	if !bytes.Equal(workers.GetWorkerSpec(o.index).GetKey(), o.key[:]) {
+		var found bool
+		if o.index, found = workers.FindWorkerByKey(o.key); !found {
+			return true
+		}
+	}
+	committedCounter := workers.GetChangeCounter(o.index)
+	if committedCounter != o.examinedCounter {
+		o.examinedCounter = committedCounter
+		for _, pending := range o.statusUpdates {
+			if pending.sequence == 0 {
+				o.enqueueStatusUpdate(pending)
+			}
+		}
+	}
+	o.inferExits(c.Committed, c.Signer)
+	o.queuedTasks = slices.DeleteFunc(o.queuedTasks, func(taskID uint64) bool { return !c.isFull && c.examineStatusUpdate(o, taskID) })
+	return len(o.queuedTasks) == 0 && o.changeCounter <= committedCounter
+}
+
+// examineStatusUpdate adds, defers or drops the queued status update of a task, and reports whether it leaves the queue.
+func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint64) (isDequeued bool) {
+	pending := o.statusUpdates[taskID]
+	if progress, _ := c.Committed.Fleet().GetTaskProgress(taskID); progress.Stopping && pending.statusUpdate.Exited {
+		// The outcome of a task that was told to stop decides nothing, and is most of the status update's bytes.
+		pending.statusUpdate = &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}
+	}
+	if c.Committed.NeedsStatusUpdate(c.Signer, o.index, pending.statusUpdate) {
+		c.remainingBytes -= pending.statusUpdate.SizeVT() + statusUpdateFramingBytes
+		if c.isFull = c.remainingBytes < 0 || len(c.statusUpdates) == MaxReportStatusUpdates-c.ReducedStatusUpdates; c.isFull {
+			return false
+		}
+		if c.statusUpdates = append(c.statusUpdates, pending.statusUpdate); pending.isRepeated {
+			return false
+		}
+		pending.sequence, c.references = c.Sequence, append(c.references, statusUpdateReference{o, taskID})
+	} else if pending.changeCounter <= o.examinedCounter {
+		delete(o.statusUpdates, taskID)
+		return true
+	}
+	pending.isQueued = false
+	o.statusUpdates[taskID] = pending
+	return true
+}
+
+// inferExits adds an exit for each stopping task that the worker knows to be removed and does not run. A worker
+// that never saw the task, or has forgotten it, sends no status update of its own.
+func (o *observation) inferExits(committed *state.State, signer int) {
+	for taskID, removedAtCounter := range committed.Fleet().ListStoppingTasks(o.index) {
+		if _, isLive := o.liveTasks[taskID]; isLive || removedAtCounter > o.changeCounter || o.statusUpdates[taskID].statusUpdate.GetExited() {
+			continue
+		}
+		if exit := (&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}); committed.NeedsStatusUpdate(signer, o.index, exit) {
+			o.addStatusUpdate(exit)
+		}
+	}
+}

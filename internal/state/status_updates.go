@@ -1,0 +1,223 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// The outcome of a task whose worker told the managers different things.
+const (
+	disputedExitCode    = -1
+	disputedExitMessage = "the worker reported different outcomes to different managers"
+)
+
+// claim is one manager's unconfirmed knowledge about a task. The zero value is no claim.
+type claim struct {
+	prepared, started, healthy, exited bool
+	exitCode                           int32
+	message                            string
+}
+
+// taskClaims is indexed by manager.
+type taskClaims [certificate.ManagerCount]claim
+
+// addStatusUpdate returns c extended by status update. Flags stay set and the first outcome stands, so a manager can make the state
+// rewrite a task's claims at most four times.
+func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
+	c.started, c.healthy = c.started || statusUpdate.GetStarted(), c.healthy || statusUpdate.GetHealthy()
+	c.prepared = c.prepared || statusUpdate.GetPrepared()
+	if statusUpdate.GetExited() && !c.exited {
+		c.exited, c.exitCode, c.message = true, statusUpdate.ExitCode, truncateText(statusUpdate.Message, api.MaxStatusUpdateMessageBytes)
+	}
+	return c
+}
+
+// omitConfirmed returns c without what the state already knows.
+func (c claim) omitConfirmed(progress fleet.TaskProgress) claim {
+	c.started, c.healthy = c.started && !progress.Started, c.healthy && !progress.Healthy
+	c.prepared = c.prepared && progress.Held
+	return c
+}
+
+func (w *witnessStore) getClaims(taskID uint64) (claims taskClaims) {
+	stored, _ := w.claims.Get(taskID)
+	for index, statusUpdate := range stored.GetStatusUpdates() {
+		if statusUpdate != noClaim {
+			claims[index] = claim{}.addStatusUpdate(statusUpdate)
+		}
+	}
+	return claims
+}
+
+func (w *witnessStore) setClaims(taskID uint64, claims taskClaims) {
+	if claims == (taskClaims{}) {
+		w.claims.Delete(taskID)
+	} else if claims != w.getClaims(taskID) {
+		stored := commonClaims[claims]
+		if stored == nil {
+			stored = encodeClaims(claims)
+		}
+		w.claims.Set(taskID, stored)
+	}
+}
+
+// commonClaims holds the rows that nearly all tasks have between the first and the second report of a status update.
+var commonClaims = func() map[taskClaims]*statepb.TaskClaims {
+	rows := map[taskClaims]*statepb.TaskClaims{}
+	for index := range certificate.ManagerCount {
+		for _, first := range []claim{{started: true}, {started: true, healthy: true}, {healthy: true}, {exited: true}} {
+			var claims taskClaims
+			claims[index] = first
+			rows[claims] = encodeClaims(claims)
+		}
+	}
+	return rows
+}()
+
+func encodeClaims(claims taskClaims) *statepb.TaskClaims {
+	stored := &statepb.TaskClaims{StatusUpdates: make([]*statepb.TaskStatusUpdate, len(claims))}
+	for index, claim := range claims {
+		stored.StatusUpdates[index] = noClaim
+		if claim.prepared || claim.started || claim.healthy || claim.exited {
+			stored.StatusUpdates[index] = &statepb.TaskStatusUpdate{
+				Prepared: claim.prepared, Started: claim.started, Healthy: claim.healthy,
+				Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message,
+			}
+		}
+	}
+	return stored
+}
+
+var noClaim = &statepb.TaskStatusUpdate{}
+
+// NeedsStatusUpdate reports whether manager signer should put status update, which it has from worker workerIndex, into its next
+// report: the task is that worker's, and the state has neither confirmed the status update nor stored the manager's claim.
+func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *statepb.TaskStatusUpdate) bool {
+	progress, found := s.fleet.GetTaskProgress(statusUpdate.GetTaskId())
+	if !found || progress.WorkerIndex != workerIndex || signer < 0 || signer >= certificate.ManagerCount {
+		return false
+	}
+	stored := s.witnesses.getClaims(statusUpdate.GetTaskId())[signer]
+	return stored.addStatusUpdate(statusUpdate).omitConfirmed(progress) != stored.omitConfirmed(progress)
+}
+
+// applyStatusUpdates adds the status updates of reports to the claims, and applies those that two managers now agree on. It groups
+// them by task first, so that a status update that two reports of one block hold is never stored.
+func (s *State) applyStatusUpdates(reports []Report, timeAdvanced bool) {
+	type signedStatusUpdate struct {
+		taskID uint64
+		// position keeps the order of the block among the status updates of one task.
+		position, signer int32
+		statusUpdate     *statepb.TaskStatusUpdate
+	}
+	statusUpdateCount := 0
+	for _, report := range reports {
+		statusUpdateCount += len(report.Body.StatusUpdates)
+	}
+	statusUpdates := make([]signedStatusUpdate, 0, statusUpdateCount)
+	for _, report := range reports {
+		for _, statusUpdate := range report.Body.StatusUpdates {
+			statusUpdates = append(statusUpdates, signedStatusUpdate{statusUpdate.GetTaskId(), int32(len(statusUpdates)), int32(report.Signer), statusUpdate})
+		}
+	}
+	// The position makes this a total order.
+	slices.SortFunc(statusUpdates, func(left, right signedStatusUpdate) int {
+		if left.taskID == right.taskID {
+			return int(left.position - right.position)
+		}
+		return cmp.Compare(left.taskID, right.taskID)
+	})
+
+	rowsBefore := s.witnesses.claims.Len()
+	for len(statusUpdates) > 0 {
+		taskID := statusUpdates[0].taskID
+		claims := s.witnesses.getClaims(taskID)
+		for ; len(statusUpdates) > 0 && statusUpdates[0].taskID == taskID; statusUpdates = statusUpdates[1:] {
+			claims[statusUpdates[0].signer] = claims[statusUpdates[0].signer].addStatusUpdate(statusUpdates[0].statusUpdate)
+		}
+		s.settleClaims(taskID, claims)
+	}
+
+	// The sweep drops claims about tasks that ended without a confirmed exit, and settles those about tasks that
+	// have begun to stop since.
+	sweepRows := 2 * max(s.witnesses.claims.Len()-rowsBefore, 0)
+	if timeAdvanced {
+		sweepRows += claimSweepRows
+	}
+	var taskIDs []uint64
+	taskIDs, s.header.ClaimCursor = listKeysFrom(&s.witnesses.claims, s.header.ClaimCursor, sweepRows)
+	for _, taskID := range taskIDs {
+		s.settleClaims(taskID, s.witnesses.getClaims(taskID))
+	}
+}
+
+// settleClaims applies what claims confirm, and stores the rest. Claims about an unknown task are dropped, so a
+// manager holds at most one claim for each task.
+func (s *State) settleClaims(taskID uint64, claims taskClaims) {
+	progress, found := s.fleet.GetTaskProgress(taskID)
+	if !found {
+		s.witnesses.claims.Delete(taskID)
+		return
+	}
+	var preparedCount, startedCount, healthyCount int
+	for _, claim := range claims {
+		if claim.prepared {
+			preparedCount++
+		}
+		if claim.started {
+			startedCount++
+		}
+		if claim.healthy {
+			healthyCount++
+		}
+	}
+	confirmed := progress
+	confirmed.Held = progress.Held && preparedCount < certificate.Witnesses
+	confirmed.Started = progress.Started || startedCount >= certificate.Witnesses
+	confirmed.Healthy = progress.Healthy || healthyCount >= certificate.Witnesses
+	exit := confirmExit(&claims, progress.Stopping)
+	if confirmed != progress || exit.exited {
+		s.fleet.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
+			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
+			Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
+		})
+	}
+	for index := range claims {
+		claims[index] = claims[index].omitConfirmed(confirmed)
+	}
+	if exit.exited {
+		claims = taskClaims{}
+	}
+	s.witnesses.setClaims(taskID, claims)
+}
+
+// confirmExit returns the exit that claims establish, or the zero claim. No part of the outcome ever rests on one
+// manager's word.
+func confirmExit(claims *taskClaims, isStopping bool) claim {
+	exitCount := 0
+	for index, first := range claims {
+		if !first.exited {
+			continue
+		}
+		exitCount++
+		for _, second := range claims[index+1:] {
+			if second.exited && second.exitCode == first.exitCode && second.message == first.message {
+				return first
+			}
+		}
+	}
+	switch {
+	case isStopping && exitCount >= certificate.Witnesses:
+		// The outcome of a task that was told to stop decides nothing.
+		return claim{exited: true}
+	case exitCount >= certificate.Quorum:
+		// Two of these managers are honest and disagree, so waiting might never end.
+		return claim{exited: true, exitCode: disputedExitCode, message: disputedExitMessage}
+	}
+	return claim{}
+}

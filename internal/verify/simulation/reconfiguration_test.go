@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+)
+
+const learner = certificate.ManagerCount
+
+func (s *scenario) prepareLearner() {
+	s.startAll()
+	s.commitCommands(3, 0, 1, 2, 3)
+	s.addLearner(getFixture().genesis)
+	s.waitUntilApplied(time.Second, learner)
+}
+
+func findEndingVote(message *peerpb.PeerMessage) (certificate.Checkpoint, bool) {
+	checkpoint, err := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
+	return checkpoint, err == nil && checkpoint.EndsEpoch()
+}
+
+func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
+	s := newScenario(t, 0)
+	s.prepareLearner()
+	// C skips the view of Z, which proposes the reconfiguration and is then cut off. That gives a lock and no commit.
+	s.setCut(true, managerZ, managerC)
+	s.commitCommands(1, managerA, managerB, managerC)
+	var reconfiguration certificate.Checkpoint
+	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
+		if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && to.id == managerC && certificate.GetLeader(header.View) == managerZ {
+			return false // A and B do not relay the blocks of Z either.
+		}
+		checkpoint, isEnding := findEndingVote(message)
+		if isEnding && reconfiguration.View == 0 {
+			reconfiguration = checkpoint
+		}
+		return reconfiguration.View == 0 || from.id != managerZ
+	}
+	s.scheduleEvent(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerZ, managerA, managerB) })
+	s.submitReconfiguration(s.machines[learner], managerZ)
+	s.submitCommand()
+	s.requireLiveness()
+	final := s.checker.final[reconfiguration.Height]
+	if s.counts["handover through a descendant"] == 0 || final.StateHash != reconfiguration.StateHash || !final.EndsEpoch() {
+		t.Fatalf("the handover was %+v, and its height is now %+v", reconfiguration, final)
+	}
+	for _, index := range []int{managerA, managerB, managerC} {
+		if epoch := s.machines[index].keys.oldestEpoch; epoch != 2 {
+			t.Errorf("manager %d still has its key of epoch %d", index, epoch)
+		}
+	}
+	s.healFaults()
+	s.waitForPhase(managerZ, node.PhaseRetired)
+}
+
+// Z completes the reconfiguration only at one manager and falls silent. Another has seen nothing of the block.
+func TestReconfigurationCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
+	for _, replaced := range []int{managerA, managerZ, managerB, managerC} {
+		s := newScenario(t, 0)
+		s.prepareLearner()
+		// The restart ends the term of Z.
+		s.cutPower(managerZ)
+		s.startAll()
+		s.commitCommands(1, 0, 1, 2, 3)
+		s.runFor(time.Second)
+		leader := certificate.GetLeader(s.machines[managerA].running.committed.View)
+		isolated := managerB + managerC - leader
+		s.scriptFaulty(func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
+			if _, isEnding := findEndingVote(message); isEnding && peer == managerA {
+				return message
+			}
+			return nil
+		})
+		s.setCut(true, isolated, managerA, managerZ, leader)
+		s.network.filter = func(_, _ *machine, message *peerpb.PeerMessage) bool {
+			return message.Commit == nil && message.Ping == nil
+		}
+		s.submitReconfiguration(s.machines[learner], replaced)
+		s.waitUntil("A knows the handover", time.Second, func() bool { return s.machines[managerA].keys.trust.Current().Epoch() == 2 })
+		s.cutPower(managerA, leader)
+		s.healFaults()
+		s.requireLiveness()
+	}
+}
+
+// A client of epoch 1 hears only Z, the cut-off A and the retired C. The checker fails if all three answer, or if all
+// three would confirm a lease.
+func TestOldEpochCannotAnswerAReadOrGrantALease(t *testing.T) {
+	s := newScenario(t, 0)
+	s.prepareLearner()
+	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage { return message })
+	s.setCut(true, managerA, managerZ, managerB, managerC, learner)
+	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
+		_, isEnding := findEndingVote(message)
+		if isEnding && from.id == managerC {
+			s.scheduleEvent(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerC, managerZ, managerB, learner) })
+		}
+		return to.id != managerC || !isEnding && message.Commit == nil
+	}
+	s.submitReconfiguration(s.machines[learner], managerC)
+	s.waitUntilApplied(time.Second, managerB)
+	s.commitCommands(3, managerB, learner)
+	s.checker.startRead()
+	s.runFor(time.Second)
+	retired := s.machines[managerC].running
+	if s.requireNoViolation(); retired.committed.EndsEpoch() || len(retired.reads) != 1 || !retired.status.EpochEnding {
+		t.Fatalf("C has %d waiting reads and status %+v, expected it to wait without knowing the handover", len(retired.reads), retired.status)
+	}
+	s.healFaults()
+	s.requireLiveness()
+}
+
+func TestManagerThatMissedTwoReconfigurationsCatchesUp(t *testing.T) {
+	s := newScenario(t, 1000)
+	s.useFrequentSnapshots()
+	s.prepareLearner()
+	s.cutPower(managerA)
+	s.submitReconfiguration(s.machines[learner], managerZ)
+	s.commitCommands(20, managerB, learner)
+	s.addLearner(s.machines[managerB].keys.trust)
+	s.waitUntilApplied(time.Second, learner+1)
+	s.submitReconfiguration(s.machines[learner+1], managerB)
+	s.commitCommands(20, managerC, learner+1)
+	s.startAll()
+	s.requireLiveness()
+}

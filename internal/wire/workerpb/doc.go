@@ -1,0 +1,2 @@
+// Package workerpb holds the protobuf messages between managers and workers.
+package workerpb
