@@ -28,6 +28,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -173,9 +174,7 @@ func redirectAddresses(nodes []byte) {
 
 func TestExampleStackFailsNoRequestThroughUpdatesAndFaults(t *testing.T) {
 	dockertest.RequireIsolation(t)
-	if _, err := exec.LookPath(redisProgram); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("NOT TESTED without Redis: %v", err)
-	}
+	prerequisite.RequireProgram(t, redisProgram)
 	t.Parallel()
 	var isFaulty atomic.Bool
 	f, cluster, machines := startMachines(t, 3, testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {

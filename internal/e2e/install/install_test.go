@@ -13,12 +13,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 // The two tests build with the same flags and run in sequence, so that the second finds the build cache filled.
 
 func TestPackageRunsMainJob(t *testing.T) {
-	skipWithoutPrograms(t, "dpkg-deb")
+	prerequisite.RequireProgram(t, "dpkg-deb")
 	const version = "9.8.7"
 	directory := t.TempDir()
 	shell{t, repositoryRoot, []string{"VERSION=" + version, "ARCHITECTURES=" + runtime.GOARCH, "OUTPUT_DIRECTORY=" + directory}}.runProgram("scripts/package")
@@ -80,7 +82,7 @@ func TestCloneRunsMainJob(t *testing.T) {
 	root, err := filepath.Abs(repositoryRoot)
 	require.NoError(t, err)
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
-		t.Skip("the source is not a git checkout")
+		prerequisite.SkipMissing(t, "the source is not a git checkout")
 	}
 	directory := t.TempDir()
 	shell{t: t, directory: directory}.runProgram("git", "clone", "--quiet", "--depth=1", "file://"+root, "clone")

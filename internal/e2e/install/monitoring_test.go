@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -40,7 +41,7 @@ func loadAlertRules(t *testing.T) (rules []alertRule) {
 
 func TestPromtoolAcceptsAlertRules(t *testing.T) {
 	t.Parallel()
-	skipWithoutPrograms(t, "promtool")
+	prerequisite.RequireProgram(t, "promtool")
 	rules := shell{t: t, directory: rulesDirectory}
 	rules.runProgram("promtool", "check", "rules", "alerts.yml")
 	rules.runProgram("promtool", "test", "rules", "alerts_test.yml")
@@ -51,7 +52,7 @@ func TestPromtoolAcceptsAlertRules(t *testing.T) {
 
 func TestPrometheusScrapesEveryMetricOfTheRules(t *testing.T) {
 	t.Parallel()
-	skipWithoutPrograms(t, "prometheus")
+	prerequisite.RequireProgram(t, "prometheus")
 	// The command line serves the metrics, so it takes over the directories of the test cluster.
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
 	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "nginx"}}))

@@ -22,15 +22,6 @@ import (
 
 const repositoryRoot = "../../.."
 
-func skipWithoutPrograms(t *testing.T, names ...string) {
-	t.Helper()
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not on PATH", name)
-		}
-	}
-}
-
 func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
 	deadline := time.Now().Add(testcluster.Timeout)

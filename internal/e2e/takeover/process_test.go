@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -91,7 +92,7 @@ func scanMemory(t *testing.T, pid int, visit func(chunk []byte)) (byteCount int6
 	const chunkBytes, overlapBytes = 4 << 20, 4 << 10
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", pid))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
-		t.Skipf("this system does not let a process read the memory of its child: %v", err)
+		prerequisite.SkipMissing(t, "this system does not let a process read the memory of its child: %v", err)
 	}
 	require.NoError(t, err)
 	defer memory.Close()

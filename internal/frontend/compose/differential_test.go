@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 var differentialCaseCount = flag.Int("docker-cases", 100, "number of generated stacks to compare with `docker stack config`")
@@ -167,8 +168,8 @@ func sortItems[T fmt.Stringer](items []T) []T {
 // Docker prints the merged stack with every command as a list and every value resolved. That document leaves nothing to
 // interpret, so loading it must give the same stack as loading its sources.
 func TestGeneratedStacksMatchDockerStackConfig(t *testing.T) {
-	if exec.Command("docker", "stack", "config", "--skip-interpolation", "--help").Run() != nil && os.Getenv("CI") == "" {
-		t.Skip("`docker stack config` is not installed")
+	if exec.Command("docker", "stack", "config", "--skip-interpolation", "--help").Run() != nil {
+		prerequisite.SkipMissing(t, "`docker stack config` is not installed")
 	}
 	for seed := range uint64(*differentialCaseCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

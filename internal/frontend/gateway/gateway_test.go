@@ -25,6 +25,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/localhttp"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -273,9 +274,7 @@ func TestUnknownOutcomeResolvesAfterItsResultIsDiscarded(t *testing.T) {
 }
 
 func TestPythonAutoscalerDrivesAService(t *testing.T) {
-	if _, err := exec.LookPath("python3"); err != nil {
-		t.Skip("python3 is not installed")
-	}
+	prerequisite.RequireProgram(t, "python3")
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 2})
 	newCaller(t, Config{Client: cluster.Client}).send("PUT", "/v1/services/web", webSpec, 200)
 	key := certificate.GenerateKey()

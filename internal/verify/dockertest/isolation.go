@@ -13,6 +13,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 const isolationVariable = "QUORATE_TEST_ISOLATED"
@@ -75,12 +77,8 @@ func RequireIsolation(t testing.TB) {
 	if IsIsolated() {
 		return
 	}
-	switch err := CheckRequirements(); {
-	case err == nil:
-		t.Fatal("TestMain must call dockertest.RunIsolated")
-	case os.Getenv("CI") != "":
-		t.Fatalf("CI is set, so this test must run on a Docker Engine: %v", err)
-	default:
-		t.Skipf("NOT TESTED on a Docker Engine: %v", err)
+	if err := CheckRequirements(); err != nil {
+		prerequisite.SkipMissing(t, "a private Docker Engine: %v", err)
 	}
+	t.Fatal("TestMain must call dockertest.RunIsolated")
 }

@@ -6,17 +6,18 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 // Commit is the previous release, which supports feature level 1.
 const Commit = "741d9ee6fb9b5d67e88b9302c3c0ee11c17cffd8"
 
-// ExtractSource returns a temporary directory that holds the source of Commit. It skips the test in a copy of the
-// repository without that commit.
+// ExtractSource returns a temporary directory that holds the source of Commit. That commit is a prerequisite.
 func ExtractSource(t testing.TB) string {
 	t.Helper()
 	if err := exec.Command("git", "cat-file", "-e", Commit).Run(); err != nil {
-		t.Skipf("git does not find commit %s: %v", Commit, err)
+		prerequisite.SkipMissing(t, "git does not find commit %s: %v", Commit, err)
 	}
 	sourceDirectory, archivePath := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
 	repositoryRoot := runProgram(t, exec.Command("git", "rev-parse", "--show-toplevel"))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/packetnet"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
@@ -21,7 +22,7 @@ func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, hosts.Close()) })
 	client, err := hosts.AddHost(0)
 	if errors.Is(err, os.ErrPermission) {
-		t.Skip(err)
+		prerequisite.SkipMissing(t, "network namespaces: %v", err)
 	}
 	require.NoError(t, err)
 	server, err := hosts.AddHost(0)

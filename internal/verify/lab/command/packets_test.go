@@ -5,12 +5,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/release"
 )
 
 func runOnLossyNetwork(t *testing.T, flags string) {
 	if os.Geteuid() != 0 {
-		t.Skip("network namespaces need root")
+		prerequisite.SkipMissing(t, "network namespaces need root")
 	}
 	directory := t.TempDir()
 	runLab(t, directory, "generate trace.jsonl --preset small --duration 4s "+

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 type hostPair struct {
@@ -29,7 +31,7 @@ func startHosts(t *testing.T, conditions Conditions, roundTrip time.Duration, se
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, pair.Close()) })
 	if pair.client, err = pair.AddHost(0); errors.Is(err, os.ErrPermission) {
-		t.Skip(err)
+		prerequisite.SkipMissing(t, "network namespaces: %v", err)
 	}
 	require.NoError(t, err)
 	pair.server, err = pair.AddHost(serverMegabits)
