@@ -4,6 +4,7 @@ package wait
 
 import (
 	"context"
+	"fmt"
 	"time"
 )
 
@@ -22,6 +23,15 @@ func Until(ctx context.Context, interval time.Duration, condition func() bool) e
 		if err := Sleep(ctx, interval); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// UntilNil is Until for a check that returns an error. If ctx ends first, the result also wraps the last error of check.
+func UntilNil(ctx context.Context, interval time.Duration, check func() error) error {
+	var last error
+	if err := Until(ctx, interval, func() bool { last = check(); return last == nil }); err != nil {
+		return fmt.Errorf("%w: %w", err, last)
 	}
 	return nil
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorate/quorate/internal/verify/lab/check"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/supervisor"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
@@ -23,7 +23,7 @@ import (
 var errNotPassed = errors.New("the run has violations or did not converge")
 
 func addRunFlags(flags *pflag.FlagSet, options *supervisor.Options) {
-	flags.StringVar(&options.Driver, "driver", part.DriverMemory, "task driver: memory or process")
+	flags.StringVar(&options.Driver, "driver", component.DriverMemory, "task driver: memory or process")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "ignore the trace's round_trip_ms")
 	flags.BoolVar(&options.NoPin, "no-pin", false, "do not pin the parts to cores")
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "keep the plan, histories, logs and profiles in this `directory`")

@@ -9,8 +9,8 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -22,7 +22,7 @@ func DialAdmin(ctx context.Context, runPlan *plan.Plan, writer *history.Writer) 
 	if err != nil {
 		return nil, err
 	}
-	network := part.ObserveSends(transport.NewNetwork(nil), transport.ChannelClient, func(message api.Message) {
+	network := component.ObserveSends(transport.NewNetwork(nil), transport.ChannelClient, func(message api.Message) {
 		request, _ := message.(*api.ClientRequest)
 		for _, command := range request.GetCommands() {
 			id := certificate.HashCommand(command.Command)

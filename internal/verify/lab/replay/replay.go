@@ -16,8 +16,8 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
@@ -34,7 +34,7 @@ type Load struct {
 
 // Options configures a replay part.
 type Options struct {
-	part.Options
+	component.Options
 	Load
 	// Region, if set, restricts the run phase to that region's clients. The part without a region, or with the
 	// first one, is the primary: it enrols the keys, runs the setup phase, serves the reference time
@@ -54,7 +54,7 @@ func (l *Load) Validate() error {
 }
 
 type replay struct {
-	*part.Process
+	*component.Process
 	options   Options
 	workload  *trace.Trace
 	isPrimary bool
@@ -77,11 +77,11 @@ func Run(ctx context.Context, options Options) error {
 	if err := options.Validate(); err != nil {
 		return err
 	}
-	identity := part.Identity{Kind: history.KindReplay, Name: "replay"}
+	identity := component.Identity{Kind: history.KindReplay, Name: "replay"}
 	if options.Region != "" {
 		identity.Name += "-" + url.PathEscape(options.Region)
 	}
-	return part.Run(ctx, options.Options, identity, func(ctx context.Context, p *part.Process) error {
+	return component.Run(ctx, options.Options, identity, func(ctx context.Context, p *component.Process) error {
 		regions := p.Plan.Fleet.Regions
 		if options.Region != "" && (!slices.Contains(regions, options.Region) || p.Plan.ClockAddress == "") {
 			return fmt.Errorf("region %q must be one of %q, in a plan with a clock address", options.Region, regions)
@@ -137,14 +137,14 @@ func (r *replay) run(ctx context.Context) (err error) {
 			r.SetRunStart(clock.Now().Add(startDelay))
 		}
 	}
-	if err := r.Wait(ctx, func(c *part.Conditions) bool { return c.RunStart != 0 }); err != nil {
+	if err := r.Wait(ctx, func(c *component.Conditions) bool { return c.RunStart != 0 }); err != nil {
 		return err
 	}
 	if err := r.runPhase(requestContext, closedLoop); err != nil {
 		return err
 	}
 	if r.IsSupervised {
-		if err := r.Wait(ctx, func(c *part.Conditions) bool { return c.AreFaultsOver }); err != nil {
+		if err := r.Wait(ctx, func(c *component.Conditions) bool { return c.AreFaultsOver }); err != nil {
 			return err
 		}
 	}
@@ -159,7 +159,7 @@ func (r *replay) run(ctx context.Context) (err error) {
 
 func (r *replay) reachStage(stage history.Stage, at clock.Time) {
 	r.History.Append(history.Record{Time: at, Stage: stage})
-	r.Notify(part.Notification{Stage: stage})
+	r.Notify(component.Notification{Stage: stage})
 	if !r.IsSupervised {
 		fmt.Printf("%s at unix_ms %d\n", stage, time.Now().Add(at.Sub(clock.Now())).UnixMilli())
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
@@ -94,7 +94,7 @@ func (r *replay) openSession(ctx context.Context, key sessionKey) (*session, err
 		return nil, err
 	}
 	r.allSessions, r.firstClients = append(r.allSessions, s), append(r.firstClients, s.client)
-	r.Watch(func(c *part.Conditions) {
+	r.Watch(func(c *component.Conditions) {
 		endpoint := trace.Endpoint{Region: s.region}
 		s.update(func() {
 			s.isPaused, s.isKilled = c.HasFault(trace.ActionPause, endpoint), c.HasFault(trace.ActionKill, endpoint)

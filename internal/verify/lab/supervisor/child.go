@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/packetnet"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/pin"
 )
 
@@ -38,7 +38,7 @@ type childConfig struct {
 	host *packetnet.Host
 	// cores is nil if the child is not pinned.
 	cores          *unix.CPUSet
-	onNotification func(part.Notification)
+	onNotification func(component.Notification)
 	// onExit is called if the child exits by itself.
 	onExit func(error)
 }
@@ -79,7 +79,7 @@ func startChild(executable, logDirectory string, config childConfig) (*child, er
 	}()
 	go func() {
 		decoder := json.NewDecoder(output)
-		for notification := (part.Notification{}); decoder.Decode(&notification) == nil; notification = (part.Notification{}) {
+		for notification := (component.Notification{}); decoder.Decode(&notification) == nil; notification = (component.Notification{}) {
 			config.onNotification(notification)
 		}
 		if err := command.Wait(); err != nil {

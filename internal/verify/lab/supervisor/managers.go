@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/packetnet"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
@@ -32,7 +32,7 @@ type managerHost struct {
 
 type managerStatus struct {
 	host *managerHost
-	part.Notification
+	component.Notification
 }
 
 func (h *managerHost) getCopyDirectory() string { return filepath.Join(h.directory, "data-copy") }
@@ -70,7 +70,7 @@ func (s *supervisor) reconcileManager(host *managerHost) (err error) {
 		host.child, err = s.startPart(childConfig{
 			name: plan.GetManagerName(host.number), cores: s.cores[host.index], host: host.packetHost,
 			arguments: []string{"manager", "--number", strconv.Itoa(host.number), "--index", strconv.Itoa(host.index), "--data-directory", host.directory},
-			onNotification: func(notification part.Notification) {
+			onNotification: func(notification component.Notification) {
 				select {
 				case s.statuses <- managerStatus{host: host, Notification: notification}:
 				default:
@@ -94,12 +94,12 @@ func (s *supervisor) reconcileManager(host *managerHost) (err error) {
 // damageData kills host and applies a wipe or a rollback to its data directory.
 func (h *managerHost) damageData(action string) error {
 	h.kill()
-	dataDirectory := part.GetDataDirectory(h.directory)
+	dataDirectory := component.GetDataDirectory(h.directory)
 	// A learner had no data at the start of the phase.
 	if _, err := os.Stat(h.getCopyDirectory()); action == trace.ActionWipe || err != nil {
 		return os.RemoveAll(dataDirectory)
 	}
-	return part.ReplaceDirectory(dataDirectory, h.getCopyDirectory())
+	return component.ReplaceDirectory(dataDirectory, h.getCopyDirectory())
 }
 
 // copyData saves the data directory for a rollback. The manager is stopped meanwhile; update resumes it.
@@ -111,11 +111,11 @@ func (h *managerHost) copyData() error {
 			return fmt.Errorf("waiting for %s to stop: %w", h.child.name, err)
 		}
 	}
-	source := part.GetDataDirectory(h.directory)
+	source := component.GetDataDirectory(h.directory)
 	if err := os.MkdirAll(source, 0o700); err != nil {
 		return err
 	}
-	return part.ReplaceDirectory(h.getCopyDirectory(), source)
+	return component.ReplaceDirectory(h.getCopyDirectory(), source)
 }
 
 // collectStatuses asks the members that run, are honest and are not cut off, and returns how many it asked.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/verify/lab/part"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 )
 
 // startReplays starts one part for all clients or, on a packet network, one for each region. The first is the primary.
@@ -23,7 +23,7 @@ func (s *supervisor) startReplays() error {
 				"replay", "--region=" + region, "--closed-loop", strconv.Itoa((s.ClosedLoopClients + len(regions) - 1) / len(regions)),
 				"--idle", s.IdleDuration.String(), "--receipt-interval", strconv.FormatUint(s.ReceiptInterval, 10),
 			},
-			onNotification: func(notification part.Notification) {
+			onNotification: func(notification component.Notification) {
 				if position == 0 {
 					s.stages <- notification.Stage
 				}
@@ -79,7 +79,7 @@ func (s *supervisor) runReplacement(ctx context.Context, index, number int) erro
 		started, err = s.startPart(childConfig{
 			name: "replace-manager", cores: s.cores[certificate.ManagerCount], host: host,
 			arguments:      []string{"replace-manager", "--index", strconv.Itoa(index), "--number", strconv.Itoa(number)},
-			onNotification: func(part.Notification) {}, onExit: func(error) {},
+			onNotification: func(component.Notification) {}, onExit: func(error) {},
 		})
 		s.replacement = started
 		return err

@@ -16,8 +16,8 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/pin"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/replay"
@@ -55,7 +55,7 @@ type supervisor struct {
 
 	// mutex guards the remaining fields.
 	mutex      sync.Mutex
-	conditions part.Conditions
+	conditions component.Conditions
 	// members holds the current manager of each index. managers adds the retired ones and the newcomers.
 	members  [certificate.ManagerCount]*managerHost
 	managers []*managerHost
@@ -76,12 +76,12 @@ type fleetProcess struct {
 // Run runs workload and stops everything that it has started. It returns an error only if there is no history;
 // a later failure is in the history, where the checker finds it.
 func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Plan, error) {
-	if err := errors.Join(part.CheckDriver(options.Driver), options.Validate()); err != nil {
+	if err := errors.Join(component.CheckDriver(options.Driver), options.Validate()); err != nil {
 		return nil, err
 	}
 	s := &supervisor{
 		Options: options, workload: workload, stages: make(chan history.Stage, 16), statuses: make(chan managerStatus, 64),
-		conditions: part.Conditions{SpareIndexes: map[int]int{}},
+		conditions: component.Conditions{SpareIndexes: map[int]int{}},
 	}
 	if !options.NoPin {
 		s.cores = pin.DivideCores()
@@ -219,14 +219,14 @@ func (s *supervisor) startFleets() error {
 		counts[group.Region] += group.Count
 	}
 	for region, count := range counts {
-		options := part.FleetOptions{Region: region, SliceCount: (count + agentsPerProcess - 1) / agentsPerProcess}
+		options := component.FleetOptions{Region: region, SliceCount: (count + agentsPerProcess - 1) / agentsPerProcess}
 		for options.Slice = range options.SliceCount {
 			host, err := s.packets.addRegionalHost(region)
 			if err != nil {
 				return err
 			}
 			started, err := s.startPart(childConfig{
-				name: options.Name(), host: host, cores: s.cores[certificate.ManagerCount], onNotification: func(part.Notification) {},
+				name: options.Name(), host: host, cores: s.cores[certificate.ManagerCount], onNotification: func(component.Notification) {},
 				arguments: []string{
 					"fleet", "--region=" + region, "--slice", strconv.Itoa(options.Slice), "--slice-count", strconv.Itoa(options.SliceCount),
 					"--driver", s.Driver, "--data-directory", s.WorkerDirectory,

@@ -1,8 +1,8 @@
-// Package part holds what every process of a run needs (history, clock, faults, emulated links, profiles),
+// Package component holds what every process of a run needs (history, clock, faults, emulated links, profiles),
 // and the two parts that run the product's servers: the manager and the fleet.
 //
 // A part takes instructions only from its flags and, if it is supervised, from its standard input.
-package part
+package component
 
 import (
 	"context"

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
-	"github.com/quorate/quorate/internal/verify/lab/part"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/replay"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
@@ -19,7 +19,7 @@ func addPlanFlag(flags *pflag.FlagSet, directory *string) {
 }
 
 // newPartCommand returns a command with the flags that all parts share.
-func newPartCommand(name, description string, options *part.Options, run func(*cobra.Command) error) *cobra.Command {
+func newPartCommand(name, description string, options *component.Options, run func(*cobra.Command) error) *cobra.Command {
 	command := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return run(command) },
@@ -61,9 +61,9 @@ func newPrepareCommand() *cobra.Command {
 }
 
 func newManagerCommand() *cobra.Command {
-	var options part.ManagerOptions
+	var options component.ManagerOptions
 	command := newPartCommand("manager", "Run one manager of a plan, which can lie, until SIGTERM", &options.Options,
-		func(command *cobra.Command) error { return part.RunManager(command.Context(), options) })
+		func(command *cobra.Command) error { return component.RunManager(command.Context(), options) })
 	flags := command.Flags()
 	flags.IntVar(&options.Number, "number", 0, "the manager's position in prepare's --managers")
 	flags.IntVar(&options.Index, "index", -1, "for a spare manager, the index of the manager that it replaces")
@@ -75,14 +75,14 @@ func newManagerCommand() *cobra.Command {
 }
 
 func newFleetCommand() *cobra.Command {
-	var options part.FleetOptions
+	var options component.FleetOptions
 	command := newPartCommand("fleet", "Run a slice of a plan's workers until SIGTERM, then stop their tasks", &options.Options,
-		func(command *cobra.Command) error { return part.RunFleet(command.Context(), options) })
+		func(command *cobra.Command) error { return component.RunFleet(command.Context(), options) })
 	flags := command.Flags()
 	flags.StringVar(&options.Region, "region", "", "slice only the workers of this region")
 	flags.IntVar(&options.Slice, "slice", 0, "which slice to run, counted from 0")
 	flags.IntVar(&options.SliceCount, "slice-count", 1, "the number of equal slices")
-	flags.StringVar(&options.Driver, "driver", part.DriverMemory, "task driver: memory or process")
+	flags.StringVar(&options.Driver, "driver", component.DriverMemory, "task driver: memory or process")
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "`directory` for the agents' data, which a restart reuses")
 	flags.StringArrayVar(&options.Faults, "fault", nil, "a `crash` of tasks: crash-tasks:TARGET@START+DURATION")
 	return markRequired(command, "data-directory")
@@ -100,12 +100,12 @@ func newReplayCommand() *cobra.Command {
 }
 
 func newReplaceManagerCommand() *cobra.Command {
-	var options part.Options
+	var options component.Options
 	var index, number int
 	command := newPartCommand("replace-manager", "Hand a position of the manager set over to a running spare manager", &options,
 		func(command *cobra.Command) error {
-			identity := part.Identity{Kind: history.KindSupervisor, Name: "replace-manager"}
-			return part.Run(command.Context(), options, identity, func(ctx context.Context, p *part.Process) error {
+			identity := component.Identity{Kind: history.KindSupervisor, Name: "replace-manager"}
+			return component.Run(command.Context(), options, identity, func(ctx context.Context, p *component.Process) error {
 				return replay.ReplaceManager(ctx, p.Plan, p.History, index, number)
 			})
 		})
