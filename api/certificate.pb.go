@@ -741,197 +741,6 @@ func (x *KeyOffer) GetSignature() []byte {
 	return nil
 }
 
-// Hello is the first message on every stream, sent by the dialer.
-type Hello struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	ClusterId       []byte                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The newest epoch that the dialer has verified.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The dialer understands EpochEnd, and can keep the connection across a reconfiguration.
-	SupportsRebinding bool `protobuf:"varint,4,opt,name=supports_rebinding,json=supportsRebinding,proto3" json:"supports_rebinding,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *Hello) Reset() {
-	*x = Hello{}
-	mi := &file_api_certificate_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hello) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hello) ProtoMessage() {}
-
-func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hello.ProtoReflect.Descriptor instead.
-func (*Hello) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Hello) GetProtocolVersion() uint32 {
-	if x != nil {
-		return x.ProtocolVersion
-	}
-	return 0
-}
-
-func (x *Hello) GetClusterId() []byte {
-	if x != nil {
-		return x.ClusterId
-	}
-	return nil
-}
-
-func (x *Hello) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Hello) GetSupportsRebinding() bool {
-	if x != nil {
-		return x.SupportsRebinding
-	}
-	return false
-}
-
-// Welcome answers Hello.
-type Welcome struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The reconfigurations that end Hello.epoch and every later epoch, in order.
-	Reconfigurations []*Reconfiguration `protobuf:"bytes,1,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
-	// Why the manager refuses the stream. Empty if it accepts.
-	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// After an EpochEnd: the signature of the manager's current key over the TLS connection's exporter value.
-	KeyBinding    []byte `protobuf:"bytes,3,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Welcome) Reset() {
-	*x = Welcome{}
-	mi := &file_api_certificate_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Welcome) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Welcome) ProtoMessage() {}
-
-func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
-func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Welcome) GetReconfigurations() []*Reconfiguration {
-	if x != nil {
-		return x.Reconfigurations
-	}
-	return nil
-}
-
-func (x *Welcome) GetRefusal() string {
-	if x != nil {
-		return x.Refusal
-	}
-	return ""
-}
-
-func (x *Welcome) GetKeyBinding() []byte {
-	if x != nil {
-		return x.KeyBinding
-	}
-	return nil
-}
-
-// EpochEnd is the last message, in each direction, of a stream whose connection is kept. The manager sends it first,
-// and the dialer follows its own with a new Hello. No other message may use these field numbers, which identify it.
-type EpochEnd struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's new epoch.
-	NextEpoch uint64 `protobuf:"varint,1000,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
-	// From the manager: as in Welcome.
-	Reconfigurations []*Reconfiguration `protobuf:"bytes,1001,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *EpochEnd) Reset() {
-	*x = EpochEnd{}
-	mi := &file_api_certificate_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochEnd) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochEnd) ProtoMessage() {}
-
-func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
-func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *EpochEnd) GetNextEpoch() uint64 {
-	if x != nil {
-		return x.NextEpoch
-	}
-	return 0
-}
-
-func (x *EpochEnd) GetReconfigurations() []*Reconfiguration {
-	if x != nil {
-		return x.Reconfigurations
-	}
-	return nil
-}
-
 // SignedStatement is one message that a manager signed.
 type SignedStatement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -945,7 +754,7 @@ type SignedStatement struct {
 
 func (x *SignedStatement) Reset() {
 	*x = SignedStatement{}
-	mi := &file_api_certificate_proto_msgTypes[15]
+	mi := &file_api_certificate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +766,7 @@ func (x *SignedStatement) String() string {
 func (*SignedStatement) ProtoMessage() {}
 
 func (x *SignedStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[15]
+	mi := &file_api_certificate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +779,7 @@ func (x *SignedStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedStatement.ProtoReflect.Descriptor instead.
 func (*SignedStatement) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{15}
+	return file_api_certificate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedStatement) GetDomain() string {
@@ -1008,7 +817,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_api_certificate_proto_msgTypes[16]
+	mi := &file_api_certificate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +829,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[16]
+	mi := &file_api_certificate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +842,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{16}
+	return file_api_certificate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Evidence) GetFormatVersion() uint32 {
@@ -1131,22 +940,7 @@ const file_api_certificate_proto_rawDesc = "" +
 	"checkpoint\"W\n" +
 	"\bKeyOffer\x12-\n" +
 	"\amanager\x18\x01 \x01(\v2\x13.quorate.v1.ManagerR\amanager\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x96\x01\n" +
-	"\x05Hello\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\"\x8d\x01\n" +
-	"\aWelcome\x12G\n" +
-	"\x10reconfigurations\x18\x01 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1f\n" +
-	"\vkey_binding\x18\x03 \x01(\fR\n" +
-	"keyBinding\"t\n" +
-	"\bEpochEnd\x12\x1e\n" +
-	"\n" +
-	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x12H\n" +
-	"\x10reconfigurations\x18\xe9\a \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\"a\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"a\n" +
 	"\x0fSignedStatement\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x1c\n" +
@@ -1170,7 +964,7 @@ func file_api_certificate_proto_rawDescGZIP() []byte {
 	return file_api_certificate_proto_rawDescData
 }
 
-var file_api_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_certificate_proto_goTypes = []any{
 	(*Manager)(nil),           // 0: quorate.v1.Manager
 	(*ManagerSet)(nil),        // 1: quorate.v1.ManagerSet
@@ -1184,11 +978,8 @@ var file_api_certificate_proto_goTypes = []any{
 	(*MerkleProof)(nil),       // 9: quorate.v1.MerkleProof
 	(*Receipt)(nil),           // 10: quorate.v1.Receipt
 	(*KeyOffer)(nil),          // 11: quorate.v1.KeyOffer
-	(*Hello)(nil),             // 12: quorate.v1.Hello
-	(*Welcome)(nil),           // 13: quorate.v1.Welcome
-	(*EpochEnd)(nil),          // 14: quorate.v1.EpochEnd
-	(*SignedStatement)(nil),   // 15: quorate.v1.SignedStatement
-	(*Evidence)(nil),          // 16: quorate.v1.Evidence
+	(*SignedStatement)(nil),   // 12: quorate.v1.SignedStatement
+	(*Evidence)(nil),          // 13: quorate.v1.Evidence
 }
 var file_api_certificate_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ManagerSet.managers:type_name -> quorate.v1.Manager
@@ -1202,15 +993,13 @@ var file_api_certificate_proto_depIdxs = []int32{
 	9,  // 8: quorate.v1.Receipt.path:type_name -> quorate.v1.MerkleProof
 	8,  // 9: quorate.v1.Receipt.checkpoint:type_name -> quorate.v1.CheckpointProof
 	0,  // 10: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
-	6,  // 11: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	6,  // 12: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	15, // 13: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
-	15, // 14: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 11: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
+	12, // 12: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_certificate_proto_init() }
@@ -1224,7 +1013,7 @@ func file_api_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_certificate_proto_rawDesc), len(file_api_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,9 +45,6 @@ func (h *Header) ConflictsWith(other *Header) bool {
 	return !h.IsOpen || other.IsFirst() || other.Height == h.Height+1 && other.ParentHash != HashHeader(h.Encode())
 }
 
-// GetLeader returns the index of the manager that leads view.
-func GetLeader(view uint64) int { return int(view % ManagerCount) }
-
 // HashPayload returns the value by which a header names payload.
 func HashPayload(payload []byte) Hash { return HashTagged("quorate/payload/v1", payload) }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
@@ -103,7 +104,7 @@ func TestJoinTokenSignsWithoutRevealingItsKey(t *testing.T) {
 		expectStatus(t, outcome, StatusApplied)
 		expiresAtMs := time.Now().Add(time.Hour).UnixMilli()
 		f.handOver(0)
-		trust, outcome := JoinWorker(t.Context(), " "+token[:80]+"\r\n"+token[80:]+"\n", &api.WorkerSpec{Name: "w"}, WithNetwork(f.network))
+		trust, outcome := JoinWorker(t.Context(), " "+token[:80]+"\r\n"+token[80:]+"\n", &api.WorkerSpec{Name: "w"}, link.WithNetwork[Option](f.network))
 		if expectStatus(t, outcome, StatusApplied); trust.Current().Epoch() != 2 {
 			t.Errorf("the worker would pin epoch %d", trust.Current().Epoch())
 		}

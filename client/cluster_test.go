@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 func checkError(t testing.TB, err error) {
@@ -93,7 +94,7 @@ func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 	options.Progress = nil
 	startedAt := time.Now()
 	checkError(t, c.ReplaceManager(ctx, options))
-	if elapsed, epoch := time.Since(startedAt), c.Trust().Current().Epoch(); elapsed < api.LeaseDuration || epoch != 2 {
+	if elapsed, epoch := time.Since(startedAt), c.Trust().Current().Epoch(); elapsed < streampb.LeaseDuration || epoch != 2 {
 		t.Errorf("the last run ended after %s, in epoch %d", elapsed, epoch)
 	}
 

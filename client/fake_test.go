@@ -74,7 +74,7 @@ func (f *fakeCluster) dial(options ...Option) *Client {
 }
 
 func (f *fakeCluster) dialConfig(config Config, options ...Option) *Client {
-	c, err := Dial(f.t.Context(), config, append(options, WithNetwork(f.network))...)
+	c, err := Dial(f.t.Context(), config, append(options, link.WithNetwork[Option](f.network))...)
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -51,7 +53,7 @@ func TestCommandIsSentBeforeTheThirdGreetingOnlyIfThatManagerAnnouncedReadiness(
 			runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 				if f.stopManagers(2, 3); testCase.thirdKeyIndex >= 0 {
 					f.network.Listen(f.epoch.GetAddress(2), f.epoch.SigningKeys[testCase.thirdKeyIndex].Public(), func(stream transport.Stream) {
-						for stream.Receive(&api.Hello{}) == nil {
+						for stream.Receive(&streampb.Hello{}) == nil {
 							continue
 						}
 					})
@@ -63,7 +65,7 @@ func TestCommandIsSentBeforeTheThirdGreetingOnlyIfThatManagerAnnouncedReadiness(
 					return true
 				}, 0)
 				c, err := Dial(t.Context(), Config{Key: certificate.GenerateKey(), Trust: f.epoch.Trust},
-					WithNetwork(announcingNetwork{f.network, testCase.isAnnounced}))
+					link.WithNetwork[Option](announcingNetwork{f.network, testCase.isAnnounced}))
 				if err != nil {
 					t.Fatal(err)
 				}

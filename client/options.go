@@ -11,7 +11,13 @@ import (
 )
 
 // Option changes a default of Dial.
-type Option func(*settings)
+type Option func(*settingsBuilder)
+
+// settingsBuilder is what an Option changes. It is not settings itself, whose methods Client would promote.
+type settingsBuilder struct{ settings }
+
+// SetNetwork is called by link.WithNetwork.
+func (s *settingsBuilder) SetNetwork(network transport.Network) { s.network = network }
 
 type settings struct {
 	network         transport.Network
@@ -23,15 +29,16 @@ type settings struct {
 }
 
 func newSettings(options []Option) (settings, error) {
-	result := settings{
+	builder := settingsBuilder{settings{
 		logger:          slog.Default(),
 		readyTimeout:    DefaultReadyTimeout,
 		commandLifetime: DefaultCommandLifetime,
 		sessionLifetime: DefaultSessionLifetime,
-	}
+	}}
 	for _, option := range options {
-		option(&result)
+		option(&builder)
 	}
+	result := builder.settings
 	switch {
 	case result.readyTimeout <= 0:
 		return result, fmt.Errorf("ready timeout is %s, expected a positive duration", result.readyTimeout)
@@ -48,32 +55,29 @@ func newSettings(options []Option) (settings, error) {
 
 // WithDialer opens TCP connections with dial, for example through a proxy. TLS runs on top of them.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
-	return func(s *settings) { s.network = transport.NewNetwork(dial) }
+	return func(s *settingsBuilder) { s.network = transport.NewNetwork(dial) }
 }
-
-// WithNetwork replaces the whole transport. It is for tests and tools within this module.
-func WithNetwork(network transport.Network) Option { return func(s *settings) { s.network = network } }
 
 // WithLogger receives a warning if a reconfiguration cannot be saved, and each disconnection at the debug level.
 // The default is slog.Default.
-func WithLogger(logger *slog.Logger) Option { return func(s *settings) { s.logger = logger } }
+func WithLogger(logger *slog.Logger) Option { return func(s *settingsBuilder) { s.logger = logger } }
 
 // WithReadyTimeout replaces DefaultReadyTimeout.
 func WithReadyTimeout(timeout time.Duration) Option {
-	return func(s *settings) { s.readyTimeout = timeout }
+	return func(s *settingsBuilder) { s.readyTimeout = timeout }
 }
 
 // WithCommandLifetime replaces DefaultCommandLifetime. A command that executes later, in cluster time, is rejected
 // as expired. Cluster time stands still during an outage, so this is no bound in real time.
 func WithCommandLifetime(lifetime time.Duration) Option {
-	return func(s *settings) { s.commandLifetime = lifetime }
+	return func(s *settingsBuilder) { s.commandLifetime = lifetime }
 }
 
 // WithSessionLifetime replaces DefaultSessionLifetime.
 func WithSessionLifetime(lifetime time.Duration) Option {
-	return func(s *settings) { s.sessionLifetime = lifetime }
+	return func(s *settingsBuilder) { s.sessionLifetime = lifetime }
 }
 
 // WithWaitForCredits queues commands while the credits are exhausted. By default they are refused at once, which
 // keeps latency bounded under overload. Turn it on for bulk submissions that can wait.
-func WithWaitForCredits() Option { return func(s *settings) { s.waitForCredits = true } }
+func WithWaitForCredits() Option { return func(s *settingsBuilder) { s.waitForCredits = true } }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -65,8 +66,8 @@ func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) err
 	if err := c.confirmEpoch(ctx); err != nil {
 		return fmt.Errorf("the handover has committed, but the new manager set does not answer: %w", err)
 	}
-	r.Progress(fmt.Sprintf("epoch %d has begun; waiting %s for the old managers' leases to end", c.Trust().Current().Epoch(), api.LeaseDuration))
-	return wait.Sleep(ctx, api.LeaseDuration)
+	r.Progress(fmt.Sprintf("epoch %d has begun; waiting %s for the old managers' leases to end", c.Trust().Current().Epoch(), streampb.LeaseDuration))
+	return wait.Sleep(ctx, streampb.LeaseDuration)
 }
 
 // confirmEpoch repeats a refused read, because the new managers can be busy with the whole fleet's reconnection for

@@ -36,7 +36,7 @@ func (v *closingVote) listBlocksAbove(anchor reference) []reference {
 func selectBase(votes [certificate.Quorum]*closingVote) (base reference, isDecided bool) {
 	includesLeader := false
 	for _, closing := range votes {
-		includesLeader = includesLeader || int(closing.vote.Signer) == certificate.GetLeader(closing.vote.View)
+		includesLeader = includesLeader || int(closing.vote.Signer) == peerpb.GetLeader(closing.vote.View)
 		if !base.Reaches(closing.anchor.Position) {
 			base = closing.anchor
 		}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -255,7 +254,7 @@ func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
 		first := c.proposeFirst(0)
 		header, _ := certificate.DecodeHeader(first.Header.Header)
 		target, faulty := c.members[0], c.members[1].signer
-		message, largePayload := &peerpb.PeerMessage{Epoch: 1}, make([]byte, api.MaxPayloadBytes)
+		message, largePayload := &peerpb.PeerMessage{Epoch: 1}, make([]byte, peerpb.MaxPayloadBytes)
 		for view := range uint64(1_000_000) {
 			message.Vote, message.Block = faulty.SignSkipVote(view), nil
 			if view%20 == 0 {

@@ -30,7 +30,7 @@ func (c *Core) complainEarly() {
 	lastSkippable := c.root.View + MaxEarlySkips
 	unavailable := c.policy.FindOnlyUnavailablePeer(c.now)
 	for view := c.view; view <= c.view+MaxEarlySkips; view++ {
-		if peer := certificate.GetLeader(view); peer == unavailable || view <= lastSkippable && c.policy.IsExcluded(c.now, peer) {
+		if peer := peerpb.GetLeader(view); peer == unavailable || view <= lastSkippable && c.policy.IsExcluded(c.now, peer) {
 			c.skipEarly(view)
 		}
 	}
@@ -39,7 +39,7 @@ func (c *Core) complainEarly() {
 	}
 	// A leader that has had a term does not succeed itself, whichever views it has got skipped.
 	isRepeated := c.view == c.root.View+certificate.ManagerCount && c.root.View > 0 && !c.isSequential(c.root)
-	if isRepeated && !c.policy.IsExcluded(c.now, certificate.GetLeader(c.view+1)) {
+	if isRepeated && !c.policy.IsExcluded(c.now, peerpb.GetLeader(c.view+1)) {
 		c.skipEarly(c.view)
 	}
 }
@@ -54,7 +54,7 @@ func (c *Core) selectSuccessor() {
 		// Other managers may be in the next view already, where a complaint deposes its leader.
 		return
 	}
-	for view := c.view + 1; view < c.view+MaxEarlySkips && certificate.GetLeader(view) != successor; view++ {
+	for view := c.view + 1; view < c.view+MaxEarlySkips && peerpb.GetLeader(view) != successor; view++ {
 		if later := c.findRound(view); successor == leadership.NoPeer && (later == nil || later.complaints[leader] == nil) {
 			return
 		}
@@ -65,7 +65,7 @@ func (c *Core) selectSuccessor() {
 // isLateSuccessorChoice reports whether the complaints about the current view may be the previous leader's choice of a
 // successor, seconded by a manager that had not yet seen the previous view end. They then do not count against the leader.
 func (c *Core) isLateSuccessorChoice(current *round) bool {
-	previous := certificate.GetLeader(c.timers.previousView)
+	previous := peerpb.GetLeader(c.timers.previousView)
 	return previous != c.getLeader() && current.complaints[previous] != nil && current.complaints[c.self] == nil &&
 		c.now.Sub(c.timers.enteredAt) <= c.policy.GetLongestResponseTime(previous)
 }

@@ -206,7 +206,7 @@ func (c *Core) Managers() *certificate.Managers { return c.managers }
 // View returns the current view.
 func (c *Core) View() uint64 { return c.view }
 
-func (c *Core) getLeader() int { return certificate.GetLeader(c.view) }
+func (c *Core) getLeader() int { return peerpb.GetLeader(c.view) }
 
 // GetCommitted returns the position of the last committed block. Its view is 0 at the start of the epoch.
 func (c *Core) GetCommitted() Position { return c.root.Position }

@@ -25,7 +25,7 @@ func (c *Core) checkStatements(current *round, signer int, first, second *api.Si
 		return
 	}
 	current.accused |= SelectPeer(signer)
-	current.hasFaultyLeader = current.hasFaultyLeader || signer == certificate.GetLeader(current.view)
+	current.hasFaultyLeader = current.hasFaultyLeader || signer == peerpb.GetLeader(current.view)
 	c.output.Evidence = append(c.output.Evidence, evidence)
 	c.accusePeer(signer, "signed conflicting messages")
 }
@@ -39,7 +39,7 @@ func (c *Core) checkVotes(current *round, first, second *peerpb.Vote) {
 
 // checkHeader compares a new header with its neighbors by height, and with the leader's closing vote.
 func (c *Core) checkHeader(current *round, added verifiedHeader, neighbors []*slot) {
-	leader := certificate.GetLeader(current.view)
+	leader := peerpb.GetLeader(current.view)
 	for _, neighbor := range neighbors {
 		isParent := added.header.ParentHash == neighbor.hash && neighbor.header.IsOpen && added.Height == neighbor.Height+1
 		if !isParent && neighbor.header.ConflictsWith(&added.header) {
@@ -56,7 +56,7 @@ func (c *Core) checkClosingVote(current *round, vote *peerpb.Vote) {
 	if classifyVote(vote) != kindSkip {
 		return
 	}
-	if signed := current.lastHeader.signed; signed != nil && int(vote.Signer) == certificate.GetLeader(current.view) {
+	if signed := current.lastHeader.signed; signed != nil && int(vote.Signer) == peerpb.GetLeader(current.view) {
 		c.checkStatements(current, int(vote.Signer), describeProposal(signed), describeVote(vote))
 	}
 	for _, voted := range current.slots {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // executionPlan is a chain of held blocks on top of a valid one, oldest first.
@@ -178,5 +179,5 @@ func (c *Core) rejectBlock(target *block, reason error) {
 	if current := c.findRound(target.View); current != nil {
 		current.hasFaultyLeader = true
 	}
-	c.accusePeer(certificate.GetLeader(target.View), fmt.Sprintf("proposed an invalid block in view %d: %.200v", target.View, reason))
+	c.accusePeer(peerpb.GetLeader(target.View), fmt.Sprintf("proposed an invalid block in view %d: %.200v", target.View, reason))
 }

@@ -112,10 +112,10 @@ func (c *Core) requestBlock(missing *fetch, transferTime time.Duration, hasSlot 
 	recipients := missing.holders &^ missing.requested
 	if size > maxParallelFetchBytes {
 		// A leader that has not delivered its block may not serve it either.
-		if missing.requested&^SelectPeer(certificate.GetLeader(missing.View)) != 0 {
+		if missing.requested&^SelectPeer(peerpb.GetLeader(missing.View)) != 0 {
 			return
 		}
-		recipients = selectHolder(recipients, certificate.GetLeader(missing.View)+1+missing.attemptCount)
+		recipients = selectHolder(recipients, peerpb.GetLeader(missing.View)+1+missing.attemptCount)
 	}
 	if recipients == 0 {
 		return

@@ -23,7 +23,7 @@ func (c *cluster) signUnrootedChain(lockView, ancestorView uint64, variant int) 
 		if !isOpen {
 			view = lockView
 		}
-		chain[index] = c.members[certificate.GetLeader(view)].signer.SignProposal(certificate.Header{
+		chain[index] = c.members[peerpb.GetLeader(view)].signer.SignProposal(certificate.Header{
 			View: view, ParentView: view, Height: uint64(10 + index), ParentHash: parentHash, IsOpen: isOpen,
 		}, nil, nil)
 		parentHash = certificate.HashHeader(chain[index].Header.Header)

@@ -30,7 +30,7 @@ func (c *cluster) requireNoHonestSuspect() {
 	}
 }
 
-func (c *cluster) getLeader() int { return certificate.GetLeader(c.members[0].View()) }
+func (c *cluster) getLeader() int { return peerpb.GetLeader(c.members[0].View()) }
 
 func TestCommandsDoNotWaitForEarlierBlocks(t *testing.T) {
 	c := newCluster(t)
@@ -115,7 +115,7 @@ func TestFollowerFetchesWithheldBlocks(t *testing.T) {
 // complainAboutAllViews makes the faulty manager demand the end of every honest view as soon as that may count.
 func (c *cluster) complainAboutAllViews() {
 	for view := c.members[0].View(); view <= c.members[0].View()+consensus.MaxEarlySkips; view++ {
-		if certificate.GetLeader(view) != faulty {
+		if peerpb.GetLeader(view) != faulty {
 			c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signSkip(faulty, view)}, -latency, honest...)
 		}
 	}

@@ -83,9 +83,9 @@ func (c *Core) formHeaderLock(current *round, signed *peerpb.SignedHeader) {
 	if signed == nil || err != nil {
 		return
 	}
-	proof, holders := &peerpb.Lock{Header: signed}, SelectPeer(certificate.GetLeader(current.view))
+	proof, holders := &peerpb.Lock{Header: signed}, SelectPeer(peerpb.GetLeader(current.view))
 	for signer, closing := range current.closingVotes {
-		if closing == nil || signer == certificate.GetLeader(current.view) {
+		if closing == nil || signer == peerpb.GetLeader(current.view) {
 			continue
 		}
 		vote := closing.vote

@@ -281,7 +281,7 @@ func (c *Core) receiveBlock(from int, message *peerpb.Block, need demand) error 
 		c.raisePeerView(from, header.View)
 		occupied := c.recordHeader(from, c.addRound(header.View), verified)
 		// A follower relays at most one block for each slot. If that is the rival of a fork, it may become the base.
-		hasSlot = occupied != nil && (occupied.hash == verified.hash || from != certificate.GetLeader(header.View))
+		hasSlot = occupied != nil && (occupied.hash == verified.hash || from != peerpb.GetLeader(header.View))
 	}
 	isJustified := need == demandFinal || !header.IsFirst() || added.parentLock != nil || from == FromLog
 	isAnnouncement := len(message.Payload) == 0 && header.PayloadSize != 0

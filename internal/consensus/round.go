@@ -84,7 +84,7 @@ func (r *round) hasEnoughComplaints() bool {
 			count++
 		}
 	}
-	return count >= certificate.Witnesses || r.complaints[certificate.GetLeader(r.view)] != nil
+	return count >= certificate.Witnesses || r.complaints[peerpb.GetLeader(r.view)] != nil
 }
 
 // listLocks iterates over the locks that are not known to be invalid.
@@ -153,7 +153,7 @@ func (c *Core) discardRounds() {
 // recordHeader returns the slot at the height of a header that peer from has referred to, which may hold another
 // header. It returns nil if the height is out of range.
 func (c *Core) recordHeader(from int, current *round, verified verifiedHeader) *slot {
-	leader := certificate.GetLeader(current.view)
+	leader := peerpb.GetLeader(current.view)
 	if verified.hash == c.root.hash && c.root.signed == nil {
 		c.root.verifiedHeader, c.root.isLast = verified, !verified.header.IsOpen
 	}
@@ -209,7 +209,7 @@ func (c *Core) recordBlockVote(current *round, target *slot, vote *peerpb.Vote) 
 		return
 	}
 	target.votes[vote.Signer] = vote
-	if int(vote.Signer) == certificate.GetLeader(current.view) {
+	if int(vote.Signer) == peerpb.GetLeader(current.view) {
 		target.leaderVotedAt = c.now
 		c.relayLeaderVote(current, target)
 	}

@@ -62,7 +62,7 @@ func (c *Core) measureLocalDelay() {
 // target and its descendants. Otherwise it could meet every deadline while the followers' execution falls behind, and
 // even widen their margins. No other manager or client can add to that work.
 func (c *Core) chargeLeader(target, parent *block) {
-	c.executingLeaderCost = target.execution.AuthorCosts[certificate.GetLeader(target.View)]
+	c.executingLeaderCost = target.execution.AuthorCosts[peerpb.GetLeader(target.View)]
 	target.chargedUntil = target.arrivedAt
 	if !target.header.IsFirst() {
 		target.chargedUntil = getLatest(target.arrivedAt, parent.chargedUntil.Add(blockCost))
@@ -131,7 +131,7 @@ func (c *Core) getOwedTimeout() time.Duration {
 	if c.entry == nil || c.entry.proof.GetClosingVotes() == nil || !c.timers.firstVotedAt.IsZero() {
 		return c.GetTimeout()
 	}
-	fetchTime := c.policy.GetLongestResponseTime(certificate.GetLeader(c.base.View))
+	fetchTime := c.policy.GetLongestResponseTime(peerpb.GetLeader(c.base.View))
 	return max(c.GetTimeout(), c.policy.GetProposalTimeout(c.now, c.getLeader(), 0)+fetchTime)
 }
 

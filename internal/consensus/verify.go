@@ -101,10 +101,10 @@ func (c *Core) verifyHeader(from int, signed *peerpb.SignedHeader) (verifiedHead
 		return verifiedHeader{}, err
 	case header.ClusterID != c.managers.ClusterID() || header.Epoch != c.managers.Epoch():
 		return verifiedHeader{}, fmt.Errorf("header is for epoch %d of cluster %s", header.Epoch, header.ClusterID)
-	case header.View == 0 || header.Height == 0 || header.ParentView > header.View || header.PayloadSize > api.MaxPayloadBytes:
+	case header.View == 0 || header.Height == 0 || header.ParentView > header.View || header.PayloadSize > peerpb.MaxPayloadBytes:
 		return verifiedHeader{}, fmt.Errorf("header of view %d has height %d, parent view %d and payload size %d",
 			header.View, header.Height, header.ParentView, header.PayloadSize)
-	case !c.verifySignature(from, uint32(certificate.GetLeader(header.View)), describeProposal(signed)):
+	case !c.verifySignature(from, uint32(peerpb.GetLeader(header.View)), describeProposal(signed)):
 		return verifiedHeader{}, fmt.Errorf("header of view %d is not signed by its leader", header.View)
 	}
 	return decoded, nil
@@ -222,7 +222,7 @@ func (c *Core) verifyHeaderLock(from int, received *peerpb.Lock, view uint64) (v
 	}
 	votes, err := c.verifyVotes(from, received.Votes, lockVoteCount, view, last.signed)
 	for _, verified := range votes {
-		if kind := classifyVote(verified.vote); kind != kindBlock && kind != kindSkip || int(verified.vote.Signer) == certificate.GetLeader(view) {
+		if kind := classifyVote(verified.vote); kind != kindBlock && kind != kindSkip || int(verified.vote.Signer) == peerpb.GetLeader(view) {
 			return verifiedHeader{}, nil, fmt.Errorf("lock of view %d counts the leader, or a vote that is neither for its block nor skip", view)
 		}
 	}

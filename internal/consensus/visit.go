@@ -44,7 +44,7 @@ func (v *signatureVisitor) visitHeader(signed *peerpb.SignedHeader) {
 		return
 	}
 	if header, err := certificate.DecodeHeader(signed.Header); err == nil {
-		v.visitStatement(uint32(certificate.GetLeader(header.View)), describeProposal(signed))
+		v.visitStatement(uint32(peerpb.GetLeader(header.View)), describeProposal(signed))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -119,7 +120,7 @@ func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certifi
 		}
 		encoded := api.Encode(gossip)
 		for peer := range certificate.ManagerCount {
-			if forwardMask>>peer&1 == 1 && len(encoded) <= api.MaxPayloadBytes {
+			if forwardMask>>peer&1 == 1 && len(encoded) <= peerpb.MaxPayloadBytes {
 				m.replica.GossipToPeer(peer, encoded)
 			}
 		}
@@ -143,7 +144,7 @@ type gossipLimits struct{ reports, commands *rate.Limiter }
 func newGossipLimits() (limits [certificate.ManagerCount]gossipLimits) {
 	for index := range limits {
 		limits[index].reports = rate.NewLimiter(peerReportsPerSecond, peerReportsPerSecond)
-		limits[index].commands = rate.NewLimiter(peerCommandsPerSecond, api.MaxPayloadCommands)
+		limits[index].commands = rate.NewLimiter(peerCommandsPerSecond, statepb.MaxPayloadCommands)
 	}
 	return limits
 }
@@ -156,8 +157,8 @@ func (a application) ReceiveGossip(from int, encoded []byte) {
 }
 
 func (m *Manager) receiveGossip(from int, encoded []byte) error {
-	if len(encoded) > api.MaxPayloadBytes {
-		return fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
+	if len(encoded) > peerpb.MaxPayloadBytes {
+		return fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
 	}
 	gossip := &statepb.Gossip{}
 	if err := api.DecodeBounded(encoded, gossip); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/verify/lab/netem"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -69,7 +70,7 @@ func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	cluster.Apply(operation)
 	waitForLeases(cluster)
 	// A worker logs the loss of a lease only after a heartbeat at which it held one.
-	time.Sleep(api.HeartbeatInterval)
+	time.Sleep(streampb.HeartbeatInterval)
 	for index := range uplinks {
 		uplinks[index].SetRate(linkBytesPerSecond)
 	}
@@ -78,7 +79,7 @@ func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	deployedAt, maxDownCount := time.Now(), uint64(0)
 	cluster.WaitUntil(func(context.Context) error {
 		maxDownCount = max(maxDownCount, countDownWorkers(cluster))
-		if runningCount := len(listRunningTasks(cluster)); runningCount < workerCount || time.Since(deployedAt) < api.HeartbeatTimeout+api.HeartbeatInterval {
+		if runningCount := len(listRunningTasks(cluster)); runningCount < workerCount || time.Since(deployedAt) < streampb.HeartbeatTimeout+streampb.HeartbeatInterval {
 			time.Sleep(200 * time.Millisecond)
 			return fmt.Errorf("%d of %d tasks run; %d leases were lost and %d workers were down", runningCount, workerCount, lostLeaseCount.Load(), maxDownCount)
 		}
@@ -123,9 +124,9 @@ func TestNoWorkerIsCalledSilentWhileRepliesAreLate(t *testing.T) {
 		return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &delayedReplyStream{stream, &delay, &pending} }}
 	}})
 	waitForLeases(cluster)
-	delay.Store(int64(api.HeartbeatInterval))
+	delay.Store(int64(streampb.HeartbeatInterval))
 	cluster.Workers[0].Stop()
-	time.Sleep(api.HeartbeatTimeout + 2*api.HeartbeatInterval)
+	time.Sleep(streampb.HeartbeatTimeout + 2*streampb.HeartbeatInterval)
 	if downCount := countDownWorkers(cluster); downCount != 0 {
 		t.Errorf("%d workers are down while replies are late, expected none", downCount)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker"
@@ -182,7 +183,7 @@ func (c *probedCluster) sendProbe(index int, probe probe, timeout time.Duration)
 func (c *probedCluster) waitForAnswers(probe probe) {
 	c.t.Helper()
 	for index := range certificate.ManagerCount {
-		c.WaitUntil(func(context.Context) error { return c.sendProbe(index, probe, api.HeartbeatInterval) })
+		c.WaitUntil(func(context.Context) error { return c.sendProbe(index, probe, streampb.HeartbeatInterval) })
 	}
 }
 

@@ -48,8 +48,8 @@ func (m *Manager) receiveAnnouncements(from int, gossip *statepb.Gossip) error {
 }
 
 func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
-	if len(encoded) > api.MaxPayloadCommands {
-		return nil, fmt.Errorf("gossip has %d command IDs, limit %d", len(encoded), api.MaxPayloadCommands)
+	if len(encoded) > statepb.MaxPayloadCommands {
+		return nil, fmt.Errorf("gossip has %d command IDs, limit %d", len(encoded), statepb.MaxPayloadCommands)
 	}
 	ids := make([]certificate.Hash, len(encoded))
 	for index, id := range encoded {

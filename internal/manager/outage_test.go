@@ -11,13 +11,14 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 const (
 	// outageDuration is long enough for every worker to look silent to a manager that hears nothing.
-	outageDuration = api.HeartbeatTimeout + 2*time.Second
-	// reconnectionDelay is long enough for an eviction, and far below the grace period of api.HeartbeatTimeout.
+	outageDuration = streampb.HeartbeatTimeout + 2*time.Second
+	// reconnectionDelay is long enough for an eviction, and far below the grace period of streampb.HeartbeatTimeout.
 	reconnectionDelay = 2 * time.Second
 )
 

@@ -151,7 +151,7 @@ func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(largest))); err != nil {
 		t.Errorf("the largest honest report: %v", err)
 	}
-	dense := &statepb.Report{StatusUpdates: make([]*statepb.TaskStatusUpdate, api.MaxReportBytes/4)}
+	dense := &statepb.Report{StatusUpdates: make([]*statepb.TaskStatusUpdate, statepb.MaxReportBytes/4)}
 	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(dense))); err == nil || !strings.Contains(err.Error(), "fields") {
 		t.Errorf("got error %v, expected one about the number of fields", err)
 	}

@@ -11,13 +11,14 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (a application) BuildPayload(opaque replica.State) []byte {
 	parent := getState(opaque)
 	payload := &statepb.Payload{Reports: a.reports.selectForBlock(parent)}
-	payload.Commands = a.pool.Select(parent, api.MaxPayloadBytes-payload.SizeVT())
+	payload.Commands = a.pool.Select(parent, peerpb.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }
 
@@ -46,7 +47,7 @@ func (a application) Execute(opaque replica.State, managers *certificate.Manager
 		a.statusUpdateDeferral.recordExecution(height, time.Since(start))
 	}
 
-	isFull := isBlockFull(block.Commands) || len(payload) > api.MaxPayloadBytes-api.MaxCommandBytes
+	isFull := isBlockFull(block.Commands) || len(payload) > peerpb.MaxPayloadBytes-api.MaxCommandBytes
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
@@ -67,21 +68,21 @@ func isBlockFull(commands []*state.Command) bool {
 	for _, command := range commands {
 		fieldCount += command.FieldCount
 	}
-	return len(commands) == api.MaxPayloadCommands || fieldCount > api.MaxPayloadFields-api.MaxMessageFields
+	return len(commands) == statepb.MaxPayloadCommands || fieldCount > statepb.MaxPayloadFields-api.MaxMessageFields
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks with
 // replayed or useless messages. The verdict depends on parent and encoded alone: the caches only save work.
 func (m *Manager) validatePayload(parent *state.State, managers *certificate.Managers, encoded []byte) (state.Block, []certificate.PublicKey, error) {
-	if len(encoded) > api.MaxPayloadBytes {
-		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), api.MaxPayloadBytes)
+	if len(encoded) > peerpb.MaxPayloadBytes {
+		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
 	}
 	payload := &statepb.Payload{}
 	if err := api.DecodeBounded(encoded, payload); err != nil {
 		return state.Block{}, nil, fmt.Errorf("payload: %w", err)
 	}
-	if count := len(payload.Commands); count > api.MaxPayloadCommands {
-		return state.Block{}, nil, fmt.Errorf("payload has %d commands, limit %d", count, api.MaxPayloadCommands)
+	if count := len(payload.Commands); count > statepb.MaxPayloadCommands {
+		return state.Block{}, nil, fmt.Errorf("payload has %d commands, limit %d", count, statepb.MaxPayloadCommands)
 	}
 	var block state.Block
 	for index, signed := range payload.Reports {
@@ -112,8 +113,8 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 			}
 			block.Commands[index], unverified = command, append(unverified, command)
 		}
-		if fieldCount += parent.CountFields(block.Commands[index]); fieldCount > api.MaxPayloadFields {
-			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", api.MaxPayloadFields)
+		if fieldCount += parent.CountFields(block.Commands[index]); fieldCount > statepb.MaxPayloadFields {
+			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", statepb.MaxPayloadFields)
 		}
 	}
 	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -25,7 +26,7 @@ func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {
 			var isRebound atomic.Bool
 			return &filteredStream{stream, func(message api.Message) bool {
 				switch message := message.(type) {
-				case *api.Welcome:
+				case *streampb.Welcome:
 					isRebound.Store(message.KeyBinding != nil)
 				case *workerpb.WorkerResponse:
 					if isRebound.Load() && message.Heartbeat.GetEpoch() == 2 {

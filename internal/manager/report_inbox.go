@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
@@ -40,8 +39,8 @@ func (r *reportInbox) verify(managers *certificate.Managers, signed *statepb.Sig
 	if body := r.findVerified(managers.Epoch(), signed); body != nil {
 		return body, nil
 	}
-	if size := signed.SizeVT(); size > api.MaxReportBytes {
-		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, api.MaxReportBytes)
+	if size := signed.SizeVT(); size > statepb.MaxReportBytes {
+		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, statepb.MaxReportBytes)
 	}
 	if !managers.VerifySignature(signed.Signer, certificate.DomainReport, signed.Report, signed.Signature) {
 		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())

@@ -23,13 +23,13 @@ func buildUselessReport(byteCount int) *statepb.Report {
 }
 
 func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
-	const large = api.MaxReportBytes / 2
+	const large = statepb.MaxReportBytes / 2
 	for name, test := range map[string]struct {
 		// The leader is manager 0.
 		reportBytes     []int
 		expectedSigners []int
 	}{
-		"one padded report":  {[]int{1000, 1000, 1000, api.MaxReportBytes}, []int{0, 1, 2}},
+		"one padded report":  {[]int{1000, 1000, 1000, statepb.MaxReportBytes}, []int{0, 1, 2}},
 		"a small report":     {[]int{0, 0, 0, witness.GetSmallReportBytes(0)}, []int{0, 1, 2, 3}},
 		"two large reports":  {[]int{0, 0, large / 2, large}, []int{0, 1, 2, 3}},
 		"the leader's large": {[]int{large, 0, 0, 0}, []int{0, 1, 2, 3}},
@@ -51,7 +51,7 @@ func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
 }
 
 func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
-	chain, inbox, report := managertest.NewChain(t), newReportInbox(), buildUselessReport(api.MaxReportBytes)
+	chain, inbox, report := managertest.NewChain(t), newReportInbox(), buildUselessReport(statepb.MaxReportBytes)
 	now := time.Now()
 	inbox.add(1, signReport(chain, 3, api.Encode(report)), report, false)
 	if !inbox.hasWork(chain.State, now) {
@@ -65,7 +65,7 @@ func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
 // BenchmarkUselessReport measures what the largest report in a faulty manager's own block costs the consensus loop.
 func BenchmarkUselessReport(b *testing.B) {
 	chain := managertest.NewChain(b)
-	payload := api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(api.MaxReportBytes)))}})
+	payload := api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(statepb.MaxReportBytes)))}})
 	follower := newDetachedManager(chain)
 	b.SetBytes(int64(len(payload)))
 	for b.Loop() {

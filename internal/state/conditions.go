@@ -3,15 +3,14 @@ package state
 import (
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // copyConditions returns the conditions of a report that are within the limits, without unknown fields.
 func copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
-	for _, condition := range conditions[:min(len(conditions), api.MaxReportConditions)] {
-		if condition != nil && condition.SizeVT() <= api.MaxConditionBytes {
+	for _, condition := range conditions[:min(len(conditions), statepb.MaxReportConditions)] {
+		if condition != nil && condition.SizeVT() <= statepb.MaxConditionBytes {
 			copies = append(copies, &statepb.WorkerCondition{
 				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
 				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -32,7 +31,7 @@ func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 	c.started, c.healthy = c.started || statusUpdate.GetStarted(), c.healthy || statusUpdate.GetHealthy()
 	c.prepared = c.prepared || statusUpdate.GetPrepared()
 	if statusUpdate.GetExited() && !c.exited {
-		c.exited, c.exitCode, c.message = true, statusUpdate.ExitCode, truncateText(statusUpdate.Message, api.MaxStatusUpdateMessageBytes)
+		c.exited, c.exitCode, c.message = true, statusUpdate.ExitCode, truncateText(statusUpdate.Message, statepb.MaxStatusUpdateMessageBytes)
 	}
 	return c
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/discovery"
@@ -157,7 +158,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.guard.mark, a.markFile.saved = mark, mark
 	a.adoptTasks(records)
 	a.running = true
-	a.heartbeatInterval = api.HeartbeatInterval
+	a.heartbeatInterval = streampb.HeartbeatInterval
 	a.heartbeatTimer = time.AfterFunc(addJitter(a.heartbeatInterval), a.sendHeartbeats)
 	a.mutex.Unlock()
 

@@ -16,6 +16,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -88,7 +90,7 @@ func TestMissedPushIsNoticedThroughChangeCounter(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
 		c.configure(func() { c.managers[1].order = c.createOrder(2, 1) })
-		advanceClock(3 * api.HeartbeatInterval)
+		advanceClock(3 * streampb.HeartbeatInterval)
 		c.expectRunning(1)
 	})
 }
@@ -151,7 +153,7 @@ func TestRestartedAgentAdoptsTasksAndRunsNoneTwice(t *testing.T) {
 		c.expectRunning(1, 4)
 		c.expectStarts(1, 2, 3, 4)
 		statusUpdate := c.getStatusUpdate(0, 2)
-		if statusUpdate.GetExitCode() != 7 || len(statusUpdate.Message) > api.MaxStatusUpdateMessageBytes || !utf8.ValidString(statusUpdate.Message) {
+		if statusUpdate.GetExitCode() != 7 || len(statusUpdate.Message) > statepb.MaxStatusUpdateMessageBytes || !utf8.ValidString(statusUpdate.Message) {
 			t.Errorf("the fact of the task that exited meanwhile is %v", statusUpdate)
 		}
 
@@ -173,7 +175,7 @@ func TestStatusNeverClaimsAssignmentThatOmitsStartInProgress(t *testing.T) {
 		// A stream that opens now gets a complete status while task 1 is starting.
 		c.setReachable(false, 0)
 		c.setReachable(true, 0)
-		advanceClock(2 * api.LeaseDuration)
+		advanceClock(2 * streampb.LeaseDuration)
 		if err := c.agent.CheckReady(); err != nil {
 			t.Errorf("a blocked start cost the lease: %v", err)
 		}
@@ -219,7 +221,7 @@ func TestExitIsReportedWithoutLease(t *testing.T) {
 		c.commit(1)
 		c.startAgent()
 		c.setReachable(false, 2, 3)
-		advanceClock(2 * api.LeaseDuration)
+		advanceClock(2 * streampb.LeaseDuration)
 		c.driver.CrashTasks()
 		advanceClock(0)
 		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetExited() || statusUpdate.ExitCode == 0 {
@@ -256,7 +258,7 @@ func TestHeartbeatsAreJittered(t *testing.T) {
 		intervals := map[time.Duration]bool{}
 		for index := 1; index < len(sentAt); index++ {
 			interval := sentAt[index].Sub(sentAt[index-1])
-			if intervals[interval] = true; (interval - api.HeartbeatInterval).Abs() > api.HeartbeatInterval/10 {
+			if intervals[interval] = true; (interval - streampb.HeartbeatInterval).Abs() > streampb.HeartbeatInterval/10 {
 				t.Errorf("a heartbeat interval is %v", interval)
 			}
 		}

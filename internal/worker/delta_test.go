@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/delta"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -106,7 +106,7 @@ func TestOnlyAWorkerWithALeaseAcceptsAPushForItsRead(t *testing.T) {
 		c.startAgent()
 		for _, hasLease := range []bool{true, false} {
 			c.setReachable(hasLease, 0, 1)
-			advanceClock(2 * api.LeaseDuration)
+			advanceClock(2 * streampb.LeaseDuration)
 			requests := c.listRequests(3)
 			if heartbeat := requests[len(requests)-1].Heartbeat; !heartbeat.GetRead() || heartbeat.AcceptsPush != hasLease {
 				t.Errorf("hasLease is %v, and the heartbeat is %v", hasLease, heartbeat)
@@ -149,9 +149,9 @@ func TestSupersededOrderIsNotRunUnderARenewedLease(t *testing.T) {
 			})
 		}
 		newest := c.commitTasks(createTasks(2), 0, 1, 2)
-		advanceClock(api.LeaseDuration)
+		advanceClock(streampb.LeaseDuration)
 		c.pushFromFaulty(superseded)
-		advanceClock(api.LeaseDuration)
+		advanceClock(streampb.LeaseDuration)
 		c.expectStarts()
 		if err := c.agent.CheckReady(); err != nil {
 			t.Error(err)

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -54,13 +54,13 @@ func (a *Agent) recordDuplicateRefusal(index int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now, refusing := time.Now(), &a.peers[index]
-	if now.Sub(refusing.lastRefusalAt) > api.LeaseDuration {
+	if now.Sub(refusing.lastRefusalAt) > streampb.LeaseDuration {
 		refusing.firstRefusalAt = now
 	}
 	refusing.lastRefusalAt = now
 	refusalCount := 0
 	for index := range a.peers {
-		if p := &a.peers[index]; now.Sub(p.lastRefusalAt) <= api.LeaseDuration && p.lastRefusalAt.Sub(p.firstRefusalAt) >= duplicateAgentTimeout {
+		if p := &a.peers[index]; now.Sub(p.lastRefusalAt) <= streampb.LeaseDuration && p.lastRefusalAt.Sub(p.firstRefusalAt) >= duplicateAgentTimeout {
 			refusalCount++
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -38,7 +39,7 @@ func TestAgentExitsOnlyIfTwoManagersKeepRefusingItAsADuplicate(t *testing.T) {
 		managerCount int
 		duration     time.Duration
 		expected     error
-	}{{1, time.Minute, nil}, {4, api.HeartbeatTimeout, nil}, {2, time.Minute, ErrDuplicateAgent}} {
+	}{{1, time.Minute, nil}, {4, streampb.HeartbeatTimeout, nil}, {2, time.Minute, ErrDuplicateAgent}} {
 		runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 			deadline := time.Now().Add(test.duration)
 			for _, manager := range c.managers[:test.managerCount] {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -181,13 +182,13 @@ func (g *guard) acceptRead(index int, order *unverifiedOrder, sentAt, now time.T
 // needsRead reports whether the worker lacks authority and a read from manager index would help to gain it.
 func (g *guard) needsRead(index int, now time.Time) bool {
 	err := g.checkLease(now)
-	return err != nil && (g.assignment == nil || getAge(g.readAt[index], now) >= api.LeaseDuration/2)
+	return err != nil && (g.assignment == nil || getAge(g.readAt[index], now) >= streampb.LeaseDuration/2)
 }
 
 func hasRecentQuorum(sentAt [certificate.ManagerCount]time.Time, now time.Time) bool {
 	recentCount := 0
 	for _, instant := range sentAt {
-		if getAge(instant, now) < api.LeaseDuration {
+		if getAge(instant, now) < streampb.LeaseDuration {
 			recentCount++
 		}
 	}

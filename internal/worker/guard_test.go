@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -76,7 +77,7 @@ func TestWorkerRefusesForgedOrders(t *testing.T) {
 					c.managers[3].tamper = func(response *workerpb.WorkerResponse) bool { response.AssignmentUpdate = forged; return true }
 				})
 				c.startAgent()
-				advanceClock(api.LeaseDuration)
+				advanceClock(streampb.LeaseDuration)
 				c.expectRunning(1)
 
 				c.commit(1, 2)
@@ -100,7 +101,7 @@ func TestOrderWaitsForLease(t *testing.T) {
 		// Only the agent still has the order: no manager will send it again.
 		c.configure(func() { c.managers[0].order = c.managers[1].order })
 		c.setReachable(true, 2)
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		c.expectRunning(1)
 	})
 }
@@ -110,12 +111,12 @@ func TestCutOffWorkerKeepsItsTasksAndRefusesOrders(t *testing.T) {
 		c.commit(1)
 		c.startAgent()
 		c.setReachable(false, 0, 1)
-		advanceClock(api.LeaseDuration)
+		advanceClock(streampb.LeaseDuration)
 		c.commit(2)
 		advanceClock(time.Hour)
 		c.expectRunning(1)
 		c.setReachable(true, 0)
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		c.expectRunning(2)
 	})
 }
@@ -128,7 +129,7 @@ func TestInvalidHeartbeatRepliesGiveNoLease(t *testing.T) {
 			return true
 		},
 		"late reply": func(manager *fakeManager, response *workerpb.WorkerResponse) bool {
-			time.AfterFunc(api.LeaseDuration, func() { manager.stream.Send(response) })
+			time.AfterFunc(streampb.LeaseDuration, func() { manager.stream.Send(response) })
 			return false
 		},
 		"no answer to the read": func(_ *fakeManager, response *workerpb.WorkerResponse) bool {
@@ -157,13 +158,13 @@ func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
 		for _, manager := range c.managers {
 			manager.tamper = func(response *workerpb.WorkerResponse) bool {
 				if response.GetHeartbeat().GetNumber() == 1 {
-					time.AfterFunc(api.LeaseDuration-time.Millisecond, func() { manager.stream.Send(response) })
+					time.AfterFunc(streampb.LeaseDuration-time.Millisecond, func() { manager.stream.Send(response) })
 				}
 				return false
 			}
 		}
 		c.startAgent()
-		advanceClock(api.LeaseDuration - time.Millisecond)
+		advanceClock(streampb.LeaseDuration - time.Millisecond)
 		c.pushFromFaulty(c.createOrder(2, 1))
 		advanceClock(time.Millisecond)
 		c.pushFromFaulty(c.createOrder(3, 2))
@@ -185,7 +186,7 @@ func TestLeaseDoesNotCarryIntoTheNextEpoch(t *testing.T) {
 func TestAuthorityIsCheckedBeforeEachStart(t *testing.T) {
 	for name, revoke := range map[string]func(*fakeCluster){
 		"a newer order omits the task": func(c *fakeCluster) { c.commit(1) },
-		"the lease lapses":             func(c *fakeCluster) { c.setReachable(false, 0, 1); advanceClock(api.LeaseDuration) },
+		"the lease lapses":             func(c *fakeCluster) { c.setReachable(false, 0, 1); advanceClock(streampb.LeaseDuration) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
@@ -210,11 +211,11 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 		added := c.commit(1, 2)
 		// Managers 0 and 1 signed the removal, and only they will wait for its certificate before they answer a read.
 		c.commitTasks(createTasks(1), 0, 1)
-		advanceClock(2 * api.LeaseDuration)
+		advanceClock(2 * streampb.LeaseDuration)
 
 		// The faulty manager and the manager that lags come first, and both present the order that adds the task.
 		c.setReachable(true, 2, 3)
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		// The lease is complete before the read is. Without the read wait, the reply does not show the removal yet.
 		c.configure(func() {
 			c.managers[0].tamper = func(response *workerpb.WorkerResponse) bool {
@@ -225,16 +226,16 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 			}
 		})
 		c.setReachable(true, 0)
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		c.expectStarts(1)
 
 		c.configure(func() { c.managers[0].tamper = nil })
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		if err := c.agent.CheckReady(); err != nil {
 			c.t.Fatal(err)
 		}
 		c.pushFromFaulty(added)
-		advanceClock(api.LeaseDuration)
+		advanceClock(streampb.LeaseDuration)
 		c.expectStarts(1)
 	})
 }
@@ -246,7 +247,7 @@ func TestReadThatChangesNothingRaisesTheMark(t *testing.T) {
 		c.setReachable(false, 0)
 		c.configure(func() { c.managers[0].order = unchanged })
 		c.setReachable(true, 0)
-		advanceClock(api.HeartbeatInterval)
+		advanceClock(streampb.HeartbeatInterval)
 		c.pushFromFaulty(c.createOrder(8, 666))
 		c.expectStarts()
 		c.pushFromFaulty(c.createOrder(10, 1))
@@ -275,7 +276,7 @@ func TestRestartedAgentNeverActsOnOlderState(t *testing.T) {
 		c.expectRunning(2)
 
 		setOrder(newer)
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		c.commit(2, 3)
 		c.expectStarts(1, 2, 3)
 	})
@@ -300,7 +301,7 @@ func TestCheckpointThatNamesNextManagersAnswersNoRead(t *testing.T) {
 				manager.order = order
 			}
 		})
-		advanceClock(2 * api.HeartbeatInterval)
+		advanceClock(2 * streampb.HeartbeatInterval)
 		c.expectStarts(2)
 	})
 }
@@ -320,7 +321,7 @@ func TestWorkerCatchesUpThroughThreeReplacements(t *testing.T) {
 		replaceManagers(c, 3)
 		c.commit(1, 2)
 		c.startAgent()
-		advanceClock(api.HeartbeatInterval)
+		advanceClock(streampb.HeartbeatInterval)
 		c.expectStarts(1, 2)
 		if epoch := lo.Must(LoadIdentity(c.directory)).Trust.Current().Epoch(); epoch != 4 {
 			t.Fatalf("the stored epoch is %d, expected 4", epoch)

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -27,7 +27,7 @@ func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *workerpb.
 		heartbeat.LacksEngine = lacksEngine.Load()
 	}
 	for index, confirmedAt := range a.guard.confirmedAt {
-		if getAge(confirmedAt, now) >= api.LeaseDuration {
+		if getAge(confirmedAt, now) >= streampb.LeaseDuration {
 			heartbeat.UnresponsiveManagers |= 1 << index
 		}
 	}
@@ -70,9 +70,9 @@ func (a *Agent) sendHeartbeats() {
 	a.retryFetches(now)
 
 	readyError := a.checkReadyLocked(now)
-	a.heartbeatInterval = min(2*a.heartbeatInterval, api.HeartbeatInterval)
+	a.heartbeatInterval = min(2*a.heartbeatInterval, streampb.HeartbeatInterval)
 	if readyError == nil && len(a.fetches) == 0 {
-		a.heartbeatInterval = api.HeartbeatInterval
+		a.heartbeatInterval = streampb.HeartbeatInterval
 	}
 	a.heartbeatTimer.Reset(addJitter(a.heartbeatInterval))
 	hasChanged := a.wasAuthorized != (readyError == nil)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -104,13 +105,13 @@ func TestCertificateIsCheckedAgainAfterPull(t *testing.T) {
 		c.commitContainers(1, 2)
 		c.setReachable(false, 0, 1, 2, 3)
 		c.commitContainers(2)
-		advanceClock(api.LeaseDuration)
+		advanceClock(streampb.LeaseDuration)
 		if !pulling.finishPull(1, nil) || !pulling.finishPull(2, nil) {
 			t.Error("the loss of the lease cancelled a pull")
 		}
 		c.expectStarts()
 		c.setReachable(true, 0, 1, 2, 3)
-		advanceClock(2 * api.LeaseDuration)
+		advanceClock(2 * streampb.LeaseDuration)
 		c.expectStarts(2)
 	})
 }
@@ -126,7 +127,7 @@ func TestUpdatePullsBeforeItStopsTheOldTask(t *testing.T) {
 		c.commitContainers(1)
 		pulling.finishPull(1, nil)
 		c.commitContainers(11)
-		advanceClock(10 * api.LeaseDuration)
+		advanceClock(10 * streampb.LeaseDuration)
 		c.expectRunning(1)
 		pulling.finishPull(11, nil)
 		c.expectRunning(11)

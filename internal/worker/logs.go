@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -45,7 +46,7 @@ func (a *Agent) getMedianClock(now time.Time) (int64, error) {
 	}
 	var clocksMs []int64
 	for _, s := range a.sessions {
-		if s != nil && getAge(s.clockReceivedAt, now) < api.LeaseDuration {
+		if s != nil && getAge(s.clockReceivedAt, now) < streampb.LeaseDuration {
 			clocksMs = append(clocksMs, s.clockMs+now.Sub(s.clockReceivedAt).Milliseconds())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -74,7 +75,7 @@ func TestLogRequestsNeedLeaseAndCurrentGrantAndAreRateLimited(t *testing.T) {
 			t.Errorf("a flood gives %q", refusal)
 		}
 		c.setReachable(false, 0, 1)
-		advanceClock(api.LeaseDuration)
+		advanceClock(streampb.LeaseDuration)
 		if refusal := c.relayLogRequest(grant); refusal != errNoLease.Error() {
 			t.Errorf("a request without a lease gives %q", refusal)
 		}

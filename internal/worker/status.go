@@ -4,7 +4,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -75,8 +74,8 @@ func (a *Agent) recordStatus(status driver.Status) {
 
 func createStatusUpdate(status driver.Status) *statepb.TaskStatusUpdate {
 	message := strings.ToValidUTF8(status.Message, "?")
-	if len(message) > api.MaxStatusUpdateMessageBytes {
-		message = strings.ToValidUTF8(message[:api.MaxStatusUpdateMessageBytes], "")
+	if len(message) > statepb.MaxStatusUpdateMessageBytes {
+		message = strings.ToValidUTF8(message[:statepb.MaxStatusUpdateMessageBytes], "")
 	}
 	return &statepb.TaskStatusUpdate{
 		TaskId: status.TaskID, Prepared: status.Prepared, Started: status.Started, Healthy: status.Healthy, Exited: status.Exited,

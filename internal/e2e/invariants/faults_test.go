@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 // evictionWait exceeds the time from a worker's being marked down to its eviction.
@@ -45,7 +46,7 @@ var faults = []fault{
 		// A restart of the original must not let the clone take over.
 		c.killAgent(target)
 		c.startAgent(target)
-		time.Sleep(api.HeartbeatInterval)
+		time.Sleep(streampb.HeartbeatInterval)
 		c.killAgent("clone")
 		c.removeDirectory(c.getPath("clone"))
 	}},

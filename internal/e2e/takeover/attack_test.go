@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -80,7 +81,7 @@ func (s *scenario) proposeCommands(expectedReason string, commands ...*api.Signe
 				restartedManagers = append(restartedManagers, index)
 			}
 		}
-		if leader := certificate.GetLeader(s.Managers[0].GetStatus().View); leader != stolenIndex && len(restartedManagers) == 0 {
+		if leader := peerpb.GetLeader(s.Managers[0].GetStatus().View); leader != stolenIndex && len(restartedManagers) == 0 {
 			restartedManagers = []int{leader}
 		}
 		// The views of a suspect are skipped. Restarts clear the suspicions and end the honest leaders' terms.

@@ -92,10 +92,10 @@ func forgeMessage(signer *consensus.Signer, payload *statepb.Payload, message *p
 		return message
 	}
 	message = message.CloneVT()
-	if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && certificate.GetLeader(header.View) == stolenIndex {
+	if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && peerpb.GetLeader(header.View) == stolenIndex {
 		message.Block = signer.SignProposal(header, api.Encode(payload), message.Block.Justification)
 	}
-	if message.Vote != nil && certificate.GetLeader(message.Vote.View) == stolenIndex {
+	if message.Vote != nil && peerpb.GetLeader(message.Vote.View) == stolenIndex {
 		message.Vote = nil
 	}
 	if len(message.Gossip) > 0 {

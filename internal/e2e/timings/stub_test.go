@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -81,8 +82,8 @@ func (s *stubStream) Send(message api.Message) {
 
 func (s *stubStream) Receive(message api.Message) error {
 	if s.heartbeats == nil {
-		s.heartbeats = time.NewTicker(api.HeartbeatInterval)
-		return message.UnmarshalVT(api.Encode(&api.Hello{ProtocolVersion: link.ProtocolVersion, ClusterId: s.clusterID[:]}))
+		s.heartbeats = time.NewTicker(streampb.HeartbeatInterval)
+		return message.UnmarshalVT(api.Encode(&streampb.Hello{ProtocolVersion: link.ProtocolVersion, ClusterId: s.clusterID[:]}))
 	}
 	request := &workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{}}
 	if !s.isRegistered {

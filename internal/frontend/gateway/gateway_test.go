@@ -27,6 +27,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/localhttp"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -254,7 +255,7 @@ func (d droppingDecoder) UnmarshalVT(encoded []byte) error {
 func TestUnknownOutcomeResolvesAfterItsResultIsDiscarded(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	network := &receiptDropper{Network: transport.NewNetwork(nil)}
-	connected := cluster.Dial(cluster.AdminConfig, client.WithNetwork(network))
+	connected := cluster.Dial(cluster.AdminConfig, link.WithNetwork[client.Option](network))
 	c := newCaller(t, Config{Client: connected, Timeout: 2 * time.Second})
 	network.dropping.Store(true)
 	id := getMember(c.send("PUT", "/v1/services/web", webSpec, 504), "command_id")

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 func isNeverThrottled(certificate.PublicKey) bool { return false }
@@ -60,7 +61,7 @@ func TestClientCannotMakeTheLeaderOmitAForwardedCommand(t *testing.T) {
 		pool.SetClock(func() time.Time { return time.UnixMilli(chain.State.TimeMs() + 200) })
 		pool.Add(buildObstacles(chain), nil, time.Now())
 		pool.AddForwarded(signCommands(chain, 0, 1, 2), time.Now())
-		if count := len(pool.Select(chain.State, api.MaxPayloadBytes)); count != 2 {
+		if count := len(pool.Select(chain.State, peerpb.MaxPayloadBytes)); count != 2 {
 			t.Errorf("after %s, the leader selects %d commands, expected the 2 forwarded ones", name, count)
 		}
 	}

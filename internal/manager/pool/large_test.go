@@ -45,7 +45,7 @@ func TestLeaderHoldsBackALargeCommandUntilItsPeersHoldIt(t *testing.T) {
 		if test.isSelected {
 			expectedCount = 3
 		}
-		if count := len(pool.Select(chain.State, api.MaxPayloadBytes)); count != expectedCount {
+		if count := len(pool.Select(chain.State, peerpb.MaxPayloadBytes)); count != expectedCount {
 			t.Errorf("%s: selected %d commands, expected %d", name, count, expectedCount)
 		}
 	}

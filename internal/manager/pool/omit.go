@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -68,8 +67,8 @@ func (p *Pool) RestoreCommands(peer int, shortened []byte, omitted []*peerpb.Omi
 		if commands[index], previousOffset = p.useLargeCommand(peer, certificate.Hash(reference.Id)), reference.Offset; commands[index] == nil {
 			missing = append(missing, reference.Id)
 		}
-		if size += max(len(commands[index]), MinLargeCommandBytes); size > api.MaxPayloadBytes {
-			return nil, nil, fmt.Errorf("the restored payload has more than %d bytes", api.MaxPayloadBytes)
+		if size += max(len(commands[index]), MinLargeCommandBytes); size > peerpb.MaxPayloadBytes {
+			return nil, nil, fmt.Errorf("the restored payload has more than %d bytes", peerpb.MaxPayloadBytes)
 		}
 	}
 	if missing != nil {

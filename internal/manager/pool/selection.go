@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // findHead returns the pending command that the session can execute next on parent, or nil.
@@ -65,13 +66,13 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 	slices.SortFunc(queues, func(left, right []*entry) int { return compareArrival(left[0], right[0]) })
 
 	var selected []*api.SignedCommand
-	fieldBudget := api.MaxPayloadFields
+	fieldBudget := statepb.MaxPayloadFields
 	for len(queues) > 0 {
 		remaining := queues[:0]
 		for _, queue := range queues {
 			signed, fieldCount := queue[0].command.Signed, queue[0].command.FieldCount
 			size := len(signed.Command) + commandOverheadBytes
-			if len(selected) == api.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
+			if len(selected) == statepb.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
 				continue
 			}
 			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount
@@ -99,7 +100,7 @@ func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 				continue
 			}
 			for next := p.findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
-				if byteCount >= maxForwardBytes || len(stalled) == api.MaxPayloadCommands {
+				if byteCount >= maxForwardBytes || len(stalled) == statepb.MaxPayloadCommands {
 					return stalled
 				}
 				if pending.forwardedAt = now; next.large != nil {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -62,7 +62,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 		o.refusedAt = now
 		// Two agents that start together can get two managers each. All managers then select the lower instance ID.
 		if instanceID < o.instanceID && !permitsLease(o.unresponsiveManagers) && now.Sub(o.leaseLostAt) >= missingLeaseTimeout {
-			o.instanceID, o.boundAt, o.previousLeaseEndsAt = instanceID, now, now.Add(api.LeaseDuration)
+			o.instanceID, o.boundAt, o.previousLeaseEndsAt = instanceID, now, now.Add(streampb.LeaseDuration)
 		}
 		return ErrDuplicateAgent
 	}

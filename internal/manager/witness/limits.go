@@ -3,7 +3,8 @@ package witness
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 const (
@@ -12,8 +13,8 @@ const (
 	// MaxReportWorkers bounds each list of workers in a report. The lowest indexes come first, so that the
 	// truncated lists of different managers agree.
 	MaxReportWorkers = 16384
-	// maxReportStatusUpdateBytes leaves room in api.MaxReportBytes for both lists of workers.
-	maxReportStatusUpdateBytes = api.MaxReportBytes / 2
+	// maxReportStatusUpdateBytes leaves room in statepb.MaxReportBytes for both lists of workers.
+	maxReportStatusUpdateBytes = statepb.MaxReportBytes / 2
 	// smallReportStatusUpdateBytes replaces maxReportStatusUpdateBytes in a small report, which every honest leader proposes.
 	smallReportStatusUpdateBytes = 16 << 10
 	// reportCostPerByte and reportCostPerStatusUpdate are what a leader is charged for its own reports.
@@ -28,11 +29,11 @@ const (
 	statusUpdateCost = 250 * time.Microsecond
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
-	recentHeartbeatAge = 2 * api.HeartbeatInterval
+	recentHeartbeatAge = 2 * streampb.HeartbeatInterval
 	// scanBatchWorkers is the number of workers that a scan visits between two calls of yieldMutex.
 	scanBatchWorkers = 256
 	// A heartbeat reply that takes lateReplyDelay is late. While the last reply to most workers was,
-	// overloadSilenceTimeout replaces api.HeartbeatTimeout. While that to minLateWorkers, and 1/lateWorkerDivisor of the
+	// overloadSilenceTimeout replaces streampb.HeartbeatTimeout. While that to minLateWorkers, and 1/lateWorkerDivisor of the
 	// fleet, was, lateGroupSilenceTimeout replaces it for those workers.
 	lateReplyDelay          = time.Second
 	overloadSilenceTimeout  = 10 * time.Minute
@@ -41,15 +42,15 @@ const (
 	lateGroupSilenceTimeout = time.Minute
 
 	// agentTakeoverDelay is how long an agent must have sent no heartbeat before another may use its key.
-	agentTakeoverDelay = api.LeaseDuration + api.HeartbeatInterval
+	agentTakeoverDelay = streampb.LeaseDuration + streampb.HeartbeatInterval
 	// duplicateNoticeDuration is how long a worker's condition shows that a second agent was refused.
 	duplicateNoticeDuration = 10 * time.Minute
 	// missingLeaseTimeout is how long a worker's heartbeats show that it lacks a lease before it gets no new tasks.
 	missingLeaseTimeout = 3 * time.Second
 	// minConditionInterval is the shortest time from one change of a worker's condition to the report of the next.
 	minConditionInterval = time.Second
-	// maxAgentDescriptionBytes keeps the resulting condition within api.MaxConditionBytes.
-	maxAgentDescriptionBytes = api.MaxConditionBytes - 38
+	// maxAgentDescriptionBytes keeps the resulting condition within statepb.MaxConditionBytes.
+	maxAgentDescriptionBytes = statepb.MaxConditionBytes - 38
 
 	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
 	// After a longer gap the manager was paused or not ready, so the silence may be its own.

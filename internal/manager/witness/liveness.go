@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 // Liveness is what a report says about workers.
@@ -59,8 +60,8 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		} else if min(observedAge, max(silence, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < MaxReportWorkers {
 			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
-		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < api.MaxReportConditions {
-			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == api.HeartbeatTimeout &&
+		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
+			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
 				min(observedAge, observed.heardAt.Sub(observed.leaseLostAt), observed.heardAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
 				result.Conditions = append(result.Conditions, condition)

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -65,11 +65,11 @@ func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
 		firstLate, lastLate         int
 		lateDuration, expectedDelay time.Duration
 	}{
-		{0, 0, time.Hour, api.HeartbeatTimeout},
-		{1, 2, time.Hour, api.HeartbeatTimeout},
-		{1, 8, time.Hour, api.HeartbeatTimeout},
+		{0, 0, time.Hour, streampb.HeartbeatTimeout},
+		{1, 2, time.Hour, streampb.HeartbeatTimeout},
+		{1, 8, time.Hour, streampb.HeartbeatTimeout},
 		{0, 1, time.Hour, lateGroupSilenceTimeout},
-		{1, 9, time.Minute, time.Minute + api.HeartbeatTimeout},
+		{1, 9, time.Minute, time.Minute + streampb.HeartbeatTimeout},
 		{1, 9, time.Hour, overloadSilenceTimeout},
 	} {
 		f := newScannedFleet(t, 16)
@@ -156,7 +156,7 @@ func TestSecondAgentIsAdmittedOnlyAfterTheFirstOnesLeaseHasExpired(t *testing.T)
 		"reboot":                  {nil, 9, agentTakeoverDelay, false},
 		"copy":                    {&workerpb.Heartbeat{}, 1, never, true},
 		"tie, with the higher ID": {&workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, 9, never, true},
-		"tie, with the lower ID":  {&workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, 1, time.Second + missingLeaseTimeout + api.LeaseDuration, true},
+		"tie, with the lower ID":  {&workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, 1, time.Second + missingLeaseTimeout + streampb.LeaseDuration, true},
 	} {
 		f, delay := newScannedFleet(t, 1), time.Second
 		for confirmedAt := f.now; delay < never; delay += time.Second {
@@ -165,7 +165,7 @@ func TestSecondAgentIsAdmittedOnlyAfterTheFirstOnesLeaseHasExpired(t *testing.T)
 				confirmedAt = now
 			}
 			if err := f.BindAgent(f.keys[0], &workerpb.AgentDescription{InstanceId: test.instanceID}, now); !errors.Is(err, ErrDuplicateAgent) {
-				if test.instanceID != 5 && now.Sub(confirmedAt) < api.LeaseDuration {
+				if test.instanceID != 5 && now.Sub(confirmedAt) < streampb.LeaseDuration {
 					t.Errorf("%s: admitted %v after the last confirmation of the first agent", name, now.Sub(confirmedAt))
 				}
 				break

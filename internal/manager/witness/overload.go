@@ -3,7 +3,7 @@ package witness
 import (
 	"time"
 
-	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 // A worker drops a stream that carries nothing for 6 s, and cannot open another through an overloaded link. It then
@@ -27,10 +27,10 @@ func (o *overload) recordLateWorkers(lateCount, workerCount int, now time.Time) 
 // getSilenceTimeout is finite during an overload too, because the evidence for one comes from workers.
 func (o *overload) getSilenceTimeout(observed *observation, now time.Time) time.Duration {
 	switch {
-	case now.Sub(o.majorityLateAt) < api.HeartbeatTimeout:
+	case now.Sub(o.majorityLateAt) < streampb.HeartbeatTimeout:
 		return overloadSilenceTimeout
-	case observed.hasLateReply && now.Sub(o.groupLateAt) < api.HeartbeatTimeout:
+	case observed.hasLateReply && now.Sub(o.groupLateAt) < streampb.HeartbeatTimeout:
 		return lateGroupSilenceTimeout
 	}
-	return api.HeartbeatTimeout
+	return streampb.HeartbeatTimeout
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -42,7 +41,7 @@ type Draft struct {
 func GetSmallReportBytes(workerCount int) int {
 	const maxIndexBytes, maxScalarBytes = 3, 64
 	return smallReportStatusUpdateBytes + maxIndexBytes*min(workerCount, 2*MaxReportWorkers) + maxScalarBytes +
-		api.MaxConditionBytes*min(workerCount, api.MaxReportConditions)
+		statepb.MaxConditionBytes*min(workerCount, statepb.MaxReportConditions)
 }
 
 // statusUpdateCollector accumulates the status updates of one report.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
@@ -131,7 +130,7 @@ func TestEveryStatusUpdateCommitsWhicheverReportsAreLost(t *testing.T) {
 func TestStatusUpdatesBeyondTheReportLimitFollowInTheNextReport(t *testing.T) {
 	const taskCount = 1200
 	r := newReporter(t, taskCount)
-	message := string(make([]byte, api.MaxStatusUpdateMessageBytes))
+	message := string(make([]byte, statepb.MaxStatusUpdateMessageBytes))
 	for _, taskID := range r.taskIDs {
 		r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, Message: message})
 	}
@@ -176,7 +175,7 @@ func TestStatusUpdatesAboutUnknownTasksAreRateLimitedAndExaminedOnce(t *testing.
 func TestSmallReportStaysWithinItsSize(t *testing.T) {
 	r := newReporter(t, 100)
 	for _, taskID := range r.taskIDs {
-		r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, Message: string(make([]byte, api.MaxStatusUpdateMessageBytes))})
+		r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, Message: string(make([]byte, statepb.MaxStatusUpdateMessageBytes))})
 	}
 	report := &statepb.Report{Sequence: math.MaxUint64, ClockMs: -1, Height: math.MaxUint64, FeatureLevel: math.MaxUint32, UnresponsiveWorkers: []uint32{65535}}
 	report.StatusUpdates = r.witness.CollectStatusUpdates(Draft{Committed: r.chain.State, Sequence: 2, IsSmall: true})

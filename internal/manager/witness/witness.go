@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -105,8 +104,8 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 	}
 	observed.chargedUntil = observed.chargedUntil.Add(time.Duration(len(status.StatusUpdates)) * statusUpdateCost)
 	for _, statusUpdate := range status.StatusUpdates {
-		if len(statusUpdate.Message) > api.MaxStatusUpdateMessageBytes {
-			return fmt.Errorf("fact of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), api.MaxStatusUpdateMessageBytes)
+		if len(statusUpdate.Message) > statepb.MaxStatusUpdateMessageBytes {
+			return fmt.Errorf("fact of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), statepb.MaxStatusUpdateMessageBytes)
 		}
 	}
 	isFirst := status.Complete || observed.statusUpdates == nil

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -62,7 +63,7 @@ func TestExitIsInferredOnlyForARemovedTaskThatDoesNotRun(t *testing.T) {
 
 func TestOversizedStatusChangesNothing(t *testing.T) {
 	for name, statusUpdates := range map[string][]*statepb.TaskStatusUpdate{
-		"long message":   {{Message: strings.Repeat("x", api.MaxStatusUpdateMessageBytes+1)}},
+		"long message":   {{Message: strings.Repeat("x", statepb.MaxStatusUpdateMessageBytes+1)}},
 		"too many tasks": slices.Repeat([]*statepb.TaskStatusUpdate{{}}, maxWorkerTasks+1),
 	} {
 		witness := New()
@@ -86,7 +87,7 @@ func TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
 		return witness.GetLiveness(now).UnresponsiveWorkers
 	}
 	for _, phase := range []string{"start", "pause"} {
-		if silent := scanFor(api.HeartbeatTimeout); len(silent) != 0 {
+		if silent := scanFor(streampb.HeartbeatTimeout); len(silent) != 0 {
 			t.Errorf("after a %s: workers %v are silent within the grace period", phase, silent)
 		}
 		if silent := scanFor(time.Second); !slices.Equal(silent, []uint32{1}) {

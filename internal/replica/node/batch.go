@@ -90,7 +90,7 @@ func (n *Node) readBlock(reader *batchReader, block *peerpb.Block) bool {
 	managers, err := n.trust.GetManagers(header.Epoch)
 	if err != nil || certificate.HashHeader(signed.Header) != reader.expectedHash ||
 		uint64(len(block.Payload)) != header.PayloadSize || certificate.HashPayload(block.Payload) != header.PayloadHash ||
-		!n.config.Scheme.Verify(managers, uint32(certificate.GetLeader(header.View)), certificate.DomainProposal, signed.Header, signed.Signature) {
+		!n.config.Scheme.Verify(managers, uint32(peerpb.GetLeader(header.View)), certificate.DomainProposal, signed.Header, signed.Signature) {
 		return false
 	}
 	// The copy drops the fields that no hash covers.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 func (s *simulation) setWorkersDown(down bool, indexes ...uint32) Effects {
@@ -141,7 +142,7 @@ func TestRegionThatIsDetectedGraduallyMovesEachSlotOnce(t *testing.T) {
 	north := listIndexes(10, 4)
 	var changes []TaskChange
 	for _, index := range north {
-		s.timeMs += (api.HeartbeatInterval.Milliseconds() + 500) / int64(len(north))
+		s.timeMs += (streampb.HeartbeatInterval.Milliseconds() + 500) / int64(len(north))
 		changes = append(changes, s.setWorkersDown(true, index).TaskChanges...)
 	}
 	s.requireContains(s.getWorker("worker-0").GetMessage(), "waiting 3 s for other failed workers")

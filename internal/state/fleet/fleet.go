@@ -19,6 +19,7 @@ import (
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Fleet is one version of the services, tasks and workers.
@@ -263,7 +264,7 @@ func (f *Fleet) BeginCommand(signer string) {
 // acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
 func (f *Fleet) acceptCommand(commandID certificate.Hash) *api.Cause {
 	// One command may hold many operations, and each arrives here.
-	f.block.commandCount = min(f.block.commandCount+1, api.MaxPayloadCommands)
+	f.block.commandCount = min(f.block.commandCount+1, statepb.MaxPayloadCommands)
 	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: f.block.signer}
 }
 

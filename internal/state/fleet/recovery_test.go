@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 // advanceClock runs empty blocks for durationMs, and returns their task changes.
@@ -70,7 +71,7 @@ func TestFlappingWorkerDoesNotPostponeAnEvictionWithoutBound(t *testing.T) {
 	s.setWorkersDown(true, 0, 1)
 	for range 3 {
 		s.setWorkersDown(false, 1)
-		s.advanceClock(api.HeartbeatTimeout.Milliseconds())
+		s.advanceClock(streampb.HeartbeatTimeout.Milliseconds())
 		s.setWorkersDown(true, 1)
 	}
 	s.require(s.fleet.workers.Get(0).evicted, "worker-0 has not been evicted: %v", s.getWorker("worker-0"))

@@ -120,7 +120,7 @@ func (f *Fleet) revertSlot(s *service, number uint32, cause *api.Cause) {
 func (f *Fleet) recordExit(s *service, t *task, statusUpdate *statepb.TaskStatusUpdate) string {
 	info := f.describeTask(t)
 	message := statusUpdate.GetMessage()
-	info.Message = strings.ToValidUTF8(message[:min(len(message), api.MaxStatusUpdateMessageBytes)], "?")
+	info.Message = strings.ToValidUTF8(message[:min(len(message), statepb.MaxStatusUpdateMessageBytes)], "?")
 	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), f.timeMs
 	description := fmt.Sprintf("task %d on worker %s exited with code %d", t.id, info.GetWorker(), info.GetExitCode())
 	if !strings.HasSuffix(description, info.GetMessage()) {

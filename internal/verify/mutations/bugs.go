@@ -104,7 +104,7 @@ var verificationBugs = []plantedBug{
 	// Worker.
 	{
 		name: "no lease", file: "internal/worker/guard.go",
-		original:    "getAge(instant, now) < api.LeaseDuration {",
+		original:    "getAge(instant, now) < streampb.LeaseDuration {",
 		replacement: "!instant.IsZero() {",
 		test:        "internal/worker TestCutOffWorkerKeepsItsTasksAndRefusesOrders",
 	},

@@ -9,13 +9,13 @@ var consensusBugs = []plantedBug{
 	},
 	{
 		name: "the leader counts in a formed lock", file: "internal/consensus/lock.go",
-		original:    "closing == nil || signer == certificate.GetLeader(current.view)",
+		original:    "closing == nil || signer == peerpb.GetLeader(current.view)",
 		replacement: "closing == nil",
 		test:        "internal/consensus TestWhichVotesEndAView",
 	},
 	{
 		name: "the leader counts in a received lock", file: "internal/consensus/verify.go",
-		original:    " || int(verified.vote.Signer) == certificate.GetLeader(view)",
+		original:    " || int(verified.vote.Signer) == peerpb.GetLeader(view)",
 		replacement: "",
 		test:        "internal/consensus TestJustificationsThatFallShortAreRefused",
 	},

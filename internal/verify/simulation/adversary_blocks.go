@@ -13,7 +13,7 @@ import (
 // replaceProposal reports whether the adversary sends a tree of its own in the view of a block of its node.
 func (a *adversary) replaceProposal(proposal *peerpb.Block) bool {
 	header := requireValue(certificate.DecodeHeader(proposal.Header.Header))
-	if certificate.GetLeader(header.View) != a.signer.Index || header.Epoch != a.getEpoch() {
+	if peerpb.GetLeader(header.View) != a.signer.Index || header.Epoch != a.getEpoch() {
 		return false
 	}
 	plan := a.getPlan(header.View)
@@ -131,7 +131,7 @@ func (a *adversary) buildEarlyProposal(parent *archivedBlock) *peerpb.Block {
 
 // findOwnView returns the first view from view on that the adversary leads.
 func (a *adversary) findOwnView(view uint64) uint64 {
-	for certificate.GetLeader(view) != a.signer.Index {
+	for peerpb.GetLeader(view) != a.signer.Index {
 		view++
 	}
 	return view

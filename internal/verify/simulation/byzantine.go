@@ -118,7 +118,7 @@ func (l *faulty) interceptSent(sender *process, peer int, message *peerpb.PeerMe
 func (l *faulty) forgeProposal(signer *consensus.Signer, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 	w, block := l.world, message.Block
 	header, err := certificate.DecodeHeader(block.Header.Header)
-	if err != nil || certificate.GetLeader(header.View) != signer.Index || w.drawChance(0.3) {
+	if err != nil || peerpb.GetLeader(header.View) != signer.Index || w.drawChance(0.3) {
 		return message
 	}
 	w.counts["equivocation"]++

@@ -19,7 +19,7 @@ func (s *scenario) forgeDeepBatch(depth int) []*peerpb.SyncEntry {
 	var entries []*peerpb.SyncEntry
 	for index := range uint64(depth) {
 		view := 100 + index
-		block := s.getSigner(certificate.GetLeader(view)).SignProposal(
+		block := s.getSigner(peerpb.GetLeader(view)).SignProposal(
 			certificate.Header{View: view, Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.BlockHash}, nil, nil)
 		execution := requireValue(new(ledger.Ledger).Execute(state, nil, parent.Height+1, nil))
 		parent, state = certificate.Checkpoint{

@@ -31,7 +31,7 @@ func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 	s.commitCommands(1, managerA, managerB, managerC)
 	var reconfiguration certificate.Checkpoint
 	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
-		if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && to.id == managerC && certificate.GetLeader(header.View) == managerZ {
+		if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && to.id == managerC && peerpb.GetLeader(header.View) == managerZ {
 			return false // A and B do not relay the blocks of Z either.
 		}
 		checkpoint, isEnding := findEndingVote(message)
@@ -67,7 +67,7 @@ func TestReconfigurationCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 		s.startAll()
 		s.commitCommands(1, 0, 1, 2, 3)
 		s.runFor(time.Second)
-		leader := certificate.GetLeader(s.machines[managerA].running.committed.View)
+		leader := peerpb.GetLeader(s.machines[managerA].running.committed.View)
 		isolated := managerB + managerC - leader
 		s.scriptFaulty(func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 			if _, isEnding := findEndingVote(message); isEnding && peer == managerA {

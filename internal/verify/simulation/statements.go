@@ -46,7 +46,7 @@ func (c *checker) checkSent(sender *process, message *peerpb.PeerMessage) (hasNe
 		}
 	}
 	if message.Block != nil {
-		if sent := c.world.archive.recordBlock(message.Block); isSender(certificate.GetLeader(sent.View)) {
+		if sent := c.world.archive.recordBlock(message.Block); isSender(peerpb.GetLeader(sent.View)) {
 			c.checkProposal(sender.machine, sent.Header)
 		}
 	}
@@ -93,7 +93,7 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote
 }
 
 func (c *checker) checkProposal(sender *machine, header certificate.Header) {
-	sent := c.getStatements(statementKey{header.Epoch, header.View, certificate.GetLeader(header.View)})
+	sent := c.getStatements(statementKey{header.Epoch, header.View, peerpb.GetLeader(header.View)})
 	if slices.Contains(sent.proposals, header) {
 		return
 	}

@@ -1,6 +1,6 @@
 // Package link opens streams to the current manager set and follows its reconfigurations.
 //
-// Every stream starts with api.Hello and api.Welcome. The Welcome carries the reconfigurations that the dialer lacks. They
+// Every stream starts with streampb.Hello and streampb.Welcome. The Welcome carries the reconfigurations that the dialer lacks. They
 // certify themselves, so they are served to anyone and accepted from anyone, before either key is checked.
 package link
 
@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -50,13 +51,13 @@ func QuoteRemoteText(text string) string {
 // Accept is the server's side of the greeting. It calls authorize after Hello has arrived, and sends an error of
 // authorize as the refusal. If it returns an error, the caller closes the stream.
 func Accept(stream transport.Stream, trust *certificate.Trust, authorize func() error) error {
-	_, err := acceptGreeting(stream, trust, &api.Welcome{}, authorize)
+	_, err := acceptGreeting(stream, trust, &streampb.Welcome{}, authorize)
 	return err
 }
 
 // acceptGreeting completes welcome and sends it.
-func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *api.Welcome, authorize func() error) (*api.Hello, error) {
-	hello := &api.Hello{}
+func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *streampb.Welcome, authorize func() error) (*streampb.Hello, error) {
+	hello := &streampb.Hello{}
 	if err := receiveGreeting(context.Background(), stream, hello); err != nil {
 		return nil, fmt.Errorf("receive Hello: %w", err)
 	}
@@ -72,7 +73,7 @@ func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *
 	return hello, err
 }
 
-func checkHello(hello *api.Hello, trust *certificate.Trust) error {
+func checkHello(hello *streampb.Hello, trust *certificate.Trust) error {
 	clusterID, epoch := trust.ClusterID(), trust.Current().Epoch()
 	switch {
 	case hello.ProtocolVersion != ProtocolVersion:
@@ -103,7 +104,7 @@ func dialManager(
 	if err != nil {
 		return nil, err
 	}
-	if err := sent.greetManager(ctx, stream, func(*api.Welcome) error {
+	if err := sent.greetManager(ctx, stream, func(*streampb.Welcome) error {
 		if peerKey := stream.PeerKey(); !bytes.Equal(peerKey[:], manager.SigningKey) {
 			return fmt.Errorf("the server has key %s, which is not this manager's key in epoch %d of cluster %s",
 				peerKey, sent.trust.Current().Epoch(), sent.trust.ClusterID())
@@ -116,7 +117,7 @@ func dialManager(
 	return stream, nil
 }
 
-// greeting is what a dialer says in api.Hello.
+// greeting is what a dialer says in streampb.Hello.
 type greeting struct {
 	trust             *certificate.Trust
 	supportsRebinding bool
@@ -137,12 +138,12 @@ func checkReconfigurations(trust *certificate.Trust, reconfigurations []*api.Rec
 	return err
 }
 
-func (g greeting) greetManager(ctx context.Context, stream transport.Stream, checkKey func(*api.Welcome) error) error {
+func (g greeting) greetManager(ctx context.Context, stream transport.Stream, checkKey func(*streampb.Welcome) error) error {
 	clusterID := g.trust.ClusterID()
-	stream.Send(&api.Hello{
+	stream.Send(&streampb.Hello{
 		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(), SupportsRebinding: g.supportsRebinding,
 	})
-	welcome := &api.Welcome{}
+	welcome := &streampb.Welcome{}
 	if err := receiveGreeting(ctx, stream, welcome); err != nil {
 		return fmt.Errorf("receive Welcome: %w", err)
 	}

@@ -13,7 +13,7 @@ const (
 	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
-	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's api.EpochEnd before it redials.
+	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd before it redials.
 	epochEndTimeout = 250 * time.Millisecond
 	// Workers that have kept three connections spread their handshakes with the new manager over this range.
 	minNewManagerDialDelay = 500 * time.Millisecond

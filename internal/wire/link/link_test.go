@@ -13,11 +13,12 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func waitForClose(stream transport.Stream) {
-	for stream.Receive(&api.Hello{}) == nil {
+	for stream.Receive(&streampb.Hello{}) == nil {
 		continue
 	}
 }
@@ -117,19 +118,19 @@ func TestMaintainEndsOldStreamsAndSavesBeforeUse(t *testing.T) {
 func TestMaintainRejectsLyingManager(t *testing.T) {
 	first := linktest.NewEpoch(t)
 	genuine := first.Replace(t, 0, 1).Trust.ListReconfigurationsSince(1)[0]
-	forge := func(change func(*api.Reconfiguration)) *api.Welcome {
+	forge := func(change func(*api.Reconfiguration)) *streampb.Welcome {
 		reconfiguration := genuine.CloneVT()
 		change(reconfiguration)
-		return &api.Welcome{Reconfigurations: []*api.Reconfiguration{reconfiguration}}
+		return &streampb.Welcome{Reconfigurations: []*api.Reconfiguration{reconfiguration}}
 	}
 	cases := map[string]struct {
 		key           *certificate.PrivateKey
-		welcome       *api.Welcome
+		welcome       *streampb.Welcome
 		expectedError string
 	}{
-		"another manager's key": {first.SigningKeys[1], &api.Welcome{}, "not this manager's key"},
+		"another manager's key": {first.SigningKeys[1], &streampb.Welcome{}, "not this manager's key"},
 		"silence":               {first.SigningKeys[0], nil, "no message within"},
-		"terminal escape":       {first.SigningKeys[0], &api.Welcome{Refusal: "\x1b[2J"}, `"\x1b[2J"`},
+		"terminal escape":       {first.SigningKeys[0], &streampb.Welcome{Refusal: "\x1b[2J"}, `"\x1b[2J"`},
 		"two signatures": {first.SigningKeys[0], forge(func(h *api.Reconfiguration) {
 			h.Certificate.Signatures = h.Certificate.Signatures[:2]
 		}), "2 distinct managers"},
@@ -139,7 +140,7 @@ func TestMaintainRejectsLyingManager(t *testing.T) {
 		"padding": {first.SigningKeys[0], forge(func(h *api.Reconfiguration) {
 			h.Certificate.Signatures = append(h.Certificate.Signatures, &api.Signature{Signature: make([]byte, 1<<20)})
 		}), "limit"},
-		"too many fields": {first.SigningKeys[0], &api.Welcome{Reconfigurations: make([]*api.Reconfiguration, 200_000)}, "more than"},
+		"too many fields": {first.SigningKeys[0], &streampb.Welcome{Reconfigurations: make([]*api.Reconfiguration, 200_000)}, "more than"},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -161,14 +161,14 @@ func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err 
 	if d.expiryTimer == nil {
 		d.expiryTimer = time.AfterFunc(addJitter(maxReboundLifetime), d.connection.Close)
 	}
-	d.connection.Send(&api.EpochEnd{NextEpoch: managers.Epoch()})
-	return sent.greetManager(ctx, d.connection, func(welcome *api.Welcome) error {
+	d.connection.Send(&streampb.EpochEnd{NextEpoch: managers.Epoch()})
+	return sent.greetManager(ctx, d.connection, func(welcome *streampb.Welcome) error {
 		return verifyKeyBinding(d.connection, managers, d.index, welcome.KeyBinding)
 	})
 }
 
-// serveStream calls Config.Serve. It returns the manager's api.EpochEnd if the connection can carry another stream.
-func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers) *api.EpochEnd {
+// serveStream calls Config.Serve. It returns the manager's streampb.EpochEnd if the connection can carry another stream.
+func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers) *streampb.EpochEnd {
 	stream := &epochStream{Stream: d.connection}
 	interrupt := sync.OnceFunc(func() {
 		if d.isUsableIn(getNextTrust(ctx)) {

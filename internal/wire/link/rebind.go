@@ -12,15 +12,16 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// A stream never outlives its epoch, but its connection can. Both ends finish the stream with api.EpochEnd, and a new
+// A stream never outlives its epoch, but its connection can. Both ends finish the stream with streampb.EpochEnd, and a new
 // greeting starts the next one. In that greeting, a key binding proves what the TLS handshake would have.
 
 var errEpochEnded = errors.New("the stream's epoch has ended")
 
-// epochEndPrefix is the tag of api.EpochEnd.NextEpoch. It starts no other message.
+// epochEndPrefix is the tag of streampb.EpochEnd.NextEpoch. It starts no other message.
 var epochEndPrefix = protowire.AppendTag(nil, 1000, protowire.VarintType)
 
 // epochStream is one epoch's use of the embedded connection.
@@ -31,22 +32,22 @@ type epochStream struct {
 
 	// mutex orders each Send before or after the change of isEnding.
 	mutex sync.Mutex
-	// Once isEnding is set, Send and Close do nothing, and Receive only looks for the peer's api.EpochEnd.
+	// Once isEnding is set, Send and Close do nothing, and Receive only looks for the peer's streampb.EpochEnd.
 	isEnding   atomic.Bool
 	closeTimer *time.Timer
 }
 
-// epochEndDecoder decodes an api.EpochEnd into received, and anything else into Message, unless isEnding is set.
+// epochEndDecoder decodes an streampb.EpochEnd into received, and anything else into Message, unless isEnding is set.
 type epochEndDecoder struct {
 	api.Message
 	isEnding *atomic.Bool
-	received *api.EpochEnd
+	received *streampb.EpochEnd
 }
 
 func (d *epochEndDecoder) UnmarshalVT(encoded []byte) error {
 	switch {
 	case bytes.HasPrefix(encoded, epochEndPrefix):
-		d.received = &api.EpochEnd{}
+		d.received = &streampb.EpochEnd{}
 		return api.DecodeBounded(encoded, d.received)
 	case d.isEnding.Load():
 		return nil
@@ -82,7 +83,7 @@ func (s *epochStream) Close() {
 
 // beginEnding sends lastMessage, unless it is nil, and closes the connection if releaseConnection is not called within
 // timeout. Only the first call has an effect.
-func (s *epochStream) beginEnding(lastMessage *api.EpochEnd, timeout time.Duration) {
+func (s *epochStream) beginEnding(lastMessage *streampb.EpochEnd, timeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isEnding.Swap(true) {
@@ -94,13 +95,13 @@ func (s *epochStream) beginEnding(lastMessage *api.EpochEnd, timeout time.Durati
 	}
 }
 
-// releaseConnection waits for the peer's api.EpochEnd if the stream is ending. It returns that message if the connection
+// releaseConnection waits for the peer's streampb.EpochEnd if the stream is ending. It returns that message if the connection
 // can carry another stream, and otherwise nil.
-func (s *epochStream) releaseConnection() *api.EpochEnd {
+func (s *epochStream) releaseConnection() *streampb.EpochEnd {
 	if !s.isEnding.Load() {
 		return nil
 	}
-	err := s.Receive(&api.EpochEnd{})
+	err := s.Receive(&streampb.EpochEnd{})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.closeTimer.Stop() || !errors.Is(err, errEpochEnded) {
@@ -114,7 +115,7 @@ type ServerStream struct {
 	epochStream
 	isRebound bool
 	// hello is set by Accept.
-	hello         *api.Hello
+	hello         *streampb.Hello
 	hasEndedEpoch atomic.Bool
 }
 
@@ -131,7 +132,7 @@ func ServeEpochs(connection transport.Stream, serve func(*ServerStream) error) e
 
 // Accept is the function Accept for a manager whose key in the current set of trust is key.
 func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, authorize func() error) (err error) {
-	welcome := &api.Welcome{}
+	welcome := &streampb.Welcome{}
 	if s.isRebound {
 		exported, err := s.ExportChannelBinding()
 		if err != nil {
@@ -150,7 +151,7 @@ func (s *ServerStream) EndEpoch(trust *certificate.Trust) {
 		return
 	}
 	s.hasEndedEpoch.Store(true)
-	s.beginEnding(&api.EpochEnd{NextEpoch: trust.Current().Epoch(), Reconfigurations: trust.ListReconfigurationsSince(s.hello.Epoch)}, greetingTimeout)
+	s.beginEnding(&streampb.EpochEnd{NextEpoch: trust.Current().Epoch(), Reconfigurations: trust.ListReconfigurationsSince(s.hello.Epoch)}, greetingTimeout)
 }
 
 // verifyKeyBinding fails unless the peer of connection has signed it with the key of manager index.

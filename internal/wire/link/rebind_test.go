@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -172,9 +173,9 @@ func TestKeptConnectionNeedsTheNewKeysSignatureOverItself(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := &rebindFixture{t: t, editMessage: func(connection transport.Stream, message api.Message) api.Message {
-					if welcome, isWelcome := message.(*api.Welcome); isWelcome && welcome.KeyBinding != nil {
+					if welcome, isWelcome := message.(*streampb.Welcome); isWelcome && welcome.KeyBinding != nil {
 						exported, _ := connection.ExportChannelBinding()
-						return &api.Welcome{KeyBinding: sign(exported)}
+						return &streampb.Welcome{KeyBinding: sign(exported)}
 					}
 					return message
 				}}
@@ -200,7 +201,7 @@ func TestEpochEndWithoutAValidReconfigurationEndsOnlyItsOwnConnection(t *testing
 		synctest.Test(t, func(t *testing.T) {
 			f := &rebindFixture{t: t}
 			f.start(first)
-			f.update(func() { f.streams[1].Send(&api.EpochEnd{NextEpoch: 2, Reconfigurations: reconfigurations}) })
+			f.update(func() { f.streams[1].Send(&streampb.EpochEnd{NextEpoch: 2, Reconfigurations: reconfigurations}) })
 			f.expectStreams([4]uint64{1, 1, 1, 1})
 			f.update(func() {
 				if expected := [4]int{1, 2, 1, 1}; f.connectionCounts != expected {

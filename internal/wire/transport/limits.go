@@ -9,7 +9,7 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxKeyBytes limits the messages that all accepted streams of one key hold together.
 	maxKeyBytes = 256 << 20
-	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of api.MaxPayloadBytes.
+	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of peerpb.MaxPayloadBytes.
 	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
 	maxPendingConnections = 1024
@@ -96,7 +96,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	// Above api.HeartbeatInterval, so that a worker's streams need no keepalives.
+	// Above streampb.HeartbeatInterval, so that a worker's streams need no keepalives.
 	keepaliveInterval:     2500 * time.Millisecond,
 	idleTimeout:           6 * time.Second,
 	handshakeTimeout:      10 * time.Second,

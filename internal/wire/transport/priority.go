@@ -3,6 +3,7 @@ package transport
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -30,7 +31,7 @@ func getPriority(message api.Message, size int) priority {
 			return priorityBlock
 		}
 		isBulk = message.SyncResponse != nil || isLarge && (len(message.Gossip) > 0 || len(message.FetchedBlocks) > 0)
-	case *api.EpochEnd, *api.Hello:
+	case *streampb.EpochEnd, *streampb.Hello:
 		// They must follow every message of the previous epoch.
 		isBulk = true
 	case *api.ClientRequest:

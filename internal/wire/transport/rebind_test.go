@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 func TestOnlyTheEndsOfOneConnectionShareAChannelBinding(t *testing.T) {
@@ -29,9 +30,9 @@ func TestEpochEndAndHelloDoNotOvertakeBulkData(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, n *network) {
 		dialed, accepted := openPair(t, n)
 		dialed.Send(&api.ClientRequest{Commands: []*api.SignedCommand{{Command: make([]byte, largeMessageBytes)}}})
-		dialed.Send(&api.EpochEnd{NextEpoch: 2})
-		dialed.Send(&api.Hello{Epoch: 2})
-		request, end, hello := &api.ClientRequest{}, &api.EpochEnd{}, &api.Hello{}
+		dialed.Send(&streampb.EpochEnd{NextEpoch: 2})
+		dialed.Send(&streampb.Hello{Epoch: 2})
+		request, end, hello := &api.ClientRequest{}, &streampb.EpochEnd{}, &streampb.Hello{}
 		for _, message := range []api.Message{request, end, hello} {
 			require.NoError(t, accepted.Receive(message))
 		}

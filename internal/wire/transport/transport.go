@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// Channel names the protocol of a stream. Each starts with api.Hello and api.Welcome.
+// Channel names the protocol of a stream. Each starts with streampb.Hello and streampb.Welcome.
 type Channel string
 
 // The channels.

@@ -58,7 +58,7 @@ func (f *Filter) isHonest(now time.Time) bool {
 	return now.Sub(f.startedAt) < f.strategy.HonestFor.Duration()
 }
 
-func (f *Filter) isOwnView(view uint64) bool { return certificate.GetLeader(view) == f.signer.Index }
+func (f *Filter) isOwnView(view uint64) bool { return peerpb.GetLeader(view) == f.signer.Index }
 
 // GetCommandDelay returns how long to keep a command from the manager, or a negative delay to drop it. digest is any
 // uniformly distributed value that identifies the command. This method is safe for concurrent use.

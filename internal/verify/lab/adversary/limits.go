@@ -1,6 +1,9 @@
 package adversary
 
-import "github.com/quorate/quorate/api"
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+)
 
 // The ranges of a Strategy's fields.
 const (
@@ -15,7 +18,7 @@ const (
 )
 
 // maxClientBacklogBytes is how much a colluding client sends before it waits for receipts.
-const maxClientBacklogBytes = api.MaxPayloadBytes
+const maxClientBacklogBytes = peerpb.MaxPayloadBytes
 
 // maxDeflationPercent is how much of a true round trip a false echo removes at most. A peer ignores an echo from the future.
 const maxDeflationPercent = 95

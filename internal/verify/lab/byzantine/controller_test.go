@@ -17,6 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const (
@@ -60,7 +61,7 @@ func startFixture(t *testing.T, leaderOffset uint64) *fixture {
 		f.WaitForService(name, replicas)
 	}
 	f.stableTasks, _ = f.listTasks("stable")
-	f.faultyIndex = certificate.GetLeader(f.Managers[0].GetStatus().View + leaderOffset)
+	f.faultyIndex = peerpb.GetLeader(f.Managers[0].GetStatus().View + leaderOffset)
 	f.faulty = faultyManagers[f.faultyIndex]
 	return f
 }
@@ -73,7 +74,7 @@ func (f *fixture) setBehavior(behavior byzantine.Behavior) {
 }
 
 func (f *fixture) isFaultyLeader() bool {
-	return certificate.GetLeader(f.Managers[f.faultyIndex].GetStatus().View) == f.faultyIndex
+	return peerpb.GetLeader(f.Managers[f.faultyIndex].GetStatus().View) == f.faultyIndex
 }
 
 // rotateLeader is for a faulty manager that has lost its term, to a stall of the machine, before it could act. Restarts clear the

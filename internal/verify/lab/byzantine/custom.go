@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -72,7 +73,7 @@ func (c *customStrategy) handleTick(time.Time) {
 func (c *customStrategy) runClient(ctx context.Context) {
 	settings := c.mode.behavior.Strategy.Client
 	colluder, err := client.Dial(ctx, client.Config{Key: c.colludingKey, Trust: c.epoch.trust},
-		client.WithNetwork(selectiveNetwork{c.faulty.config.Network, c}), client.WithLogger(slog.New(slog.DiscardHandler)))
+		link.WithNetwork[client.Option](selectiveNetwork{c.faulty.config.Network, c}), client.WithLogger(slog.New(slog.DiscardHandler)))
 	if err != nil {
 		slog.Error("cannot start the colluding client", "error", err)
 		return

@@ -111,7 +111,7 @@ func (e *epoch) getPeerOffset(index int) int {
 	return (index - e.signer.Index - 1 + certificate.ManagerCount) % certificate.ManagerCount
 }
 
-func (e *epoch) isOwnView(view uint64) bool { return certificate.GetLeader(view) == e.signer.Index }
+func (e *epoch) isOwnView(view uint64) bool { return peerpb.GetLeader(view) == e.signer.Index }
 
 // areAllPeersVoting reports whether the cluster can commit without the faulty manager.
 func (e *epoch) areAllPeersVoting() bool {

@@ -88,7 +88,7 @@ func (f *statusForger) sendClientResponse(s *stream, response *api.ClientRespons
 }
 
 // statusDropper keeps the workers' heartbeats and status updates, and the peers' reports, from the manager. Its blocks then
-// hold no observation of anyone, except that after api.HeartbeatTimeout every worker is silent.
+// hold no observation of anyone, except that after streampb.HeartbeatTimeout every worker is silent.
 type statusDropper struct{ omissionFault }
 
 func (d *statusDropper) editWorkerRequest(s *stream, request *workerpb.WorkerRequest) bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -66,7 +67,7 @@ func (s *stream) Send(message api.Message) {
 		return
 	}
 	switch message.(type) {
-	case *api.EpochEnd, *api.Welcome:
+	case *streampb.EpochEnd, *streampb.Welcome:
 		s.Stream.Send(message)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 // silencingActions can make the managers declare a worker down.
@@ -191,7 +192,7 @@ func (c *checker) checkStart(started *task, at clock.Time) {
 		c.addViolation(RuleRepeatedStart, "worker %s started task %d twice", endpoint.Worker, started.ID)
 	}
 	// A pause can separate an agent's lease check from the start by any time.
-	if started.removed != nil && at.Sub(started.removed.committedAt) > api.LeaseDuration+lateStartAllowance &&
+	if started.removed != nil && at.Sub(started.removed.committedAt) > streampb.LeaseDuration+lateStartAllowance &&
 		!c.timeline.wasHit(endpoint, at, trace.ActionPause) {
 		c.addViolation(RuleLateStart, "worker %s started task %d %v after its removal", endpoint.Worker, started.ID, at.Sub(started.removed.committedAt))
 	}

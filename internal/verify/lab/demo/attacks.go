@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -62,7 +63,7 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 		if err := d.client.ScaleService(ctx, scaledService, d.replicas).Err; err != nil {
 			return err
 		}
-		isLeader := certificate.GetLeader(d.managers[faultyIndex].GetStatus().View) == faultyIndex
+		isLeader := peerpb.GetLeader(d.managers[faultyIndex].GetStatus().View) == faultyIndex
 		if len(d.collectAccusations().suspectingManagers) == 0 && (isLeader || !byzantine.NeedsLeadership(current.behavior)) {
 			return nil
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -31,7 +32,7 @@ func DialAdmin(ctx context.Context, runPlan *plan.Plan, writer *history.Writer) 
 	})
 	// A new Config, so that reconfigurations are not saved to the prepared directory.
 	config := client.Config{Name: cluster.AdminConfig.Name, Key: cluster.AdminConfig.Key, Trust: runPlan.Trust}
-	return client.Dial(ctx, config, client.WithNetwork(network))
+	return client.Dial(ctx, config, link.WithNetwork[client.Option](network))
 }
 
 // ReplaceManager hands position index of the set over to the spare manager number, which must be running.

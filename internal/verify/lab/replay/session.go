@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
+	"github.com/quorate/quorate/internal/wire/link"
 )
 
 var errClientKilled = errors.New("a fault has killed the client")
@@ -122,7 +123,7 @@ func (s *session) dial() (err error) {
 	r := s.replay
 	config := client.Config{Name: s.operator, Key: r.Plan.DeriveOperatorKey(s.operator), Trust: s.trust}
 	s.number, s.sentCount = int(r.clientCount.Add(1)), 0
-	s.client, err = client.Dial(s.ctx, config, client.WithNetwork(r.NewNetwork(trace.Endpoint{Region: s.region})),
+	s.client, err = client.Dial(s.ctx, config, link.WithNetwork[client.Option](r.NewNetwork(trace.Endpoint{Region: s.region})),
 		client.WithLogger(r.Logger.With("operator", s.operator)))
 	return err
 }

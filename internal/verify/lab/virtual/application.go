@@ -6,12 +6,12 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // commandCounts holds a number of commands for each session. As a consensus.State, it counts the executed ones.
@@ -73,7 +73,7 @@ func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
 	for operator := range a.iteratePendingSessions {
 		for sequence := parent.(*commandCounts)[operator]; sequence < a.received[operator]; sequence++ {
 			size := a.sessions[operator][sequence].size
-			if len(payload)+1+size > api.MaxPayloadBytes {
+			if len(payload)+1+size > peerpb.MaxPayloadBytes {
 				break
 			}
 			payload = append(append(payload, byte(operator)), make([]byte, size)...)

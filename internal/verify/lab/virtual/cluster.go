@@ -91,7 +91,7 @@ func Run(scenario Scenario) (*Result, error) {
 		c.scheduleEvent(faultStart+c.Strategy.HonestFor.Duration(), c.sendColludingCommand)
 	}
 	if c.LeaderStopsAt != 0 {
-		c.scheduleEvent(WarmUp+c.LeaderStopsAt, func() { c.managers[certificate.GetLeader(c.managers[0].core.View())].isStopped = true })
+		c.scheduleEvent(WarmUp+c.LeaderStopsAt, func() { c.managers[peerpb.GetLeader(c.managers[0].core.View())].isStopped = true })
 	}
 	for c.now < c.getEndTime()+drainTimeout && c.failure == nil {
 		c.runNextEvent()

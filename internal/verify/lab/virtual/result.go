@@ -36,7 +36,7 @@ type Term struct {
 }
 
 // GetLeader returns the index of the term's leader.
-func (t Term) GetLeader() int { return certificate.GetLeader(t.View) }
+func (t Term) GetLeader() int { return peerpb.GetLeader(t.View) }
 
 // CountDepositions returns how many terms of the managers in leaders complaints have ended.
 func (r *Result) CountDepositions(leaders consensus.PeerSet) (count int) {

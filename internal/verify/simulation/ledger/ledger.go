@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // A payload is a list of commands: number (8) | flag that the body is the next manager set (1) | size (4) | body.
@@ -101,7 +102,7 @@ func (l *Ledger) BuildPayload(parent consensus.State) []byte {
 	var payload []byte
 	for number := parent.(*State).Applied + 1; ; number++ {
 		command, found := l.pool[number]
-		if !found || len(payload)+len(command.encoded) > api.MaxPayloadBytes {
+		if !found || len(payload)+len(command.encoded) > peerpb.MaxPayloadBytes {
 			return payload
 		}
 		payload = append(payload, command.encoded...)

@@ -1,0 +1,13 @@
+package streampb
+
+import "time"
+
+// Intervals on which workers and managers both rely.
+const (
+	// HeartbeatInterval is the time between a worker's heartbeats.
+	HeartbeatInterval = 2 * time.Second
+	// LeaseDuration is how long after sending a heartbeat a worker may rely on its replies.
+	LeaseDuration = 6 * time.Second
+	// HeartbeatTimeout is the time without a heartbeat after which a manager reports a worker as unresponsive.
+	HeartbeatTimeout = 10 * time.Second
+)
