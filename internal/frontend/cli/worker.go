@@ -18,7 +18,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker"
 )

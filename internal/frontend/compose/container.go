@@ -10,7 +10,7 @@ import (
 	"github.com/docker/cli/opts"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 const (

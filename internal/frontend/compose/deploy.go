@@ -9,7 +9,7 @@ import (
 	"github.com/docker/go-units"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // applyDeploy converts the key deploy. What the file omits stays unset, so that the cluster's default applies, and

@@ -11,7 +11,7 @@ import (
 	"github.com/docker/go-units"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 const (

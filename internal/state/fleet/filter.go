@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/quorate/quorate/internal/state/fleet/bitmap"
+	"github.com/quorate/quorate/internal/state/bitmap"
 )
 
 // wordArena allocates the temporary sets of one search.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet/bitmap"
+	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // The checks and the naive scheduler in this file read specs and task lists only, and none of the indexes.

@@ -2,7 +2,7 @@ package fleet
 
 import (
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // advanceLevel1Rollout is advanceRollout for an active rollout at feature level 1. It takes the slots that are not

@@ -3,7 +3,7 @@ package fleet
 import (
 	"slices"
 
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // Drains and rebalances move a task by starting its replacement first. A move counts against the service's

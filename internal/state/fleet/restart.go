@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // restartState is the immutable history of a slot's exits.

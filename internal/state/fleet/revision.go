@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // parsedRevision is an immutable revision of a service, in the form that the scheduler uses.

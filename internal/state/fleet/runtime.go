@@ -2,7 +2,7 @@ package fleet
 
 import (
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 func (f *Fleet) countContainerWorkers() int {

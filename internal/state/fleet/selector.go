@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quorate/quorate/internal/state/fleet/bitmap"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // selector yields the workers on which a service starts, or stops, its next tasks.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
 	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"

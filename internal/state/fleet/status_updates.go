@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 

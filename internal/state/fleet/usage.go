@@ -3,7 +3,7 @@ package fleet
 import (
 	"strings"
 
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet/spec"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
