@@ -17,11 +17,8 @@ var ErrUnsupported = errors.New("this release cannot execute the block")
 // ErrDiverged reports that a commit certificate contradicts this manager's execution.
 var ErrDiverged = errors.New("the state has diverged from the cluster's")
 
-// State is the immutable application state after a block.
-type State = any
-
 // Execution is the outcome of executing a block.
-type Execution struct {
+type Execution[State, Effects any] struct {
 	State                                   State
 	StateHash, AssignmentsRoot, ResultsRoot certificate.Hash
 	// NextManagers is nil unless the block ends the epoch.
@@ -34,23 +31,23 @@ type Execution struct {
 	AuthorCosts [certificate.ManagerCount]time.Duration
 	// IsSaturated means that a limit on one block has left work for the next, so a longer pause would cost throughput.
 	IsSaturated bool
-	// Effects is opaque. It is nil for the descendants of a block that ends the epoch, which are not executed.
-	Effects any
+	// Effects is the zero value for the descendants of a block that ends the epoch, which are not executed.
+	Effects Effects
 }
 
 // Committed is a final block.
-type Committed struct {
+type Committed[State, Effects any] struct {
 	Checkpoint   certificate.Checkpoint
 	Proof        *api.CheckpointProof
-	Execution    Execution
+	Execution    Execution[State, Effects]
 	PayloadBytes int
 	// Block has the header and the payload.
 	Block *peerpb.Block
 }
 
-// Application is the replicated state machine with its pool of pending work. All methods must be safe for
-// concurrent use.
-type Application interface {
+// Application is the replicated state machine with its pool of pending work. State is its immutable state after a
+// block, and Effects is what Execute passes on to Commit. All methods must be safe for concurrent use.
+type Application[State, Effects any] interface {
 	// BuildPayload returns everything pending that applies on parent. An empty payload is always valid.
 	BuildPayload(parent State) []byte
 	// HasWork reports whether a leader should propose on top of parent. It is called after most events.
@@ -62,12 +59,12 @@ type Application interface {
 	// AllowsPipelining reports whether all managers understand views of several blocks after parent.
 	AllowsPipelining(parent State) bool
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
-	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error)
+	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
 	// EnterEpoch returns the state, with the same hashes, from which the epoch of managers starts.
 	EnterEpoch(reconfiguration State, managers *certificate.Managers) State
 	// Commit receives final blocks in order, once each, also during replay and catch-up. It must return quickly.
 	// The proof of the last block has no ancestors. The descendants of a block that ends the epoch repeat its height.
-	Commit(blocks []Committed)
+	Commit(blocks []Committed[State, Effects])
 	// Install replaces the committed state at start-up, or on a jump to a snapshot. commit is nil at height 0,
 	// and if the block became final through a descendant. The replica is then not ready before the next Commit.
 	Install(state State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint)
@@ -76,5 +73,5 @@ type Application interface {
 	// WriteSnapshot writes the deterministic encoding of state. It is called in the background.
 	WriteSnapshot(state State, w io.Writer) error
 	// ReadSnapshot reverses WriteSnapshot. It sets the state and its two hashes.
-	ReadSnapshot(r io.Reader) (Execution, error)
+	ReadSnapshot(r io.Reader) (Execution[State, Effects], error)
 }

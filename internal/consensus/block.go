@@ -37,7 +37,7 @@ type block struct {
 	commit *api.CommitCertificate
 
 	status     blockStatus
-	execution  Execution
+	execution  OpaqueExecution
 	checkpoint certificate.Checkpoint
 	// checkpointHash is what a child's checkpoint holds in ParentHash.
 	checkpointHash certificate.Hash
@@ -61,7 +61,7 @@ func newRootBlock(managers *certificate.Managers, root Root) *block {
 	checkpoint := root.Checkpoint
 	next := &block{
 		commit: root.Commit, status: blockValid, checkpoint: checkpoint, checkpointHash: checkpoint.Hash(),
-		execution: Execution{State: root.State, StateHash: checkpoint.StateHash, AssignmentsRoot: checkpoint.AssignmentsRoot},
+		execution: OpaqueExecution{State: root.State, StateHash: checkpoint.StateHash, AssignmentsRoot: checkpoint.AssignmentsRoot},
 	}
 	next.reference = reference{locateCheckpoint(&checkpoint), checkpoint.BlockHash}
 	if checkpoint.Epoch != managers.Epoch() || checkpoint.Height == 0 {

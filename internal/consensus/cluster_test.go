@@ -31,7 +31,7 @@ type application struct {
 	isPipelined bool
 }
 
-func (a application) AllowsPipelining(consensus.State) bool { return a.isPipelined }
+func (a application) AllowsPipelining(*ledger.State) bool { return a.isPipelined }
 
 // hashScheme lets tests sign a million messages.
 type hashScheme struct{ seed maphash.Seed }
@@ -51,11 +51,12 @@ func (s hashScheme) Verify(managers *certificate.Managers, signer uint32, domain
 
 type member struct {
 	*consensus.Core
-	signer   *consensus.Signer
-	policy   *leadership.Policy
-	ledger   *ledger.Ledger
-	commits  []consensus.Committed
-	evidence []*api.Evidence
+	signer      *consensus.Signer
+	policy      *leadership.Policy
+	ledger      *ledger.Ledger
+	application consensus.OpaqueApplication
+	commits     []consensus.OpaqueCommitted
+	evidence    []*api.Evidence
 	// sent holds every message, delivered or not.
 	sent []*peerpb.PeerMessage
 	// journal has the outputs with signatures. The first syncedCount survive a restart.
@@ -123,8 +124,9 @@ func (c *cluster) restartMember(index int) {
 		root = consensus.Root{Checkpoint: last.Checkpoint, Commit: last.Proof.Certificate, State: last.Execution.State}
 	}
 	restarted.policy = leadership.New(index, leadership.DefaultMaxTimeout)
+	restarted.application = consensus.EraseTypes(application{restarted.ledger, c.isPipelined})
 	restarted.Core = consensus.New(consensus.Config{
-		Signer: *restarted.signer, Application: application{restarted.ledger, c.isPipelined}, Policy: restarted.policy,
+		Signer: *restarted.signer, Application: restarted.application, Policy: restarted.policy,
 		Statistics: &consensus.Statistics{}, Root: root,
 	})
 	restarted.journal, restarted.isDown, restarted.isDiskStalled = restarted.journal[:restarted.syncedCount], false, false
@@ -176,7 +178,7 @@ func (c *cluster) stepMember(index int) {
 			c.t.Fatalf("manager %d: %v", index, output.Failure)
 		}
 		if len(output.Commits) > 0 {
-			stepped.ledger.Commit(output.Commits)
+			stepped.application.Commit(output.Commits)
 		}
 		stepped.commits, stepped.evidence = append(stepped.commits, output.Commits...), append(stepped.evidence, output.Evidence...)
 		for _, envelope := range output.Messages {

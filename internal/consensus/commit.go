@@ -59,7 +59,7 @@ func (c *Core) commitBlocks() bool {
 		ancestors[index] = chain[index].checkpoint.Encode()
 	}
 	for index, final := range chain {
-		c.output.Commits = append(c.output.Commits, Committed{
+		c.output.Commits = append(c.output.Commits, OpaqueCommitted{
 			Checkpoint: final.checkpoint, Execution: final.execution, PayloadBytes: len(final.payload),
 			Block: &peerpb.Block{Header: final.signed, Payload: final.payload},
 			Proof: &api.CheckpointProof{Ancestors: ancestors[index:], Certificate: next.commit},
@@ -103,7 +103,7 @@ func (c *Core) replaceRoot(chain []*block) {
 	for _, candidate := range c.blocks {
 		if candidate != c.root && c.root.Reaches(candidate.Position) {
 			c.discardBlock(candidate)
-			candidate.execution = Execution{}
+			candidate.execution = OpaqueExecution{}
 		}
 	}
 	isAffected := func(held *block) bool { return held.isValid() || held.header.ParentView < c.root.View }

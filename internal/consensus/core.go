@@ -19,14 +19,14 @@ type Root struct {
 	Checkpoint certificate.Checkpoint
 	// Commit certifies Checkpoint. It may be nil.
 	Commit *api.CommitCertificate
-	State  State
+	State  OpaqueState
 }
 
 // Config configures a Core.
 type Config struct {
 	// Signer has Index -1 and no key if the manager cannot sign in the epoch of Signer.Managers.
 	Signer      Signer
-	Application Application
+	Application OpaqueApplication
 	Policy      *leadership.Policy
 	Statistics  *Statistics
 	Root        Root
@@ -37,7 +37,7 @@ type Core struct {
 	signer      Signer
 	managers    *certificate.Managers
 	self        int
-	application Application
+	application OpaqueApplication
 	policy      *leadership.Policy
 	statistics  *Statistics
 	now         time.Time

@@ -133,20 +133,20 @@ func (c *Core) executeBlock(target *block) {
 	c.chargeLeader(target, parent)
 }
 
-func (c *Core) validateBlock(target, parent *block) (Execution, error) {
+func (c *Core) validateBlock(target, parent *block) (OpaqueExecution, error) {
 	switch expectedHeight := getChildHeight(parent); {
 	case parent.View != target.header.ParentView:
-		return Execution{}, fmt.Errorf("it names parent view %d, expected %d", target.header.ParentView, parent.View)
+		return OpaqueExecution{}, fmt.Errorf("it names parent view %d, expected %d", target.header.ParentView, parent.View)
 	case target.Height != expectedHeight:
-		return Execution{}, fmt.Errorf("it has height %d, expected %d", target.Height, expectedHeight)
+		return OpaqueExecution{}, fmt.Errorf("it has height %d, expected %d", target.Height, expectedHeight)
 	case !target.header.IsFirst() && !acceptsChildInView(parent):
-		return Execution{}, errors.New("its parent is the last block of the view")
+		return OpaqueExecution{}, errors.New("its parent is the last block of the view")
 	case !target.header.IsSole() && c.isSequential(parent):
-		return Execution{}, errors.New("the feature level allows only one block in a view")
+		return OpaqueExecution{}, errors.New("the feature level allows only one block in a view")
 	case !parent.endsEpoch():
 		return c.application.Execute(parent.execution.State, c.managers, target.Height, target.payload)
 	case len(target.payload) != 0:
-		return Execution{}, errors.New("it has a payload after the end of the epoch")
+		return OpaqueExecution{}, errors.New("it has a payload after the end of the epoch")
 	}
 	repeated := parent.execution
 	repeated.ResultsRoot, repeated.Effects = certificate.Hash{}, nil

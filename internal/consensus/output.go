@@ -46,7 +46,7 @@ type Output struct {
 	// Messages are sent at once.
 	Messages []Envelope
 	// Commits are final blocks, oldest first.
-	Commits []Committed
+	Commits []OpaqueCommitted
 	// RejoinNonces are the nonces in the headers of Commits.
 	RejoinNonces []certificate.Hash
 	Evidence     []*api.Evidence

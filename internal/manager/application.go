@@ -8,12 +8,12 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// blockState is the replica.State of a manager.
+// blockState is the state that consensus keeps for each block.
 type blockState struct {
 	state *state.State
 	// saturatedSigners had as many commands in the block as an honest leader includes.
@@ -21,16 +21,19 @@ type blockState struct {
 	isFull           bool
 }
 
-func getState(opaque replica.State) *state.State { return opaque.(*blockState).state }
-
-// blockEffects is the replica.Execution.Effects of a manager.
+// blockEffects is what the execution of a block passes on to its commit.
 type blockEffects struct {
 	block   state.Block
 	effects *state.Effects
 }
 
-func newExecution(after *blockState) replica.Execution {
-	return replica.Execution{
+type (
+	blockExecution = consensus.Execution[*blockState, *blockEffects]
+	committedBlock = consensus.Committed[*blockState, *blockEffects]
+)
+
+func newExecution(after *blockState) blockExecution {
+	return blockExecution{
 		State:           after,
 		StateHash:       after.state.Hash(),
 		AssignmentsRoot: after.state.AssignmentsRoot(),
@@ -41,7 +44,7 @@ func newExecution(after *blockState) replica.Execution {
 // application implements replica.Application, without exporting its methods from Manager.
 type application struct{ *Manager }
 
-func (a application) GetGenesisState() (replica.State, error) {
+func (a application) GetGenesisState() (*blockState, error) {
 	genesis, err := a.loadGenesisState()
 	if err != nil {
 		return nil, err
@@ -49,16 +52,16 @@ func (a application) GetGenesisState() (replica.State, error) {
 	return &blockState{state: genesis}, nil
 }
 
-func (a application) EnterEpoch(reconfiguration replica.State, managers *certificate.Managers) replica.State {
-	return &blockState{state: getState(reconfiguration).EnterEpoch(managers.Set())}
+func (a application) EnterEpoch(reconfiguration *blockState, managers *certificate.Managers) *blockState {
+	return &blockState{state: reconfiguration.state.EnterEpoch(managers.Set())}
 }
 
-func (a application) WriteSnapshot(opaque replica.State, writer io.Writer) error {
+func (a application) WriteSnapshot(committed *blockState, writer io.Writer) error {
 	// The snapshot replaces the blocks from which a restart would seal these segments again.
 	if err := a.archive.Flush(); err != nil {
 		return err
 	}
-	return getState(opaque).WriteSnapshot(pausingWriter{writer})
+	return committed.state.WriteSnapshot(pausingWriter{writer})
 }
 
 // pausingWriter releases its processor after each write. All managers write their snapshots at the same height, and
@@ -70,23 +73,22 @@ func (w pausingWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-func (a application) ReadSnapshot(reader io.Reader) (replica.Execution, error) {
+func (a application) ReadSnapshot(reader io.Reader) (blockExecution, error) {
 	restored, err := state.ReadSnapshot(reader)
 	if err != nil {
-		return replica.Execution{}, err
+		return blockExecution{}, err
 	}
 	return newExecution(&blockState{state: restored}), nil
 }
 
-func (a application) HasWork(opaque replica.State) bool {
-	parent := getState(opaque)
+func (a application) HasWork(head *blockState) bool {
+	parent := head.state
 	return parent.HasWork() || a.pool.HasRunnable(parent) || a.reports.hasWork(parent, time.Now())
 }
 
 // ForwardWork leaves out the reports of peers: a faulty one could withhold its report from the leader alone, and so
 // make it look idle. This manager's own report has gone to all peers.
-func (a application) ForwardWork(opaque replica.State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool) {
-	parent := opaque.(*blockState)
+func (a application) ForwardWork(parent *blockState, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool) {
 	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, func(signer certificate.PublicKey) bool {
 		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
 	})
@@ -99,7 +101,7 @@ func (a application) ForwardWork(opaque replica.State, view uint64, now time.Tim
 	return gossip, oldest, !oldest.IsZero() || parent.state.HasWork()
 }
 
-func (a application) AllowsPipelining(parent replica.State) bool { return !getState(parent).IsLevel1() }
+func (a application) AllowsPipelining(parent *blockState) bool { return !parent.state.IsLevel1() }
 
 func (a application) IsObserver(key certificate.PublicKey) bool {
 	committed := a.history.getLatest()

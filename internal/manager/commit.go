@@ -8,7 +8,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/pool"
-	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -16,7 +15,7 @@ import (
 type queuedCommit struct {
 	state   *state.State
 	effects *blockEffects
-	block   replica.Committed
+	block   committedBlock
 }
 
 // commitQueue moves commits off the replica's goroutine.
@@ -39,8 +38,8 @@ func (q *commitQueue) drain() []queuedCommit {
 	return commits
 }
 
-func (a application) Install(opaque replica.State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
-	installed := getState(opaque)
+func (a application) Install(root *blockState, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
+	installed := root.state
 	a.history.retain(checkpoint.Height, installed, time.Now())
 	a.history.publish(&committedState{state: installed, checkpoint: checkpoint, certificate: commit})
 	a.commits.push(queuedCommit{state: installed})
@@ -52,21 +51,21 @@ func (a application) Install(opaque replica.State, commit *api.CommitCertificate
 	a.orderSignal.Notify()
 }
 
-func (a application) Commit(blocks []replica.Committed) {
+func (a application) Commit(blocks []committedBlock) {
 	now := time.Now()
 	for _, block := range blocks {
-		if executed, _ := block.Execution.Effects.(*blockEffects); executed != nil {
+		if executed := block.Execution.Effects; executed != nil {
 			a.archive.Add(executed.effects.SealedSegments)
 		}
-		a.history.retain(block.Checkpoint.Height, getState(block.Execution.State), now)
+		a.history.retain(block.Checkpoint.Height, block.Execution.State.state, now)
 	}
 	last := blocks[len(blocks)-1]
-	a.history.publish(&committedState{state: getState(last.Execution.State), checkpoint: last.Checkpoint, certificate: last.Proof.Certificate})
+	a.history.publish(&committedState{state: last.Execution.State.state, checkpoint: last.Checkpoint, certificate: last.Proof.Certificate})
 	for _, block := range blocks {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.
-		if executed, _ := block.Execution.Effects.(*blockEffects); executed != nil {
-			a.commits.push(queuedCommit{getState(block.Execution.State), executed, block})
-			a.queueChangedWorkers(executed.effects.ChangedWorkers, getState(block.Execution.State).Fleet().CountWorkers())
+		if executed := block.Execution.Effects; executed != nil {
+			a.commits.push(queuedCommit{block.Execution.State.state, executed, block})
+			a.queueChangedWorkers(executed.effects.ChangedWorkers, block.Execution.State.state.Fleet().CountWorkers())
 		}
 	}
 	a.orderSignal.Notify()

@@ -163,10 +163,9 @@ func New(config Config) (*Manager, error) {
 		Keys:          keys,
 		DataDirectory: config.DataDirectory,
 		Network:       config.Network,
-		Application:   application{m},
 		Logger:        config.Logger,
 		Metrics:       config.Metrics,
-	})
+	}, application{m})
 	if err == nil && config.Metrics != nil {
 		err = m.metrics.register(config.Metrics)
 	}

@@ -7,31 +7,31 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
-	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-func (a application) BuildPayload(opaque replica.State) []byte {
-	parent := getState(opaque)
+func (a application) BuildPayload(head *blockState) []byte {
+	parent := head.state
 	payload := &statepb.Payload{Reports: a.reports.selectForBlock(parent)}
 	payload.Commands = a.pool.Select(parent, peerpb.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }
 
-func (a application) Execute(opaque replica.State, managers *certificate.Managers, height uint64, payload []byte) (replica.Execution, error) {
+func (a application) Execute(head *blockState, managers *certificate.Managers, height uint64, payload []byte) (blockExecution, error) {
 	start := time.Now()
-	parent := getState(opaque)
+	parent := head.state
 	if level := parent.ActiveFeatureLevel(); level > state.FeatureLevel {
-		return replica.Execution{}, fmt.Errorf("%w: the cluster is at feature level %d, but this release supports %d: upgrade it",
-			replica.ErrUnsupported, level, state.FeatureLevel)
+		return blockExecution{}, fmt.Errorf("%w: the cluster is at feature level %d, but this release supports %d: upgrade it",
+			consensus.ErrUnsupported, level, state.FeatureLevel)
 	}
 	block, saturatedSigners, err := a.validatePayload(parent, managers, payload)
 	if err != nil {
-		return replica.Execution{}, err
+		return blockExecution{}, err
 	}
 	// The next report is signed during the execution, in time for the next block.
 	if a.reports.recordProposal(managers.Epoch(), block.Reports) {

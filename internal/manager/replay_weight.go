@@ -14,7 +14,7 @@ const (
 	assignedTaskReplayWeight = 1
 )
 
-// estimateReplayWeight returns the replica.Execution.ReplayWeight of block, which led to after.
+// estimateReplayWeight returns the consensus.Execution.ReplayWeight of block, which led to after.
 func estimateReplayWeight(block state.Block, effects *state.Effects, after *state.State) uint64 {
 	weight := blockReplayWeight + len(effects.TaskChanges)*taskChangeReplayWeight
 	for _, report := range block.Reports {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/simulation"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -155,11 +154,6 @@ func (w *stateWorkload) drawReport(now time.Time) *statepb.Report {
 		}
 	}
 	return report
-}
-
-func (w *stateWorkload) IsApplied(committed consensus.State, command simulation.Command) bool {
-	nextSequence, _ := getState(committed).GetSessionProgress(w.session)
-	return command.(*submission).command.Body.Sequence < nextSequence
 }
 
 // ForgePayload omits, repeats, swaps or alters commands. Only an omitted suffix leaves the block valid.

@@ -39,7 +39,7 @@ type testApplication struct {
 	hasReadSnapshot atomic.Bool
 }
 
-func (a *testApplication) ReadSnapshot(reader io.Reader) (Execution, error) {
+func (a *testApplication) ReadSnapshot(reader io.Reader) (ledger.Execution, error) {
 	a.hasReadSnapshot.Store(true)
 	return a.Ledger.ReadSnapshot(reader)
 }
@@ -155,9 +155,9 @@ func (c *testCluster) startManagers(indexes ...int) {
 		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: c.snapshotBytes, LacksGenesis: manager.lacksGenesis, OnCommit: manager.onCommit}, cluster: c}
 		manager.registry = prometheus.NewRegistry()
 		replica, err := New(Config{
-			Keys: manager.keys, DataDirectory: manager.dataDirectory, Network: network, Application: manager.application,
+			Keys: manager.keys, DataDirectory: manager.dataDirectory, Network: network,
 			Logger: logger, Metrics: manager.registry, FS: manager.fs, Tuning: c.tuning,
-		})
+		}, manager.application)
 		require.NoError(c.t, err)
 		c.addresses.Store(manager.identity.Address, listener.Addr().String())
 		ctx, cancel := context.WithCancel(context.Background())

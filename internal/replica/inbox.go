@@ -70,14 +70,14 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		switch {
 		case (kind == trafficSync) != (source.channel == transport.ChannelSync):
 			return fmt.Errorf("a %s message arrived on the %s channel", trafficNames[kind], source.channel)
-		case source.peer == node.ObserverSlot && !replica.config.Application.IsObserver(stream.PeerKey()):
+		case source.peer == node.ObserverSlot && !replica.hooks.IsObserver(stream.PeerKey()):
 			return errors.New("the replacement of this newcomer has ended")
 		}
 		if err := errors.Join(source.inbox.messages.Wait(ctx), source.inbox.bytes.WaitN(ctx, int(next.size))); err != nil {
 			return err
 		}
 		if kind == trafficGossip {
-			replica.config.Application.ReceiveGossip(source.peer, message.Gossip)
+			replica.hooks.ReceiveGossip(source.peer, message.Gossip)
 		} else if err := m.queueMessage(ctx, source.inbox, next); err != nil {
 			return err
 		}

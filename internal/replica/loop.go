@@ -50,7 +50,7 @@ func (r *Replica) Run(ctx context.Context) error {
 // computeReopenDelay returns the pause after failure. previousDelay is 0 for the first failure of a series.
 func computeReopenDelay(previousDelay time.Duration, failure error) time.Duration {
 	limit := maxReopenDelay
-	if errors.Is(failure, consensus.ErrDiverged) || errors.Is(failure, ErrUnsupported) {
+	if errors.Is(failure, consensus.ErrDiverged) || errors.Is(failure, consensus.ErrUnsupported) {
 		limit = maxExecutionRetryDelay
 	}
 	return min(max(2*previousDelay, minReopenDelay), limit)
@@ -63,7 +63,7 @@ func (r *Replica) reportStop(failure error) {
 		stopped.Reason = "the manager has stopped voting: " + failure.Error()
 	}
 	if r.storeStatus(stopped) {
-		r.config.Application.StatusChanged()
+		r.hooks.StatusChanged()
 	}
 }
 
@@ -86,7 +86,7 @@ func (l *eventLoop) openNode(isReplacingState bool) (err error) {
 	defer l.replica.isReplaying.Store(false)
 	config := &l.replica.config
 	l.node, err = node.Open(node.Config{
-		FS: config.FS, DataDirectory: config.DataDirectory, Keys: keyDirectory{config.Keys}, Application: config.Application,
+		FS: config.FS, DataDirectory: config.DataDirectory, Keys: keyDirectory{config.Keys}, Application: l.replica.application,
 		Environment: l, Scheme: l.replica.signatures, Random: rand.Reader, Logger: config.Logger, Statistics: l.statistics,
 		Tuning: config.Tuning, ReplaceState: isReplacingState,
 	}, time.Now())
@@ -174,7 +174,7 @@ func (l *eventLoop) RunInBackground(job func() (finish func())) {
 // PublishStatus implements node.Environment.
 func (l *eventLoop) PublishStatus(status node.Status) {
 	if l.replica.storeStatus(status) {
-		l.replica.config.Application.StatusChanged()
+		l.replica.hooks.StatusChanged()
 		l.replica.NotifyWork()
 	}
 }

@@ -122,7 +122,7 @@ func (m *mesh) findRoute(channel transport.Channel, key certificate.PublicKey) (
 		return m.routes[peer].peer, nil
 	case isManager && peer != m.status.Index && channel == transport.ChannelSync:
 		return m.routes[peer].sync, nil
-	case !isManager && channel == transport.ChannelSync && m.loop.replica.config.Application.IsObserver(key):
+	case !isManager && channel == transport.ChannelSync && m.loop.replica.hooks.IsObserver(key):
 		return m.routes[node.ObserverSlot].sync, nil
 	}
 	return nil, fmt.Errorf("key %s is neither a peer's nor that of the newcomer of a replacement", key)

@@ -25,22 +25,14 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// The types that an Application exchanges with the replica.
-type (
-	// State is the immutable application state after a block.
-	State = consensus.State
-	// Execution is the outcome of executing a block.
-	Execution = consensus.Execution
-	// Committed is a final block.
-	Committed = consensus.Committed
-)
-
-// ErrUnsupported is wrapped by Application.Execute to stop the replica without marking the block invalid.
-var ErrUnsupported = consensus.ErrUnsupported
-
 // Application is what a replica replicates. All methods must be safe for concurrent use.
-type Application interface {
-	consensus.Application
+type Application[State, Effects any] interface {
+	consensus.Application[State, Effects]
+	Hooks
+}
+
+// Hooks is the part of an Application that the replica calls, and consensus does not.
+type Hooks interface {
 	// ReceiveGossip is called on the receive goroutine of peer from.
 	ReceiveGossip(from int, gossip []byte)
 	// IsObserver reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
@@ -54,7 +46,6 @@ type Config struct {
 	Keys          *keystore.Store
 	DataDirectory string
 	Network       transport.Network
-	Application   Application
 	Logger        *slog.Logger
 	// Metrics is optional.
 	Metrics prometheus.Registerer
@@ -80,9 +71,11 @@ type Status struct {
 
 // Replica is one manager's member of the replicated log. Its methods are safe for concurrent use.
 type Replica struct {
-	config     Config
-	metrics    *metrics
-	signatures *signatureCache
+	config      Config
+	application consensus.OpaqueApplication
+	hooks       Hooks
+	metrics     *metrics
+	signatures  *signatureCache
 	// mesh is nil while no node is open.
 	mesh        atomic.Pointer[mesh]
 	status      atomic.Pointer[Status]
@@ -103,8 +96,8 @@ func Init(keys *keystore.Store, dataDirectory string) error {
 	return node.Init(vfs.Default, keyDirectory{keys}, dataDirectory)
 }
 
-// New returns a replica that does nothing before Run.
-func New(config Config) (*Replica, error) {
+// New returns a replica of application that does nothing before Run.
+func New[State, Effects any](config Config, application Application[State, Effects]) (*Replica, error) {
 	trust, err := config.Keys.LoadTrust()
 	if err != nil {
 		return nil, err
@@ -114,7 +107,7 @@ func New(config Config) (*Replica, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Tuning = cmp.Or(config.Tuning, node.DefaultTuning)
-	replica := &Replica{config: config, wake: wait.NewSignal()}
+	replica := &Replica{config: config, application: consensus.EraseTypes(application), hooks: application, wake: wait.NewSignal()}
 	replica.metrics = newMetrics(replica.description.Load)
 	replica.signatures = newSignatureCache(replica.metrics)
 	index, _ := keyDirectory{config.Keys}.FindSigningKey(trust.Current().Set())

@@ -188,7 +188,7 @@ func TestReconfigurationToLearnerErasesOldKeys(t *testing.T) {
 
 // P5 gives a manager 10 s from the moment at which its disk works again, and it needs most of them to catch up.
 func TestReopenDelayAfterADiskFailureLeavesTimeToCatchUp(t *testing.T) {
-	for failure, expected := range map[error]time.Duration{unix.ENOSPC: 2 * time.Second, consensus.ErrDiverged: time.Minute, ErrUnsupported: time.Minute} {
+	for failure, expected := range map[error]time.Duration{unix.ENOSPC: 2 * time.Second, consensus.ErrDiverged: time.Minute, consensus.ErrUnsupported: time.Minute} {
 		var delay time.Duration
 		for range 20 {
 			delay = computeReopenDelay(delay, fmt.Errorf("wrapped: %w", failure))

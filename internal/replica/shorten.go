@@ -20,7 +20,7 @@ type PayloadShortener interface {
 
 // shortenBlock returns message, or a copy whose block lacks the commands that peer holds.
 func (m *mesh) shortenBlock(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
-	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
+	shortener, isSupported := m.loop.replica.hooks.(PayloadShortener)
 	if message.Block == nil || !isSupported || peer == node.ObserverSlot {
 		return message
 	}
@@ -46,7 +46,7 @@ func copyShallow[Message proto.Message](source Message) Message {
 // restoreBlock undoes the shortenBlock of peer, and returns by how many bytes message has grown. If a command is
 // missing it leaves the block without a payload, which makes consensus fetch it.
 func (m *mesh) restoreBlock(peer int, message *peerpb.PeerMessage) (addedBytes int, err error) {
-	shortener, isSupported := m.loop.replica.config.Application.(PayloadShortener)
+	shortener, isSupported := m.loop.replica.hooks.(PayloadShortener)
 	if message.Block == nil || len(message.OmittedCommands) == 0 || !isSupported || peer == node.ObserverSlot {
 		return 0, nil
 	}

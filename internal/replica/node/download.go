@@ -175,7 +175,7 @@ func (n *Node) finishDownload(download *snapshotDownload) {
 	})
 }
 
-func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.State) error {
+func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.OpaqueState) error {
 	if info.checkpoint.Height > n.getCommittedHeight() {
 		if err := n.installSnapshot(info, state); err != nil {
 			return err

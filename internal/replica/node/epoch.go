@@ -75,7 +75,7 @@ func (n *Node) startCore(managers *certificate.Managers, root consensus.Root) {
 }
 
 // enterNextEpoch follows the committed block that names the next manager set.
-func (n *Node) enterNextEpoch(last *consensus.Committed) {
+func (n *Node) enterNextEpoch(last *consensus.OpaqueCommitted) {
 	commit := last.Proof.Certificate
 	trust, err := n.trust.Extend(&api.Reconfiguration{Certificate: commit, NextManagers: last.Execution.NextManagers})
 	if err != nil {

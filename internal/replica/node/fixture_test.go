@@ -70,7 +70,7 @@ func (m *testManager) Send(_ int, message *peerpb.PeerMessage) {
 func (m *testManager) openNode(fs vfs.FS) (err error) {
 	m.jobs, m.votes = nil, nil
 	m.Node, err = Open(Config{
-		FS: fs, DataDirectory: dataDirectoryPath, Keys: m, Application: &ledger.Ledger{}, Environment: m, Scheme: consensus.Ed25519{},
+		FS: fs, DataDirectory: dataDirectoryPath, Keys: m, Application: consensus.EraseTypes(&ledger.Ledger{}), Environment: m, Scheme: consensus.Ed25519{},
 		Random: rand.Reader, Logger: slog.New(slog.DiscardHandler), Statistics: &consensus.Statistics{}, Tuning: DefaultTuning,
 	}, time.Unix(1e9, 0))
 	return err

@@ -74,8 +74,10 @@ var immediately = time.Unix(0, 0)
 
 // appendCommits queues the blocks of one certificate, except those that the log has, and returns their size. Small
 // neighbors share the newest certificate, which saves its bytes and its verification in catch-up.
-func (l *blockLog) appendCommits(now time.Time, commits []consensus.Committed) (size int) {
-	commits = commits[countLeading(commits, func(committed consensus.Committed) bool { return l.last.Reaches(getPosition(&committed.Checkpoint)) }):]
+func (l *blockLog) appendCommits(now time.Time, commits []consensus.OpaqueCommitted) (size int) {
+	commits = commits[countLeading(commits, func(committed consensus.OpaqueCommitted) bool {
+		return l.last.Reaches(getPosition(&committed.Checkpoint))
+	}):]
 	if len(commits) == 0 {
 		return 0
 	}

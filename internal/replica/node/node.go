@@ -58,7 +58,7 @@ type Config struct {
 	FS            vfs.FS
 	DataDirectory string
 	Keys          KeyDirectory
-	Application   consensus.Application
+	Application   consensus.OpaqueApplication
 	Environment   Environment
 	Scheme        consensus.Scheme
 	// Random supplies rejoin nonces.
@@ -252,7 +252,7 @@ func (n *Node) runInBackground(job func() (finish func())) {
 }
 
 // applyCommits delivers final blocks before anything else, and then records them.
-func (n *Node) applyCommits(commits []consensus.Committed, rejoinNonces []certificate.Hash) {
+func (n *Node) applyCommits(commits []consensus.OpaqueCommitted, rejoinNonces []certificate.Hash) {
 	last := &commits[len(commits)-1]
 	if n.isEpochOver = last.Checkpoint.EndsEpoch(); n.isEpochOver {
 		n.publishStatus()

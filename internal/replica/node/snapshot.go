@@ -15,7 +15,7 @@ import (
 
 type snapshotTask struct {
 	info          *snapshotInfo
-	state         consensus.State
+	state         consensus.OpaqueState
 	retainedCount int
 	// logSync precedes the snapshot, which must not outlive the blocks below it in a power loss. If this is the only
 	// honest manager that has them, a peer cannot take the snapshot in their place, because that needs two vouchers.
@@ -25,7 +25,7 @@ type snapshotTask struct {
 // scheduleSnapshot queues a snapshot when the chain weight crosses a multiple of the interval, so that all managers
 // choose the same blocks. The interval doubles with the size of the state, which keeps its multiples aligned.
 // Height 1 always has one, because a learner may lack the genesis state.
-func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
+func (n *Node) scheduleSnapshot(committed *consensus.OpaqueCommitted) {
 	if committed.Checkpoint.EndsEpoch() {
 		// Managers differ in which descendants of the reconfiguration they commit.
 		return
@@ -39,7 +39,7 @@ func (n *Node) scheduleSnapshot(committed *consensus.Committed) {
 	}
 	previousWeight := store.chainWeight
 	store.chainWeight += uint64(len(committed.Block.Payload)) + blockWeight + committed.Execution.ReplayWeight
-	store.tip = consensus.Committed{Checkpoint: committed.Checkpoint, Proof: committed.Proof, Execution: consensus.Execution{State: committed.Execution.State}}
+	store.tip = consensus.OpaqueCommitted{Checkpoint: committed.Checkpoint, Proof: committed.Proof, Execution: consensus.OpaqueExecution{State: committed.Execution.State}}
 	if store.chainWeight/interval != previousWeight/interval || committed.Checkpoint.Height == 1 {
 		n.queueSnapshot(retainedSnapshots)
 	}
@@ -187,7 +187,7 @@ func (n *Node) restoreSnapshot(height uint64) error {
 }
 
 // installSnapshot makes a durable snapshot the committed state.
-func (n *Node) installSnapshot(info *snapshotInfo, state consensus.State) error {
+func (n *Node) installSnapshot(info *snapshotInfo, state consensus.OpaqueState) error {
 	checkpoint, proof := info.checkpoint, info.offer.Proof
 	managers, err := n.trust.GetManagers(checkpoint.Epoch)
 	if err != nil {
@@ -204,6 +204,6 @@ func (n *Node) installSnapshot(info *snapshotInfo, state consensus.State) error 
 		n.startCore(managers, root)
 	}
 	n.core.Receive(n.now, consensus.FromLog, &peerpb.PeerMessage{Epoch: checkpoint.Epoch, Commit: proof.GetCertificate()})
-	n.snapshots.chainWeight, n.snapshots.queued, n.snapshots.tip = info.offer.Manifest.ChainWeight, nil, consensus.Committed{}
+	n.snapshots.chainWeight, n.snapshots.queued, n.snapshots.tip = info.offer.Manifest.ChainWeight, nil, consensus.OpaqueCommitted{}
 	return nil
 }

@@ -49,7 +49,7 @@ type snapshotStore struct {
 	// chainWeight is that of the committed chain.
 	chainWeight uint64
 	// tip is the last committed block of which a snapshot can be taken, or zero.
-	tip consensus.Committed
+	tip consensus.OpaqueCommitted
 	// queued is the newest block whose snapshot is due and not started.
 	queued    *snapshotTask
 	isWriting bool
@@ -146,7 +146,7 @@ func readOffer(file *io.SectionReader) (*snapshotInfo, error) {
 }
 
 // decodeState returns the state of a snapshot if it has the certified hashes.
-func decodeState(application consensus.Application, info *snapshotInfo, content io.Reader) (consensus.State, error) {
+func decodeState(application consensus.OpaqueApplication, info *snapshotInfo, content io.Reader) (consensus.OpaqueState, error) {
 	execution, err := application.ReadSnapshot(content)
 	if err != nil {
 		return nil, fmt.Errorf("snapshot at height %d: %w", info.checkpoint.Height, err)

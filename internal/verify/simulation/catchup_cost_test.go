@@ -15,7 +15,7 @@ import (
 // forgeDeepBatch returns the entries of depth blocks on the committed one, with a single certificate. It signs with
 // the keys of all managers, in views that they have not reached.
 func (s *scenario) forgeDeepBatch(depth int) []*peerpb.SyncEntry {
-	parent, state := s.machines[managerA].running.committed, s.machines[managerA].running.committedState
+	parent, state := s.machines[managerA].running.committed, s.machines[managerA].running.committedState.(*ledger.State)
 	var entries []*peerpb.SyncEntry
 	for index := range uint64(depth) {
 		view := 100 + index

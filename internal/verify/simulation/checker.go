@@ -86,7 +86,7 @@ func (c *checker) recordFinal(checkpoint certificate.Checkpoint) {
 
 // checkCommitted checks that each block is delivered once, in order, with a proof that a client would accept.
 // verified is nil, or the proof of the block before, whose remainder needs no second verification.
-func (c *checker) checkCommitted(p *process, block *consensus.Committed, verified *api.CheckpointProof) {
+func (c *checker) checkCommitted(p *process, block *consensus.OpaqueCommitted, verified *api.CheckpointProof) {
 	if !p.machine.isHonest() {
 		return
 	}
@@ -178,7 +178,7 @@ func (w *world) findLaggard(height uint64) *machine {
 			return m
 		}
 		for _, command := range slices.Backward(w.commands) {
-			if !w.workload.IsApplied(p.committedState, command) {
+			if !p.IsApplied(command) {
 				return m
 			}
 		}

@@ -164,7 +164,7 @@ func TestDamagedSnapshotIsRebuiltWithoutPeers(t *testing.T) {
 // otherBuild computes another state hash for every block.
 type otherBuild struct{ *ledger.Ledger }
 
-func (b otherBuild) Execute(parent consensus.State, managers *certificate.Managers, height uint64, payload []byte) (consensus.Execution, error) {
+func (b otherBuild) Execute(parent *ledger.State, managers *certificate.Managers, height uint64, payload []byte) (ledger.Execution, error) {
 	b.CorruptExecution()
 	return b.Ledger.Execute(parent, managers, height, payload)
 }
@@ -178,7 +178,7 @@ func TestBuildThatReplaysTheLogDifferentlyStopsAndKeepsTheData(t *testing.T) {
 		upgraded.killProcess()
 		before := upgraded.disk.copyDirectory(dataDirectoryPath)
 		_, err := node.Open(node.Config{
-			FS: upgraded.disk.memory, DataDirectory: dataDirectoryPath, Keys: upgraded.keys, Application: otherBuild{&ledger.Ledger{}},
+			FS: upgraded.disk.memory, DataDirectory: dataDirectoryPath, Keys: upgraded.keys, Application: consensus.EraseTypes(otherBuild{&ledger.Ledger{}}),
 			Environment: &process{machine: upgraded}, Scheme: s.scheme, Random: s.entropy, Logger: slog.New(slog.DiscardHandler),
 			Statistics: &upgraded.statistics, Tuning: s.tuning,
 		}, s.getTime())

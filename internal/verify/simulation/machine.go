@@ -36,7 +36,7 @@ type machine struct {
 
 // process is one run of a manager. It is its node's Environment, and wraps its Application for the checker.
 type process struct {
-	consensus.Application
+	Application
 	machine *machine
 	node    *node.Node
 	status  node.Status
@@ -44,7 +44,7 @@ type process struct {
 	stepAt time.Duration
 
 	committed      certificate.Checkpoint
-	committedState consensus.State
+	committedState consensus.OpaqueState
 	isCorrupted    bool
 	reads          []pendingRead
 	// lastSent is checked once, although it goes to several peers.
@@ -90,7 +90,7 @@ func (m *machine) startProcess(replaceState bool) {
 		return
 	}
 	for _, command := range w.commands {
-		w.workload.Submit(started.Application, w.getTime(), command)
+		started.Submit(w.getTime(), command)
 	}
 	started.scheduleStep(0)
 }
@@ -233,7 +233,7 @@ func (p *process) PublishStatus(status node.Status) {
 }
 
 // Commit implements consensus.Application.
-func (p *process) Commit(blocks []consensus.Committed) {
+func (p *process) Commit(blocks []consensus.OpaqueCommitted) {
 	var verified *api.CheckpointProof
 	for index := range blocks {
 		p.machine.world.checker.checkCommitted(p, &blocks[index], verified)
@@ -245,7 +245,7 @@ func (p *process) Commit(blocks []consensus.Committed) {
 }
 
 // Install implements consensus.Application.
-func (p *process) Install(state consensus.State, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
+func (p *process) Install(state consensus.OpaqueState, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
 	if p.node != nil {
 		p.machine.world.countEvent("snapshot transferred", p.machine)
 	}

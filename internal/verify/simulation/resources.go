@@ -64,7 +64,7 @@ func (p *process) countSentBytes(peer, size int) {
 }
 
 // Execute implements consensus.Application.
-func (p *process) Execute(parent consensus.State, managers *certificate.Managers, height uint64, payload []byte) (consensus.Execution, error) {
+func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (consensus.OpaqueExecution, error) {
 	p.machine.world.usage.executions++
 	return p.Application.Execute(parent, managers, height, payload)
 }

@@ -111,7 +111,7 @@ func (s *scenario) waitUntilApplied(limit time.Duration, indexes ...int) {
 	s.waitUntil("the last command has applied", limit, func() bool {
 		return !slices.ContainsFunc(indexes, func(index int) bool {
 			running := s.machines[index].running
-			return running == nil || running.committedState == nil || !s.workload.IsApplied(running.committedState, last)
+			return running == nil || running.committedState == nil || !running.IsApplied(last)
 		})
 	})
 }

@@ -185,9 +185,9 @@ func (s *schedule) loseDataOf(victim *machine, kind string) {
 	}
 	if kind == "corrupt execution" {
 		// A wrong execution makes a second Byzantine manager, for which not even safety holds.
-		if application, canCorrupt := victim.getApplication().(corruptible); canCorrupt && s.faulty == nil {
+		if victim.running != nil && victim.running.CorruptExecution != nil && s.faulty == nil {
 			s.countEvent(kind, victim)
-			application.CorruptExecution()
+			victim.running.CorruptExecution()
 			victim.running.isCorrupted, victim.isDegraded, victim.isFailed = true, true, true
 		}
 		return
@@ -235,13 +235,6 @@ func (m *machine) loseJournal() {
 	for _, path := range drawElement(m.world, paths[:], paths[:1], paths[1:]) {
 		requireNoError(storage.RemoveFile(m.disk.memory, path))
 	}
-}
-
-func (m *machine) getApplication() any {
-	if m.running == nil {
-		return nil
-	}
-	return m.running.Application
 }
 
 // advanceReplacement starts a learner, and once that has caught up submits the reconfiguration, as an administrator does.

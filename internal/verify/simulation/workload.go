@@ -14,23 +14,28 @@ import (
 // Command is opaque to the simulator.
 type Command = any
 
+// Application is the application of one process, with an empty pool at first.
+type Application struct {
+	consensus.OpaqueApplication
+	// Submit adds command to the pool. Commands arrive in any order, repeatedly, and also after they have applied.
+	Submit func(now time.Time, command Command)
+	// IsApplied reports whether the committed state reflects command.
+	IsApplied func(command Command) bool
+	// CorruptExecution makes all further executions of the process wrong. It is optional.
+	CorruptExecution func()
+}
+
 // Workload supplies the application and its commands. It must be deterministic.
 type Workload interface {
-	// StartApplication returns the application of a new process, with an empty pool.
-	StartApplication(isLearner bool) consensus.Application
+	// StartApplication returns the application of a new process.
+	StartApplication(isLearner bool) Application
 	CreateCommand(now time.Time) Command
 	// CreateReconfiguration returns the commands that replace manager index of current, so that next follows it.
 	// GetSigningKey has the private keys of both sets.
 	CreateReconfiguration(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []Command
-	// Submit puts command into a pool. Commands arrive in any order, repeatedly, and also after they have applied.
-	Submit(application consensus.Application, now time.Time, command Command)
-	IsApplied(committed consensus.State, command Command) bool
 	// ForgePayload returns what a lying leader proposes in place of payload. It may be invalid.
 	ForgePayload(payload []byte) []byte
 }
-
-// corruptible is implemented by applications whose execution the simulator may corrupt until they restart.
-type corruptible interface{ CorruptExecution() }
 
 type ledgerWorkload struct {
 	random             *rand.Rand
@@ -49,10 +54,16 @@ func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
 	}
 }
 
-func (l *ledgerWorkload) StartApplication(isLearner bool) consensus.Application {
-	return &ledger.Ledger{
+func (l *ledgerWorkload) StartApplication(isLearner bool) Application {
+	started := &ledger.Ledger{
 		SnapshotPadding: l.snapshotPadding, SequentialCommands: l.sequentialCommands, ReplayWeight: l.replayWeight,
 		LacksGenesis: isLearner && l.isRestored,
+	}
+	return Application{
+		OpaqueApplication: consensus.EraseTypes(started),
+		Submit:            func(now time.Time, command Command) { started.Submit(now, command.(ledger.Command)) },
+		IsApplied:         func(command Command) bool { return started.GetCommitted().Applied >= command.(ledger.Command).Number },
+		CorruptExecution:  started.CorruptExecution,
 	}
 }
 
@@ -64,14 +75,6 @@ func (l *ledgerWorkload) CreateCommand(time.Time) Command {
 func (l *ledgerWorkload) CreateReconfiguration(_ time.Time, _ *certificate.Managers, _ int, next *api.ManagerSet) []Command {
 	l.commandCount++
 	return []Command{ledger.Command{Number: l.commandCount, NextManagers: next}}
-}
-
-func (*ledgerWorkload) Submit(application consensus.Application, now time.Time, command Command) {
-	application.(*ledger.Ledger).Submit(now, command.(ledger.Command))
-}
-
-func (*ledgerWorkload) IsApplied(committed consensus.State, command Command) bool {
-	return committed.(*ledger.State).Applied >= command.(ledger.Command).Number
 }
 
 func (l *ledgerWorkload) ForgePayload(payload []byte) []byte {
@@ -91,7 +94,7 @@ func (w *world) submitCommands(commands ...Command) {
 	for _, target := range w.machines {
 		target.scheduleCall(w.drawDuration(w.network.clientDelay), func(running *process) {
 			for _, command := range commands {
-				w.workload.Submit(running.Application, w.getTime(), command)
+				running.Submit(w.getTime(), command)
 			}
 		})
 	}

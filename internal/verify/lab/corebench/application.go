@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/consensus"
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -34,6 +34,8 @@ type state struct {
 	Chain   certificate.Hash
 	Streams [certificate.ManagerCount]stream
 }
+
+type execution = consensus.Execution[state, struct{}]
 
 // batch holds consecutive payloads of one origin.
 type batch struct {
@@ -83,11 +85,11 @@ func (a *application) listPending(parent state, origin int) []batch {
 	return pool[start:end]
 }
 
-func (a *application) BuildPayload(parent replica.State) []byte {
+func (a *application) BuildPayload(parent state) []byte {
 	var parts [][]byte
 	a.mutex.Lock()
 	for origin := range a.pool {
-		for _, pending := range a.listPending(parent.(state), origin) {
+		for _, pending := range a.listPending(parent, origin) {
 			parts = append(parts, pending.payloads)
 		}
 	}
@@ -95,32 +97,32 @@ func (a *application) BuildPayload(parent replica.State) []byte {
 	return slices.Concat(parts...)
 }
 
-func (a *application) ForwardWork(parent replica.State, _ uint64, _ time.Time) (_ []byte, arrival time.Time, found bool) {
+func (a *application) ForwardWork(parent state, _ uint64, _ time.Time) (_ []byte, arrival time.Time, found bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for origin := range a.pool {
-		if pending := a.listPending(parent.(state), origin); len(pending) > 0 && (!found || pending[0].arrival.Before(arrival)) {
+		if pending := a.listPending(parent, origin); len(pending) > 0 && (!found || pending[0].arrival.Before(arrival)) {
 			arrival, found = pending[0].arrival, true
 		}
 	}
 	return nil, arrival, found
 }
 
-func (a *application) HasWork(parent replica.State) bool {
+func (a *application) HasWork(parent state) bool {
 	_, _, found := a.ForwardWork(parent, 0, time.Time{})
 	return found
 }
 
-func (*application) AllowsPipelining(replica.State) bool { return true }
+func (*application) AllowsPipelining(state) bool { return true }
 
-func (*application) Execute(parent replica.State, _ *certificate.Managers, _ uint64, block []byte) (replica.Execution, error) {
-	next := parent.(state)
+func (*application) Execute(parent state, _ *certificate.Managers, _ uint64, block []byte) (execution, error) {
+	next := parent
 	if len(block)%payloadBytes != 0 {
-		return replica.Execution{}, fmt.Errorf("block size %d is not a multiple of %d", len(block), payloadBytes)
+		return execution{}, fmt.Errorf("block size %d is not a multiple of %d", len(block), payloadBytes)
 	}
 	for payload := range slices.Chunk(block, payloadBytes) {
 		if int(payload[0]) >= len(next.Streams) {
-			return replica.Execution{}, fmt.Errorf("origin %d is not a replica index", payload[0])
+			return execution{}, fmt.Errorf("origin %d is not a replica index", payload[0])
 		}
 		next.Streams[payload[0]].addPayloads(payload)
 	}
@@ -130,15 +132,15 @@ func (*application) Execute(parent replica.State, _ *certificate.Managers, _ uin
 		hash.Write(block)
 		hash.Sum(next.Chain[:0])
 	}
-	return replica.Execution{State: next, StateHash: next.Chain}, nil
+	return execution{State: next, StateHash: next.Chain}, nil
 }
 
-func (a *application) Commit(blocks []replica.Committed) {
-	a.setCommitted(blocks[len(blocks)-1].Execution.State.(state), len(blocks))
+func (a *application) Commit(blocks []consensus.Committed[state, struct{}]) {
+	a.setCommitted(blocks[len(blocks)-1].Execution.State, len(blocks))
 }
 
-func (a *application) Install(installed replica.State, _ *api.CommitCertificate, _ certificate.Checkpoint) {
-	a.setCommitted(installed.(state), 0)
+func (a *application) Install(installed state, _ *api.CommitCertificate, _ certificate.Checkpoint) {
+	a.setCommitted(installed, 0)
 }
 
 func (a *application) setCommitted(committed state, blockCount int) {
@@ -152,14 +154,14 @@ func (a *application) setCommitted(committed state, blockCount int) {
 	a.committedSignal.Notify()
 }
 
-func (*application) WriteSnapshot(written replica.State, writer io.Writer) error {
-	return binary.Write(writer, binary.BigEndian, written.(state))
+func (*application) WriteSnapshot(written state, writer io.Writer) error {
+	return binary.Write(writer, binary.BigEndian, written)
 }
 
-func (*application) ReadSnapshot(reader io.Reader) (replica.Execution, error) {
+func (*application) ReadSnapshot(reader io.Reader) (execution, error) {
 	var read state
 	err := binary.Read(reader, binary.BigEndian, &read)
-	return replica.Execution{State: read, StateHash: read.Chain}, err
+	return execution{State: read, StateHash: read.Chain}, err
 }
 
 func (a *application) ReceiveGossip(from int, gossip []byte) {
@@ -168,9 +170,9 @@ func (a *application) ReceiveGossip(from int, gossip []byte) {
 	}
 }
 
-func (*application) EnterEpoch(reconfiguration replica.State, _ *certificate.Managers) replica.State {
+func (*application) EnterEpoch(reconfiguration state, _ *certificate.Managers) state {
 	return reconfiguration
 }
-func (*application) GetGenesisState() (replica.State, error) { return state{}, nil }
-func (*application) IsObserver(certificate.PublicKey) bool   { return false }
-func (*application) StatusChanged()                          {}
+func (*application) GetGenesisState() (state, error)       { return state{}, nil }
+func (*application) IsObserver(certificate.PublicKey) bool { return false }
+func (*application) StatusChanged()                        {}

@@ -54,7 +54,7 @@ func TestCheckDetectsIncorrectCommits(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			current = execution.State.(state)
+			current = execution.State
 		}
 		return finalResult{State: current}
 	}

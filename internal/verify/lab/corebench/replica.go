@@ -64,9 +64,9 @@ func RunReplica(ctx context.Context) error {
 	}
 	application, network := &application{committedSignal: wait.NewSignal()}, transport.NewNetwork(nil)
 	member, err := replica.New(replica.Config{
-		Keys: keys, DataDirectory: config.DataDirectory, Network: network, Application: application,
+		Keys: keys, DataDirectory: config.DataDirectory, Network: network,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
-	})
+	}, application)
 	if err != nil {
 		return err
 	}

@@ -14,14 +14,16 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// commandCounts holds a number of commands for each session. As a consensus.State, it counts the executed ones.
+// commandCounts holds a number of commands for each session. As the replicated state, it counts the executed ones.
 type commandCounts [operatorCount + 1]int32
+
+type blockExecution = consensus.Execution[*commandCounts, struct{}]
 
 // application is a manager's pool and state machine. In a payload, a command is its operator's index followed by its
 // padding. In gossip, it is that index and its sequence number.
 type application struct {
 	// The Core does not call the methods for snapshots and epochs.
-	consensus.Application
+	consensus.Application[*commandCounts, struct{}]
 	*cluster
 	index int
 	// received counts the commands that have arrived without a gap.
@@ -53,25 +55,25 @@ func (a *application) iteratePendingSessions(yield func(operator int) bool) {
 	}
 }
 
-func (a *application) AllowsPipelining(consensus.State) bool { return true }
+func (a *application) AllowsPipelining(*commandCounts) bool { return true }
 
-func (a *application) HasWork(parent consensus.State) bool {
+func (a *application) HasWork(parent *commandCounts) bool {
 	for operator := range a.iteratePendingSessions {
-		if a.received[operator] > parent.(*commandCounts)[operator] {
+		if a.received[operator] > parent[operator] {
 			return true
 		}
 	}
 	return false
 }
 
-func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
+func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
 	if filter := a.managers[a.index].filter; filter != nil {
 		if statusUpdateCount := filter.TakePaddingStatusUpdates(a.getTime()); statusUpdateCount > 0 {
 			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(statusUpdateCount)), make([]byte, statusUpdateCount*adversary.PaddingStatusUpdateBytes)...)
 		}
 	}
 	for operator := range a.iteratePendingSessions {
-		for sequence := parent.(*commandCounts)[operator]; sequence < a.received[operator]; sequence++ {
+		for sequence := parent[operator]; sequence < a.received[operator]; sequence++ {
 			size := a.sessions[operator][sequence].size
 			if len(payload)+1+size > peerpb.MaxPayloadBytes {
 				break
@@ -84,10 +86,10 @@ func (a *application) BuildPayload(parent consensus.State) (payload []byte) {
 
 var errInvalidPayload = errors.New("the payload has a command that no operator has sent")
 
-func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _ uint64, payload []byte) (consensus.Execution, error) {
-	executed := *parent.(*commandCounts)
+func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ uint64, payload []byte) (blockExecution, error) {
+	executed := *parent
 	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
-	execution := consensus.Execution{State: &executed}
+	execution := blockExecution{State: &executed}
 	if len(payload) > 0 && payload[0] == paddingMarker {
 		statusUpdateCount := int(binary.BigEndian.Uint16(payload[1:]))
 		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(statusUpdateCount*adversary.PaddingStatusUpdateBytes, statusUpdateCount)
@@ -96,7 +98,7 @@ func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _
 	for len(payload) > 0 {
 		operator := int(payload[0])
 		if operator >= len(executed) || int(executed[operator]) == len(a.sessions[operator]) {
-			return consensus.Execution{}, errInvalidPayload
+			return blockExecution{}, errInvalidPayload
 		}
 		included := a.sessions[operator][executed[operator]]
 		if payload = payload[1+included.size:]; !included.holders.Contains(a.index) {
@@ -109,9 +111,9 @@ func (a *application) Execute(parent consensus.State, _ *certificate.Managers, _
 }
 
 // ForwardWork forwards one command of each session, and no large one, as the real pool does.
-func (a *application) ForwardWork(parent consensus.State, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
+func (a *application) ForwardWork(parent *commandCounts, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
 	for operator := range a.iteratePendingSessions {
-		session, next := a.sessions[operator][:a.received[operator]], parent.(*commandCounts)[operator]
+		session, next := a.sessions[operator][:a.received[operator]], parent[operator]
 		unsent := next
 		for int(unsent) < len(session) && session[unsent].leaderCopies[a.index].view == view {
 			unsent++

@@ -39,7 +39,7 @@ type link struct {
 func newManager(c *cluster, signer *consensus.Signer) *manager {
 	m := &manager{application: application{cluster: c, index: signer.Index}, policy: leadership.New(signer.Index, leadership.DefaultMaxTimeout)}
 	m.core = consensus.New(consensus.Config{
-		Signer: *signer, Application: &m.application, Policy: m.policy, Statistics: &consensus.Statistics{}, Root: consensus.Root{State: &commandCounts{}},
+		Signer: *signer, Application: consensus.EraseTypes(&m.application), Policy: m.policy, Statistics: &consensus.Statistics{}, Root: consensus.Root{State: &commandCounts{}},
 	})
 	if c.Strategy != nil && c.Faulty == m.index {
 		c.scheduleEvent(faultStart, func() { m.filter = adversary.NewFilter(*c.Strategy, signer, c.getTime()) })

@@ -63,7 +63,7 @@ func (r *Result) String() string {
 	return text.String()
 }
 
-func (c *cluster) recordCommit(final *consensus.Committed) {
+func (c *cluster) recordCommit(final *consensus.OpaqueCommitted) {
 	checkpoint := &final.Checkpoint
 	if checkpoint.Height <= uint64(len(c.finalBlocks)) {
 		return

@@ -36,6 +36,9 @@ type State struct {
 	Hash    certificate.Hash
 }
 
+// Execution is the outcome of executing a block. A ledger has no effects.
+type Execution = consensus.Execution[*State, struct{}]
+
 type pendingCommand struct {
 	encoded []byte
 	arrival time.Time
@@ -96,11 +99,11 @@ func (l *Ledger) CorruptExecution() {
 }
 
 // BuildPayload implements consensus.Application.
-func (l *Ledger) BuildPayload(parent consensus.State) []byte {
+func (l *Ledger) BuildPayload(parent *State) []byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var payload []byte
-	for number := parent.(*State).Applied + 1; ; number++ {
+	for number := parent.Applied + 1; ; number++ {
 		command, found := l.pool[number]
 		if !found || len(payload)+len(command.encoded) > peerpb.MaxPayloadBytes {
 			return payload
@@ -110,32 +113,32 @@ func (l *Ledger) BuildPayload(parent consensus.State) []byte {
 }
 
 // HasWork implements consensus.Application.
-func (l *Ledger) HasWork(parent consensus.State) bool {
+func (l *Ledger) HasWork(parent *State) bool {
 	_, _, found := l.ForwardWork(parent, 0, time.Time{})
 	return found
 }
 
 // ForwardWork implements consensus.Application. It forwards nothing, because every command is submitted to all ledgers.
-func (l *Ledger) ForwardWork(parent consensus.State, _ uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
+func (l *Ledger) ForwardWork(parent *State, _ uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	command, found := l.pool[parent.(*State).Applied+1]
+	command, found := l.pool[parent.Applied+1]
 	return nil, command.arrival, found
 }
 
 // AllowsPipelining implements consensus.Application.
-func (l *Ledger) AllowsPipelining(parent consensus.State) bool {
-	return parent.(*State).Applied >= l.SequentialCommands
+func (l *Ledger) AllowsPipelining(parent *State) bool {
+	return parent.Applied >= l.SequentialCommands
 }
 
 // Execute implements consensus.Application. A command out of order has no effect, except on the hash.
-func (l *Ledger) Execute(parent consensus.State, managers *certificate.Managers, height uint64, payload []byte) (consensus.Execution, error) {
-	state := *parent.(*State)
+func (l *Ledger) Execute(parent *State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error) {
+	state := *parent
 	state.Hash = certificate.HashTagged("quorate/test-ledger/v1", state.Hash[:], binary.BigEndian.AppendUint64(nil, height), payload)
 	var nextManagers *api.ManagerSet
 	for len(payload) > 0 {
 		if len(payload) < commandHeaderSize || len(payload)-commandHeaderSize < int(binary.BigEndian.Uint32(payload[9:])) {
-			return consensus.Execution{}, errors.New("the payload ends inside a command")
+			return Execution{}, errors.New("the payload ends inside a command")
 		}
 		end := commandHeaderSize + int(binary.BigEndian.Uint32(payload[9:]))
 		if binary.BigEndian.Uint64(payload) == state.Applied+1 && nextManagers == nil {
@@ -150,7 +153,7 @@ func (l *Ledger) Execute(parent consensus.State, managers *certificate.Managers,
 	if l.isFaulty {
 		state.Hash[0]++
 	}
-	return consensus.Execution{State: &state, StateHash: state.Hash, NextManagers: nextManagers, ReplayWeight: l.ReplayWeight}, nil
+	return Execution{State: &state, StateHash: state.Hash, NextManagers: nextManagers, ReplayWeight: l.ReplayWeight}, nil
 }
 
 func decodeNextManagers(current *certificate.Managers, encoded []byte) *api.ManagerSet {
@@ -162,18 +165,18 @@ func decodeNextManagers(current *certificate.Managers, encoded []byte) *api.Mana
 }
 
 // EnterEpoch implements consensus.Application.
-func (*Ledger) EnterEpoch(reconfiguration consensus.State, _ *certificate.Managers) consensus.State {
+func (*Ledger) EnterEpoch(reconfiguration *State, _ *certificate.Managers) *State {
 	return reconfiguration
 }
 
 // Commit implements consensus.Application.
-func (l *Ledger) Commit(blocks []consensus.Committed) {
-	l.storeCommitted(blocks[len(blocks)-1].Execution.State.(*State), false)
+func (l *Ledger) Commit(blocks []consensus.Committed[*State, struct{}]) {
+	l.storeCommitted(blocks[len(blocks)-1].Execution.State, false)
 }
 
 // Install implements consensus.Application.
-func (l *Ledger) Install(state consensus.State, _ *api.CommitCertificate, _ certificate.Checkpoint) {
-	l.storeCommitted(state.(*State), true)
+func (l *Ledger) Install(state *State, _ *api.CommitCertificate, _ certificate.Checkpoint) {
+	l.storeCommitted(state, true)
 }
 
 func (l *Ledger) storeCommitted(state *State, isJump bool) {
@@ -193,7 +196,7 @@ func (l *Ledger) storeCommitted(state *State, isJump bool) {
 }
 
 // GetGenesisState implements consensus.Application.
-func (l *Ledger) GetGenesisState() (consensus.State, error) {
+func (l *Ledger) GetGenesisState() (*State, error) {
 	if l.LacksGenesis {
 		return nil, errors.New("this ledger has no genesis state")
 	}
@@ -201,25 +204,25 @@ func (l *Ledger) GetGenesisState() (consensus.State, error) {
 }
 
 // WriteSnapshot implements consensus.Application.
-func (l *Ledger) WriteSnapshot(state consensus.State, w io.Writer) error {
-	if err := binary.Write(w, binary.BigEndian, state.(*State)); err != nil {
+func (l *Ledger) WriteSnapshot(state *State, w io.Writer) error {
+	if err := binary.Write(w, binary.BigEndian, state); err != nil {
 		return err
 	}
-	_, err := w.Write(buildPadding(state.(*State), l.SnapshotPadding))
+	_, err := w.Write(buildPadding(state, l.SnapshotPadding))
 	return err
 }
 
 // ReadSnapshot implements consensus.Application.
-func (l *Ledger) ReadSnapshot(r io.Reader) (consensus.Execution, error) {
+func (l *Ledger) ReadSnapshot(r io.Reader) (Execution, error) {
 	state := &State{}
 	if err := binary.Read(r, binary.BigEndian, state); err != nil {
-		return consensus.Execution{}, err
+		return Execution{}, err
 	}
 	padding, err := io.ReadAll(r)
 	if err == nil && !bytes.Equal(padding, buildPadding(state, l.SnapshotPadding)) {
 		err = fmt.Errorf("the %d bytes of snapshot padding are wrong", len(padding))
 	}
-	return consensus.Execution{State: state, StateHash: state.Hash}, err
+	return Execution{State: state, StateHash: state.Hash}, err
 }
 
 func buildPadding(state *State, size int) []byte {
