@@ -58,7 +58,7 @@ func (b *backupFile) write(directory string, height uint64, source *state.State)
 	return nil
 }
 
-func (m *Manager) answerBackup(ctx context.Context, request *api.BackupRequest) (*api.BackupReply, error) {
+func (m *Manager) serveBackup(ctx context.Context, request *api.BackupRequest) (*api.BackupReply, error) {
 	if request.Height == 0 {
 		return &api.BackupReply{Certificate: m.history.getLatest().certificate}, nil
 	}

@@ -50,8 +50,8 @@ func countDownWorkers(cluster *testcluster.Cluster) (count uint64) {
 	return count
 }
 
-// Sent at once, the deploy's orders would occupy each manager's link for 16 s, which exceeds the lease, the idle
-// timeout of a stream and the silence timeout.
+// Sent at once, the deploy's assignment updates would occupy each manager's link for 16 s, which exceeds the lease, the
+// idle timeout of a stream and the silence timeout.
 func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	t.Parallel()
 	const workerCount, specBytes, linkBytesPerSecond = 96, 64 << 10, 384 << 10
@@ -64,7 +64,7 @@ func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 			config.Network = transport.NewNetwork(uplinks[index].Dial)
 		},
 	})
-	// The spec commits first, so that the blocks stay small and only orders load the links.
+	// The spec commits first, so that the blocks stay small and only assignment updates load the links.
 	operation := newDeployOperation(0)
 	operation.GetDeployService().Spec.Task.Env = []string{"DATA=" + strings.Repeat("x", specBytes)}
 	cluster.Apply(operation)
@@ -95,7 +95,7 @@ func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	}
 }
 
-// delayedReplyStream delays each heartbeat reply that carries no order by the current value of delay.
+// delayedReplyStream delays each heartbeat reply that carries no assignment update by the current value of delay.
 type delayedReplyStream struct {
 	transport.Stream
 	delay   *atomic.Int64
@@ -115,7 +115,7 @@ func (s *delayedReplyStream) Send(message api.Message) {
 }
 
 // To a manager, the stopped worker is the same as a healthy one that cannot reconnect through the overloaded link.
-func TestNoWorkerIsCalledSilentWhileRepliesAreLate(t *testing.T) {
+func TestNoWorkerIsReportedUnresponsiveWhileRepliesAreLate(t *testing.T) {
 	t.Parallel()
 	var delay atomic.Int64
 	var pending sync.WaitGroup

@@ -6,11 +6,13 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 )
 
-// queueChangedWorkers queues the orders of a block that changed the workers with indexes, in a fleet of workerCount.
+// queueChangedWorkers queues the assignment updates of a block that changed the workers with indexes, in a fleet of
+// workerCount.
 //
 // In a large fleet, a block that changes very many workers is part of a bulk change, and the next blocks change them
-// again. An order for each block, with a status to all four managers, would exceed the packet rate of a manager's link,
-// and the losses stall consensus for seconds. Those orders are therefore spread out, and carry several changes each.
+// again. An assignment update for each block, with a status to all four managers, would exceed the packet rate of a
+// manager's link, and the losses stall consensus for seconds. Those assignment updates are therefore spread out, and
+// carry several changes each.
 func (m *Manager) queueChangedWorkers(indexes []uint32, workerCount int) {
 	if len(indexes) >= minBulkBlockWorkers && workerCount >= minBulkFleetWorkers {
 		m.bulkWorkers.add(indexes...)
@@ -20,21 +22,23 @@ func (m *Manager) queueChangedWorkers(indexes []uint32, workerCount int) {
 	}
 }
 
-// runBulkOrderLoop pushes to bulkWorkers, at the rate of one order for each connected worker in bulkOrderPeriod. It
-// skips the workers that another manager has served, so the four together need a quarter of that time.
-func (m *Manager) runBulkOrderLoop(ctx context.Context) {
+// runBulkPushLoop pushes to bulkWorkers, at the rate of one assignment update for each connected worker in
+// bulkPushPeriod. It skips the workers that another manager has served, so the four together need a quarter of that
+// time.
+func (m *Manager) runBulkPushLoop(ctx context.Context) {
 	for m.bulkSignal.Wait(ctx) {
-		for pending := m.bulkWorkers.drain(); len(pending) > 0 && wait.Sleep(ctx, bulkOrderInterval) == nil; {
-			m.pacer.Admit(ctx, func() { pending = m.pushBulkOrders(pending) })
+		for pending := m.bulkWorkers.drain(); len(pending) > 0 && wait.Sleep(ctx, bulkPushInterval) == nil; {
+			m.pacer.Admit(ctx, func() { pending = m.pushBulkAssignments(pending) })
 		}
 	}
 }
 
-// pushBulkOrders pushes the orders of one bulkOrderInterval to the workers with indexes, and returns the rest.
-func (m *Manager) pushBulkOrders(indexes []uint32) []uint32 {
-	remaining := 1 + m.workers.count()/int(bulkOrderPeriod/bulkOrderInterval)
+// pushBulkAssignments pushes the assignment updates of one bulkPushInterval to the workers with indexes, and returns
+// the rest.
+func (m *Manager) pushBulkAssignments(indexes []uint32) []uint32 {
+	remaining := 1 + m.workers.count()/int(bulkPushPeriod/bulkPushInterval)
 	for ; len(indexes) > 0 && remaining > 0 && m.pacer.GetFreeBytes() > 0; indexes = indexes[1:] {
-		if worker := m.workers.find(indexes[0]); worker != nil && m.pushOrder(worker) {
+		if worker := m.workers.find(indexes[0]); worker != nil && m.pushAssignment(worker) {
 			remaining--
 		}
 	}

@@ -149,9 +149,9 @@ func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) er
 				return err
 			}
 		}
-		if !needsAnswer(request) {
+		if !needsResponse(request) {
 			if request.ReadHeight {
-				stream.Send(m.answerRequest(ctx, client, request))
+				stream.Send(m.respondToRequest(ctx, client, request))
 			}
 			continue
 		}
@@ -170,7 +170,7 @@ func (m *Manager) startRequest(client *clientStream, requests requestGroup, requ
 	}
 	if !requests.tryStart(func(ctx context.Context) {
 		defer client.requestBytes.Release(size)
-		client.stream.Send(m.answerRequest(ctx, client, request))
+		client.stream.Send(m.respondToRequest(ctx, client, request))
 	}) {
 		client.requestBytes.Release(size)
 		return fmt.Errorf("more than %d requests are in progress", maxClientRequests)

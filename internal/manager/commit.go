@@ -48,7 +48,7 @@ func (a application) Install(root *blockState, commit *api.CommitCertificate, ch
 	for index := range installed.Fleet().ListWorkers() {
 		a.changedWorkers.add(index)
 	}
-	a.orderSignal.Notify()
+	a.pushSignal.Notify()
 }
 
 func (a application) Commit(blocks []committedBlock) {
@@ -68,7 +68,7 @@ func (a application) Commit(blocks []committedBlock) {
 			a.queueChangedWorkers(executed.effects.ChangedWorkers, block.Execution.State.state.Fleet().CountWorkers())
 		}
 	}
-	a.orderSignal.Notify()
+	a.pushSignal.Notify()
 	a.receiptSignal.Notify()
 }
 
@@ -108,7 +108,8 @@ func (m *Manager) finishBlock(commit queuedCommit) {
 	}
 }
 
-// closeInvalidStreams ends the streams of revoked keys, and those bound to this manager's key of an epoch that trust has left.
+// closeInvalidStreams ends the streams of revoked keys, and those bound to this manager's key of an epoch that trust
+// has left.
 func (m *Manager) closeInvalidStreams(trust *certificate.Trust) {
 	for _, client := range m.clients.list() {
 		if !m.canSignCommands(client.stream.PeerKey()) {

@@ -16,8 +16,8 @@ func newByteLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond)
 }
 
-// serveDirectory responds to request on the goroutine of the worker's stream, and shares no lock or window with orders.
-// It drops a request above the byte rates, because the worker's next one goes to another manager.
+// serveDirectory responds to request on the goroutine of the worker's stream, and shares no lock or window with
+// assignment updates. It drops a request above the byte rates, because the worker's next one goes to another manager.
 func (m *Manager) serveDirectory(worker *workerStream, request *workerpb.DirectoryRequest) error {
 	if count := len(request.Queries); count > directory.MaxQueries {
 		return fmt.Errorf("the directory request has %d queries, limit %d", count, directory.MaxQueries)
@@ -26,7 +26,7 @@ func (m *Manager) serveDirectory(worker *workerStream, request *workerpb.Directo
 		worker.directoryLimiter = newByteLimiter(workerDirectoryBytesPerSecond)
 	}
 	committed, now := m.history.getLatest(), time.Now()
-	if !worker.canReceiveOrder(committed) || worker.directoryLimiter.TokensAt(now) <= 0 || m.directoryLimiter.TokensAt(now) <= 0 {
+	if !worker.canReceiveAssignment(committed) || worker.directoryLimiter.TokensAt(now) <= 0 || m.directoryLimiter.TokensAt(now) <= 0 {
 		return nil
 	}
 	update := buildDirectoryUpdate(worker, committed, request)
@@ -54,7 +54,8 @@ func chargeBytes(limiter *rate.Limiter, now time.Time, size int) {
 	}
 }
 
-// buildDirectoryUpdate returns nil if the worker's copies are current. It ignores the networks on which the worker has no task.
+// buildDirectoryUpdate returns nil if the worker's copies are current. It ignores the networks on which the worker has
+// no task.
 func buildDirectoryUpdate(worker *workerStream, committed *committedState, request *workerpb.DirectoryRequest) *workerpb.DirectoryUpdate {
 	root, path := committed.state.Fleet().GetDirectory()
 	networks := committed.state.Fleet().ListWorkerNetworks(worker.index)

@@ -14,7 +14,7 @@ func (m *Manager) waitForRead(ctx context.Context) (*committedState, error) {
 	if err := m.replica.WaitForReadBarrier(ctx); err != nil {
 		return nil, fmt.Errorf("read wait: %w", err)
 	}
-	committed, err := m.history.waitUntil(ctx, (*committedState).isAnswerable)
+	committed, err := m.history.waitUntil(ctx, (*committedState).canServeReads)
 	if err != nil {
 		return nil, fmt.Errorf("wait for the epoch's first commit: %w", err)
 	}
@@ -47,8 +47,8 @@ func (m *Manager) isCurrent(epoch uint64) bool {
 	return status.Ready && !status.EpochEnding && status.Trust.Current().Epoch() == epoch
 }
 
-// confirmLease returns nil unless isCurrent holds. If the epoch alone sufficed, a faulty manager could keep two certificates to
-// itself, and deliver the older order at any later time.
+// confirmLease returns nil unless isCurrent holds. If the epoch alone sufficed, a faulty manager could keep two
+// certificates to itself, and deliver the older assignment update at any later time.
 func (m *Manager) confirmLease(worker *workerStream, heartbeat *workerpb.Heartbeat) *workerpb.HeartbeatReply {
 	if !m.isCurrent(worker.epoch) {
 		return nil

@@ -27,14 +27,14 @@ import (
 // answer, and never fails a correct manager.
 const refusalWindow = 500 * time.Millisecond
 
-// voteFilter drops block votes between the managers. To a voter that looks the same as a faulty manager that completes the
-// commit certificate and shows it only to a client or a worker.
+// voteFilter drops block votes between the managers. To a voter that looks the same as a faulty manager that completes
+// the commit certificate and shows it only to a client or a worker.
 type voteFilter struct {
 	mutex sync.Mutex
 	// isTrigger selects the first vote to drop. The votes of all later blocks are dropped with it.
 	isTrigger func(certificate.Checkpoint) bool
-	// delivered is the highest position of a delivered block vote, so no later block has a commit. A block's votes are all
-	// delivered or all dropped: the cluster could otherwise stall, and never cast the trigger.
+	// delivered is the highest position of a delivered block vote, so no later block has a commit. A block's votes are
+	// all delivered or all dropped: the cluster could otherwise stall, and never cast the trigger.
 	delivered consensus.Position
 	// trigger is nil until a vote is dropped.
 	trigger *peerpb.Vote
@@ -96,14 +96,14 @@ func (f *voteFilter) waitForVoter(cluster *testcluster.Cluster) (voter int) {
 type probe struct {
 	channel transport.Channel
 	request api.Message
-	receive func(transport.Stream) (isAnswer bool, err error)
+	receive func(transport.Stream) (isResponse bool, err error)
 }
 
-func newWorkerProbe(request *workerpb.WorkerRequest, isAnswer func(*workerpb.WorkerResponse) bool) probe {
+func newWorkerProbe(request *workerpb.WorkerRequest, isResponse func(*workerpb.WorkerResponse) bool) probe {
 	return probe{transport.ChannelWorker, request, func(stream transport.Stream) (bool, error) {
 		response := &workerpb.WorkerResponse{}
 		err := stream.Receive(response)
-		return isAnswer(response), err
+		return isResponse(response), err
 	}}
 }
 
@@ -125,7 +125,7 @@ var (
 	}
 )
 
-var errNoAnswer = errors.New("the manager has not answered")
+var errNoResponse = errors.New("the manager has not answered")
 
 // probedCluster has one worker whose agent is stopped, so that the test can use its key.
 type probedCluster struct {
@@ -156,7 +156,7 @@ func (c *probedCluster) deploySecretConsumer() {
 	c.Apply(operation)
 }
 
-// sendProbe returns nil if manager index answers within timeout, and errNoAnswer if it got the request and did not.
+// sendProbe returns nil if manager index answers within timeout, and errNoResponse if it got the request and did not.
 func (c *probedCluster) sendProbe(index int, probe probe, timeout time.Duration) error {
 	key := c.workerKey
 	if probe.channel == transport.ChannelClient {
@@ -170,26 +170,26 @@ func (c *probedCluster) sendProbe(index int, probe probe, timeout time.Duration)
 	timer := time.AfterFunc(timeout, stream.Close)
 	stream.Send(probe.request)
 	for {
-		isAnswer, err := probe.receive(stream)
+		isResponse, err := probe.receive(stream)
 		if err != nil && !timer.Stop() {
-			return errNoAnswer
+			return errNoResponse
 		}
-		if err != nil || isAnswer {
+		if err != nil || isResponse {
 			return err
 		}
 	}
 }
 
-func (c *probedCluster) waitForAnswers(probe probe) {
+func (c *probedCluster) waitForResponses(probe probe) {
 	c.t.Helper()
 	for index := range certificate.ManagerCount {
 		c.WaitUntil(func(context.Context) error { return c.sendProbe(index, probe, streampb.HeartbeatInterval) })
 	}
 }
 
-func (c *probedCluster) expectNoAnswer(index int, probe probe, reason string) {
+func (c *probedCluster) expectNoResponse(index int, probe probe, reason string) {
 	c.t.Helper()
-	if err := c.sendProbe(index, probe, refusalWindow); !errors.Is(err, errNoAnswer) {
+	if err := c.sendProbe(index, probe, refusalWindow); !errors.Is(err, errNoResponse) {
 		c.t.Fatalf("manager %d got %v %s: error is %v, expected no answer", index, probe.request, reason, err)
 	}
 }
@@ -200,13 +200,13 @@ func checkVoterWaitsForCommit(t *testing.T, probe probe, delay time.Duration) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deploySecretConsumer()
-	cluster.waitForAnswers(probe)
+	cluster.waitForResponses(probe)
 	cluster.setRule(func(certificate.Checkpoint) bool { return true })
 	voter := cluster.waitForVoter(cluster.Cluster)
 	time.Sleep(delay)
-	cluster.expectNoAnswer(voter, probe, "while its block vote was unresolved")
+	cluster.expectNoResponse(voter, probe, "while its block vote was unresolved")
 	cluster.setRule(nil)
-	cluster.waitForAnswers(probe)
+	cluster.waitForResponses(probe)
 }
 
 func TestReadWaitsForTheCommitOfTheLastVote(t *testing.T) { checkVoterWaitsForCommit(t, readProbe, 0) }
@@ -227,7 +227,7 @@ func TestVoteForAReconfigurationEndsLeasesAtOnce(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	learner := cluster.AddLearner()
-	cluster.waitForAnswers(leaseProbe)
+	cluster.waitForResponses(leaseProbe)
 	cluster.setRule(func(checkpoint certificate.Checkpoint) bool { return checkpoint.EndsEpoch() })
 
 	ctx, cancel := context.WithCancel(t.Context())
@@ -240,14 +240,14 @@ func TestVoteForAReconfigurationEndsLeasesAtOnce(t *testing.T) {
 			t.Errorf("the replacement ended with error %v, although no vote for its handover was delivered", err)
 		}
 	})
-	cluster.expectNoAnswer(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a handover")
+	cluster.expectNoResponse(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a handover")
 }
 
 func TestShareIsRefusedOnceTheTaskIsRemoved(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deploySecretConsumer()
-	cluster.waitForAnswers(shareProbe)
+	cluster.waitForResponses(shareProbe)
 	if err := cluster.Client.ScaleService(t.Context(), "web", 0).Err; err != nil {
 		t.Fatal(err)
 	}
@@ -256,7 +256,7 @@ func TestShareIsRefusedOnceTheTaskIsRemoved(t *testing.T) {
 	for index := range certificate.ManagerCount {
 		if err := cluster.sendProbe(index, shareProbe, refusalWindow); err == nil {
 			shareCount++
-		} else if !errors.Is(err, errNoAnswer) {
+		} else if !errors.Is(err, errNoResponse) {
 			t.Fatal(err)
 		}
 	}

@@ -26,8 +26,8 @@ type committedState struct {
 	openedShares sync.Map
 }
 
-// isAnswerable reports whether a read or an order may be served from c.
-func (c *committedState) isAnswerable() bool {
+// canServeReads reports whether a read or an assignment update may be served from c.
+func (c *committedState) canServeReads() bool {
 	return c != nil && c.certificate != nil && !c.checkpoint.EndsEpoch()
 }
 

@@ -5,7 +5,8 @@ import "time"
 const (
 	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
 	clockReportInterval = 250 * time.Millisecond
-	// statusUpdateReportInterval is the shortest time between two reports. It keeps a manager within peerReportsPerSecond.
+	// statusUpdateReportInterval is the shortest time between two reports. It keeps a manager within
+	// peerReportsPerSecond.
 	statusUpdateReportInterval = 10 * time.Millisecond
 	// Up to maxUnproposedReports reports with status updates may be on their way to a block, while the newest has at most
 	// maxRepeatedStatusUpdates.
@@ -17,8 +18,9 @@ const (
 	smallReportDelay   = time.Second
 	// oversizedReportWorkDuration is how long an omitted report counts as pending work.
 	oversizedReportWorkDuration = 2 * smallReportDelay
-	// Status updates wait while the uncommitted blocks with commands took more than maxUncommittedExecution to execute: for at most
-	// maxStatusUpdateDeferral at once, and half of the time. For statusUpdateRecoveryDuration afterwards, a report holds maxRecoveryStatusUpdates.
+	// Status updates wait while the uncommitted blocks with commands took more than maxUncommittedExecution to execute:
+	// for at most maxStatusUpdateDeferral at once, and half of the time. For statusUpdateRecoveryDuration afterwards, a
+	// report holds maxRecoveryStatusUpdates.
 	maxUncommittedExecution      = 70 * time.Millisecond
 	maxStatusUpdateDeferral      = time.Second
 	statusUpdateRecoveryDuration = 500 * time.Millisecond
@@ -75,15 +77,16 @@ const (
 
 	// A worker stream is read no faster than this many messages a second.
 	workerMessagesPerSecond = 500
-	// Each goroutine that pushes orders can exceed the pacer's window by one order, so a nearly full window gets only one.
-	freeBytesPerOrderGoroutine = 256 << 10
+	// Each goroutine that pushes assignment updates can exceed the pacer's window by one assignment update, so a nearly
+	// full window gets only one.
+	freeBytesPerPushGoroutine = 256 << 10
 	// A block that changes minBulkBlockWorkers of at least minBulkFleetWorkers is part of a bulk change. For those, a
-	// manager sends one order for each worker in bulkOrderPeriod, in batches that are bulkOrderInterval apart.
+	// manager sends one assignment update for each worker in bulkPushPeriod, in batches that are bulkPushInterval apart.
 	minBulkBlockWorkers = 1500
 	minBulkFleetWorkers = 5000
-	bulkOrderPeriod     = 5 * time.Second
-	bulkOrderInterval   = 10 * time.Millisecond
-	// An order of up to typicalWorkerTasks lists its specs on the stack.
+	bulkPushPeriod      = 5 * time.Second
+	bulkPushInterval    = 10 * time.Millisecond
+	// An assignment update of up to typicalWorkerTasks lists its specs on the stack.
 	typicalWorkerTasks = 32
 	// The scans for unresponsive workers are at least scanPausePerWorker apart for each worker, up to maxScanPause.
 	scanPausePerWorker = 40 * time.Microsecond
@@ -94,11 +97,12 @@ const (
 	// The stream of a removed worker lasts removedWorkerStreamDuration, and is read at this rate.
 	removedWorkerStreamDuration    = 30 * time.Second
 	removedWorkerMessagesPerSecond = 20
-	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker gives up after 5 s.
+	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker gives up after 5
+	// s.
 	maxGreetingDelay = 4 * time.Second
 	// firstWorkerRequestTimeout bounds the wait for the request that identifies a stream's agent.
 	firstWorkerRequestTimeout = 30 * time.Second
-	// maxPushedShareBytes bounds the secrets that travel with one order. The worker requests the others.
+	// maxPushedShareBytes bounds the secrets that travel with one assignment update. The worker requests the others.
 	maxPushedShareBytes = 64 << 10
 	// maxUnpacedSecretBytes is the size above which a requested secret waits for the pacer.
 	maxUnpacedSecretBytes = 4 << 10
@@ -112,7 +116,7 @@ const (
 
 	// minBatchSignatures is the number of signatures from which batch verification is faster than single verification.
 	minBatchSignatures = 3
-	// parallelThreshold is the number of signatures or orders from which they are spread over all processors.
+	// parallelThreshold is the number of signatures or assignment updates from which they are spread over all processors.
 	parallelThreshold = 32
 
 	// The heap may grow by heapHeadroomBytes between collections, within the range of GOGC from minGCPercent to

@@ -106,7 +106,7 @@ type Manager struct {
 	// directoryLimiter counts the bytes of directory updates.
 	directoryLimiter *rate.Limiter
 	// Each signal wakes one of the loops that Run starts.
-	receiptSignal, orderSignal, bulkSignal, reportSignal, statusSignal wait.Signal
+	receiptSignal, pushSignal, bulkSignal, reportSignal, statusSignal wait.Signal
 }
 
 // New opens the manager's directories. Only one manager can have a key directory open.
@@ -146,7 +146,7 @@ func New(config Config) (*Manager, error) {
 		clients:         newClientRegistry(),
 		workers:         newWorkerRegistry(),
 		receiptSignal:   wait.NewSignal(),
-		orderSignal:     wait.NewSignal(),
+		pushSignal:      wait.NewSignal(),
 		bulkSignal:      wait.NewSignal(),
 		reportSignal:    wait.NewSignal(),
 		statusSignal:    wait.NewSignal(),
@@ -188,7 +188,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		m.archive.RunWriter(ctx, func(err error) { m.config.Logger.Error("writing the event archive failed; retrying", "error", err) })
 		return nil
 	})
-	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runOrderLoop, m.runBulkOrderLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
+	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runPushLoop, m.runBulkPushLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil

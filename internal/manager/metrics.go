@@ -15,11 +15,11 @@ type metrics struct {
 
 	commands *prometheus.CounterVec
 
-	commandVerifications, taskChanges, orders, heartbeats, reads prometheus.Counter
-	reports, reportBytes, invalidGossip, duplicateAgents         prometheus.Counter
-	orderBytes, skippedOrders, assignmentReads, overloadedScans  prometheus.Counter
-	directoryBytes                                               prometheus.Counter
-	validationSeconds, executionSeconds                          prometheus.Histogram
+	commandVerifications, taskChanges, assignmentUpdates, heartbeats, reads prometheus.Counter
+	reports, reportBytes, invalidGossip, duplicateAgents                    prometheus.Counter
+	assignmentBytes, skippedAssignments, assignmentReads, overloadedScans   prometheus.Counter
+	directoryBytes                                                          prometheus.Counter
+	validationSeconds, executionSeconds                                     prometheus.Histogram
 
 	// missingSegments is the result of the last check of the event archive.
 	missingSegments atomic.Int64
@@ -34,10 +34,10 @@ func newMetrics(manager *Manager) *metrics {
 	m.collectors = append(m.collectors, m.commands)
 	m.commandVerifications = m.addCounter("command_verifications_total", "Command signatures verified.")
 	m.taskChanges = m.addCounter("task_changes_total", "Tasks that entered or left an assignment.")
-	m.orders = m.addCounter("orders_total", "Assignments pushed to workers.")
-	m.skippedOrders = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
+	m.assignmentUpdates = m.addCounter("orders_total", "Assignments pushed to workers.")
+	m.skippedAssignments = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
 	m.assignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
-	m.orderBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
+	m.assignmentBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
 	m.directoryBytes = m.addCounter("directory_bytes_total", "Bytes of the updates of names, endpoints and routes sent to workers.")
 	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that postponed claims of silence because heartbeat replies were late.")
 	m.duplicateAgents = m.addCounter("duplicate_agent_refusals_total", "Streams refused because another agent uses the worker's key.")
@@ -56,7 +56,7 @@ func newMetrics(manager *Manager) *metrics {
 		return 1
 	})
 	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.workers.count()) })
-	m.addGauge("order_window_bytes", "Bytes of orders that may be in flight.", func() float64 { return float64(manager.pacer.GetWindowBytes()) })
+	m.addGauge("order_window_bytes", "Bytes of assignment updates that may be in flight.", func() float64 { return float64(manager.pacer.GetWindowBytes()) })
 	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
 	m.addGauge("missing_event_segments", "Segments of the event history that this manager has yet to copy from its peers.",
 		func() float64 { return float64(m.missingSegments.Load()) })

@@ -17,17 +17,17 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// orderStream is a worker's stream to one manager, which acknowledges orders only when the test says so.
-type orderStream struct {
+// assignmentStream is a worker's stream to one manager, which acknowledges assignment updates only when the test says so.
+type assignmentStream struct {
 	transport.Stream
 	response   *workerpb.WorkerResponse
 	assignment *workerpb.Assignment
 }
 
-func (c *probedCluster) openOrderStream(index int) *orderStream {
+func (c *probedCluster) openAssignmentStream(index int) *assignmentStream {
 	stream := lo.Must(link.Dial(c.t.Context(), transport.NewNetwork(nil), transport.ChannelWorker, c.workerKey, c.Trust, c.Managers[index].Identity))
 	c.t.Cleanup(stream.Close)
-	return &orderStream{Stream: stream}
+	return &assignmentStream{Stream: stream}
 }
 
 // deployOnFirstManager returns once manager 0, which need not be among the signers, has committed the deploy.
@@ -41,16 +41,16 @@ func (c *probedCluster) deployOnFirstManager(replicas uint32) {
 	})
 }
 
-// readOrder sends status, which may be nil, with a read, and receives the answer.
-func (s *orderStream) readOrder(t *testing.T, status *workerpb.WorkerStatus) {
+// readAssignment sends status, which may be nil, with a read, and receives the answer.
+func (s *assignmentStream) readAssignment(t *testing.T, status *workerpb.WorkerStatus) {
 	t.Helper()
 	s.Send(&workerpb.WorkerRequest{Status: status, Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true}})
-	for s.receiveOrder(t); s.response.Heartbeat == nil; {
-		s.receiveOrder(t)
+	for s.receiveAssignment(t); s.response.Heartbeat == nil; {
+		s.receiveAssignment(t)
 	}
 }
 
-func (s *orderStream) receiveOrder(t *testing.T) {
+func (s *assignmentStream) receiveAssignment(t *testing.T) {
 	t.Helper()
 	s.response, s.assignment = &workerpb.WorkerResponse{}, &workerpb.Assignment{}
 	if err := s.Receive(s.response); err != nil {
@@ -61,7 +61,7 @@ func (s *orderStream) receiveOrder(t *testing.T) {
 	}
 }
 
-func (s *orderStream) acknowledgeOrder() {
+func (s *assignmentStream) acknowledgeAssignment() {
 	s.Send(&workerpb.WorkerRequest{Status: &workerpb.WorkerStatus{ChangeCounter: s.assignment.ChangeCounter}})
 }
 
@@ -69,21 +69,21 @@ func TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deployOnFirstManager(1)
-	cluster.waitForAnswers(assignmentReadProbe)
-	stream := cluster.openOrderStream(0)
-	stream.readOrder(t, nil)
+	cluster.waitForResponses(assignmentReadProbe)
+	stream := cluster.openAssignmentStream(0)
+	stream.readAssignment(t, nil)
 	// The worker reports a later assignment, as if another manager had been faster. Change counters follow the height,
-	// so only an upper bound is known. The read orders that report before the commit.
-	stream.readOrder(t, &workerpb.WorkerStatus{ChangeCounter: math.MaxUint32, HasStartedAll: true})
+	// so only an upper bound is known. The read assignment updates that report before the commit.
+	stream.readAssignment(t, &workerpb.WorkerStatus{ChangeCounter: math.MaxUint32, HasStartedAll: true})
 	cluster.deployOnFirstManager(2)
 	stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true}})
-	if stream.receiveOrder(t); stream.response.Heartbeat == nil {
+	if stream.receiveAssignment(t); stream.response.Heartbeat == nil {
 		t.Fatal("the manager pushed an assignment that the worker already runs")
 	}
-	stream.readOrder(t, &workerpb.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, HasStartedAll: true})
+	stream.readAssignment(t, &workerpb.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, HasStartedAll: true})
 	cluster.Apply(newDeployOperation(3))
-	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 3 {
-		t.Errorf("the next order has %d tasks, expected 3", len(stream.assignment.Tasks))
+	if stream.receiveAssignment(t); len(stream.assignment.Tasks) != 3 {
+		t.Errorf("the next assignment update has %d tasks, expected 3", len(stream.assignment.Tasks))
 	}
 }
 
@@ -91,80 +91,81 @@ func TestSpecIsSentOnlyForATaskThatHasNotStarted(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deployOnFirstManager(1)
-	cluster.waitForAnswers(assignmentReadProbe)
-	stream := cluster.openOrderStream(0)
+	cluster.waitForResponses(assignmentReadProbe)
+	stream := cluster.openAssignmentStream(0)
 	expectSpecs := func(expectedCount int) {
 		t.Helper()
 		if len(stream.response.AssignmentUpdate.Specs) != expectedCount {
-			t.Fatalf("the order has %d specs, expected %d", len(stream.response.AssignmentUpdate.Specs), expectedCount)
+			t.Fatalf("the assignment update has %d specs, expected %d", len(stream.response.AssignmentUpdate.Specs), expectedCount)
 		}
 	}
-	stream.readOrder(t, nil)
+	stream.readAssignment(t, nil)
 	expectSpecs(1)
 	// The read of a worker without deltas repeats all the specs that it needs.
 	status := &workerpb.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, LastStartedTaskId: stream.assignment.Tasks[0].Id}
-	stream.readOrder(t, status)
+	stream.readAssignment(t, status)
 	expectSpecs(0)
 	cluster.Apply(newDeployOperation(2))
-	stream.receiveOrder(t)
+	stream.receiveAssignment(t)
 	expectSpecs(1)
 }
 
-func TestMissedOrderIsPushedApartFromTheHeartbeatReply(t *testing.T) {
+func TestMissedAssignmentUpdateIsPushedApartFromTheHeartbeatReply(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
-	cluster.waitForAnswers(leaseProbe)
+	cluster.waitForResponses(leaseProbe)
 	request := &workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true, AcceptsPush: true}}
-	cluster.waitForAnswers(newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
+	cluster.waitForResponses(newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
 		return response.Heartbeat != nil && response.AssignmentUpdate == nil
 	}))
-	cluster.waitForAnswers(newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
+	cluster.waitForResponses(newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
 		return response.Heartbeat == nil && response.AssignmentUpdate != nil
 	}))
 }
 
-func TestOrdersCoalesceUntilTheWorkerAcknowledges(t *testing.T) {
+func TestAssignmentUpdatesCoalesceUntilTheWorkerAcknowledges(t *testing.T) {
 	t.Parallel()
 	const replicaCount = 6
 	cluster := startProbedCluster(t)
 	cluster.deployOnFirstManager(1)
-	cluster.waitForAnswers(assignmentReadProbe)
-	stream := cluster.openOrderStream(0)
-	stream.readOrder(t, nil)
+	cluster.waitForResponses(assignmentReadProbe)
+	stream := cluster.openAssignmentStream(0)
+	stream.readAssignment(t, nil)
 	cluster.Apply(newDeployOperation(2))
-	stream.receiveOrder(t)
+	stream.receiveAssignment(t)
 	cluster.Apply(newDeployOperation(3))
 	cluster.deployOnFirstManager(replicaCount)
-	stream.acknowledgeOrder()
-	if stream.receiveOrder(t); len(stream.assignment.Tasks) != replicaCount {
-		t.Errorf("the third order has %d tasks, expected the newest assignment, with %d", len(stream.assignment.Tasks), replicaCount)
+	stream.acknowledgeAssignment()
+	if stream.receiveAssignment(t); len(stream.assignment.Tasks) != replicaCount {
+		t.Errorf("the third assignment update has %d tasks, expected the newest assignment, with %d", len(stream.assignment.Tasks), replicaCount)
 	}
 }
 
-// A worker does not act on a superseded order, so it does not acknowledge it either. It keeps its lease, and sends no read.
-func TestHeldOrderIsPushedToAWorkerThatRequestsIt(t *testing.T) {
+// A worker does not act on a superseded assignment update, so it does not acknowledge it either. It keeps its lease,
+// and sends no read.
+func TestHeldAssignmentUpdateIsPushedToAWorkerThatRequestsIt(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deployOnFirstManager(1)
-	cluster.waitForAnswers(assignmentReadProbe)
-	stream := cluster.openOrderStream(0)
-	stream.readOrder(t, nil)
+	cluster.waitForResponses(assignmentReadProbe)
+	stream := cluster.openAssignmentStream(0)
+	stream.readAssignment(t, nil)
 	cluster.deployOnFirstManager(2)
-	stream.receiveOrder(t)
+	stream.receiveAssignment(t)
 	cluster.deployOnFirstManager(3)
 
-	// Closing the stream fails receiveOrder.
+	// Closing the stream fails receiveAssignment.
 	defer time.AfterFunc(30*time.Second, stream.Close).Stop()
 	stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 2, Read: true, AcceptsPush: true}})
-	for stream.receiveOrder(t); stream.response.AssignmentUpdate == nil; {
-		stream.receiveOrder(t)
+	for stream.receiveAssignment(t); stream.response.AssignmentUpdate == nil; {
+		stream.receiveAssignment(t)
 	}
 	if len(stream.assignment.Tasks) != 3 {
-		t.Errorf("the order has %d tasks, expected 3", len(stream.assignment.Tasks))
+		t.Errorf("the assignment update has %d tasks, expected 3", len(stream.assignment.Tasks))
 	}
 }
 
-func TestOrderOfABulkChangeIsPushed(t *testing.T) {
+func TestAssignmentUpdateOfABulkChangeIsPushed(t *testing.T) {
 	t.Parallel()
 	const workerCount = 5000
 	cluster := startProbedCluster(t)
@@ -174,15 +175,15 @@ func TestOrderOfABulkChangeIsPushed(t *testing.T) {
 		spec := &api.WorkerSpec{Name: fmt.Sprint("absent-", index), Key: key[:], Region: "region1", CpuMillis: 1000, MemoryMib: 1000}
 		operations = append(operations, &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: spec}}})
 	}
-	cluster.waitForAnswers(assignmentReadProbe)
-	stream := cluster.openOrderStream(0)
-	stream.readOrder(t, nil)
+	cluster.waitForResponses(assignmentReadProbe)
+	stream := cluster.openAssignmentStream(0)
+	stream.readAssignment(t, nil)
 	for batch := range slices.Chunk(operations, 2500) {
 		cluster.Apply(batch...)
 	}
 	// The block of this command starts the first 1,536 tasks or more, and one of them on the worker with index 0.
 	cluster.Apply(newDeployOperation(workerCount))
-	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 1 {
+	if stream.receiveAssignment(t); len(stream.assignment.Tasks) != 1 {
 		t.Errorf("the pushed assignment has %d tasks, expected 1", len(stream.assignment.Tasks))
 	}
 }

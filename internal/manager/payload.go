@@ -71,8 +71,8 @@ func isBlockFull(commands []*state.Command) bool {
 	return len(commands) == statepb.MaxPayloadCommands || fieldCount > statepb.MaxPayloadFields-api.MaxMessageFields
 }
 
-// validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks with
-// replayed or useless messages. The verdict depends on parent and encoded alone: the caches only save work.
+// validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks
+// with replayed or useless messages. The verdict depends on parent and encoded alone: the caches only save work.
 func (m *Manager) validatePayload(parent *state.State, managers *certificate.Managers, encoded []byte) (state.Block, []certificate.PublicKey, error) {
 	if len(encoded) > peerpb.MaxPayloadBytes {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
@@ -120,7 +120,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)
 	}
-	saturatedSigners, err := checkCommandOrder(parent, block.Commands)
+	saturatedSigners, err := checkCommandAssignment(parent, block.Commands)
 	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
 		return state.Block{}, nil, err
 	}
@@ -143,9 +143,9 @@ func measureTrimmedPayload(reports []*statepb.SignedReport, commands []*state.Co
 	return trimmed.SizeVT()
 }
 
-// checkCommandOrder requires each session's commands to continue its sequence on parent, and returns the signers
+// checkCommandAssignment requires each session's commands to continue its sequence on parent, and returns the signers
 // that have reached their limit for one block.
-func checkCommandOrder(parent *state.State, commands []*state.Command) (saturatedSigners []certificate.PublicKey, err error) {
+func checkCommandAssignment(parent *state.State, commands []*state.Command) (saturatedSigners []certificate.PublicKey, err error) {
 	lastSequences := map[state.SessionKey]uint64{}
 	commandCounts := map[certificate.PublicKey]int{}
 	for _, command := range commands {

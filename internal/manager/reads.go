@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-func (m *Manager) answerRead(ctx context.Context, key certificate.PublicKey, request *api.ReadRequest) (*api.ReadReply, error) {
+func (m *Manager) serveRead(ctx context.Context, key certificate.PublicKey, request *api.ReadRequest) (*api.ReadReply, error) {
 	query := &api.Query{}
 	if err := query.UnmarshalVT(request.Query); err != nil {
 		return nil, fmt.Errorf("query: %w", err)
@@ -69,7 +69,8 @@ func (m *Manager) runQuery(ctx context.Context, key certificate.PublicKey, query
 	return result, api.Encode(result), nil
 }
 
-// hashAllPages returns a digest of the result of query, or nil if ctx ends or a segment is missing. A query with a limit has only one page.
+// hashAllPages returns a digest of the result of query, or nil if ctx ends or a segment is missing. A query with a
+// limit has only one page.
 func (m *Manager) hashAllPages(ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State) []byte {
 	hasher := sha256.New()
 	for query = query.CloneVT(); ; {
@@ -93,7 +94,7 @@ func (m *Manager) waitForChange(ctx context.Context, key certificate.PublicKey, 
 	defer m.changeWaitCount.Add(-1)
 	knownDigest := m.hashAllPages(ctx, key, query, known)
 	for {
-		latest, err := m.history.waitUntil(ctx, func(latest *committedState) bool { return latest.checkpoint.Height > height && latest.isAnswerable() })
+		latest, err := m.history.waitUntil(ctx, func(latest *committedState) bool { return latest.checkpoint.Height > height && latest.canServeReads() })
 		if err != nil {
 			return nil
 		}

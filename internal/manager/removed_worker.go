@@ -26,7 +26,7 @@ func (m *Manager) serveRemovedWorker(ctx context.Context, stream transport.Strea
 			return err
 		}
 		committed := m.history.getLatest()
-		if request.Heartbeat == nil || !committed.isAnswerable() || committed.checkpoint.Epoch != epoch || !m.isCurrent(epoch) {
+		if request.Heartbeat == nil || !committed.canServeReads() || committed.checkpoint.Epoch != epoch || !m.isCurrent(epoch) {
 			continue
 		}
 		if assignment, path := committed.state.Fleet().GetFinalAssignment(stream.PeerKey()); assignment != nil {

@@ -9,19 +9,19 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-func needsAnswer(request *api.ClientRequest) bool {
+func needsResponse(request *api.ClientRequest) bool {
 	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil
 }
 
-// answerRequest serves everything in a client's request but its commands.
-func (m *Manager) answerRequest(ctx context.Context, client *clientStream, request *api.ClientRequest) *api.ClientResponse {
+// respondToRequest serves everything in a client's request but its commands.
+func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, request *api.ClientRequest) *api.ClientResponse {
 	key, response := client.stream.PeerKey(), &api.ClientResponse{Id: request.Id}
 	if request.ReadHeight {
 		response.ReadHeight = m.replica.GetReadHeight(client.epoch)
 	}
 	err := m.authorizeRequest(key, request)
 	if err == nil && request.Read != nil {
-		response.Read, err = m.answerRead(ctx, key, request.Read)
+		response.Read, err = m.serveRead(ctx, key, request.Read)
 	}
 	if err == nil && request.Status {
 		response.Status = m.GetStatus()
@@ -33,7 +33,7 @@ func (m *Manager) answerRequest(ctx context.Context, client *clientStream, reque
 		response.Relay, err = m.relayToWorker(ctx, request.Relay)
 	}
 	if err == nil && request.Backup != nil {
-		response.Backup, err = m.answerBackup(ctx, request.Backup)
+		response.Backup, err = m.serveBackup(ctx, request.Backup)
 	}
 	if err != nil {
 		return &api.ClientResponse{Id: request.Id, Error: err.Error()}

@@ -20,8 +20,8 @@ type secretVersion struct {
 
 var errWorkerOutdated = errors.New("the worker was removed or the epoch has ended")
 
-// answerSecretRequest learns the outcome of this manager's votes from the read wait.
-func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream, request *workerpb.SecretRequest) {
+// serveSecretRequest learns the outcome of this manager's votes from the read wait.
+func (m *Manager) serveSecretRequest(ctx context.Context, worker *workerStream, request *workerpb.SecretRequest) {
 	reply := &workerpb.SecretReply{Id: request.Id}
 	var opened *workerpb.PushedShare
 	committed, err := m.waitForRead(ctx)
@@ -38,7 +38,7 @@ func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream,
 		worker.stream.Send(response)
 		return
 	}
-	// Orders wait behind at most one secret. A worker repeats a request that times out here.
+	// Assignment updates wait behind at most one secret. A worker repeats a request that times out here.
 	select {
 	case m.largeSecretSlot <- struct{}{}:
 		m.pacer.Admit(ctx, func() {
@@ -50,9 +50,10 @@ func (m *Manager) answerSecretRequest(ctx context.Context, worker *workerStream,
 	}
 }
 
-// openSharesOfNewTasks returns the shares for the tasks of committed that no order on the stream has carried. In
-// place of the read wait, it requires the task in every state that a vote of this process may have certified.
-// isCurrent implies that a read wait has decided the votes from before a restart. The caller holds orderMutex.
+// openSharesOfNewTasks returns the shares for the tasks of committed that no assignment update on the stream has
+// carried. In place of the read wait, it requires the task in every state that a vote of this process may have
+// certified. isCurrent implies that a read wait has decided the votes from before a restart. The caller holds
+// sendMutex.
 func (m *Manager) openSharesOfNewTasks(worker *workerStream, committed *committedState) (shares []*workerpb.PushedShare) {
 	references := committed.state.Fleet().ListSecretsOfNewTasks(worker.index, worker.lastTaskID)
 	if len(references) == 0 || !m.isCurrent(worker.epoch) {
@@ -86,7 +87,7 @@ func (m *Manager) openSharesOfNewTasks(worker *workerStream, committed *committe
 // openShare decrypts this manager's share only if, in committed, the worker has a task that uses the secret.
 func (m *Manager) openShare(worker *workerStream, committed *committedState, used secretVersion) (*workerpb.PushedShare, error) {
 	status := m.replica.GetStatus()
-	if !worker.canReceiveOrder(committed) || status.Index < 0 || status.Trust.Current().Epoch() != worker.epoch {
+	if !worker.canReceiveAssignment(committed) || status.Index < 0 || status.Trust.Current().Epoch() != worker.epoch {
 		return nil, errWorkerOutdated
 	}
 	payload, sealed, err := committed.state.GetSecretForWorker(worker.index, used.name, used.version, status.Index)

@@ -14,30 +14,30 @@ func (c *probedCluster) scaleService(replicaCount uint32) {
 	}
 }
 
-func TestShareTravelsOnlyWithTheOrderThatAddsATask(t *testing.T) {
+func TestShareTravelsOnlyWithTheAssignmentUpdateThatAddsATask(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deploySecretConsumer()
-	cluster.waitForAnswers(assignmentReadProbe)
-	stream := cluster.openOrderStream(0)
-	if stream.readOrder(t, nil); len(stream.response.Shares) != 0 {
-		t.Errorf("the first order of a stream has the shares %v", stream.response.Shares)
+	cluster.waitForResponses(assignmentReadProbe)
+	stream := cluster.openAssignmentStream(0)
+	if stream.readAssignment(t, nil); len(stream.response.Shares) != 0 {
+		t.Errorf("the first assignment update of a stream has the shares %v", stream.response.Shares)
 	}
 	// A manager that is briefly not current pushes no share, so the step repeats.
 	replicaCount := uint32(1)
 	cluster.WaitUntil(func(context.Context) error {
-		stream.acknowledgeOrder()
+		stream.acknowledgeAssignment()
 		replicaCount += 2
 		cluster.scaleService(replicaCount)
-		if stream.receiveOrder(t); len(stream.response.Shares) != 1 || stream.response.Shares[0].Name != "db" {
-			return fmt.Errorf("the order that adds two tasks has the shares %v, expected one of secret db", stream.response.Shares)
+		if stream.receiveAssignment(t); len(stream.response.Shares) != 1 || stream.response.Shares[0].Name != "db" {
+			return fmt.Errorf("the assignment update that adds two tasks has the shares %v, expected one of secret db", stream.response.Shares)
 		}
 		return nil
 	})
-	stream.acknowledgeOrder()
+	stream.acknowledgeAssignment()
 	cluster.scaleService(1)
-	if stream.receiveOrder(t); len(stream.response.Shares) != 0 {
-		t.Errorf("an order that only removes tasks has the shares %v", stream.response.Shares)
+	if stream.receiveAssignment(t); len(stream.response.Shares) != 0 {
+		t.Errorf("an assignment update that only removes tasks has the shares %v", stream.response.Shares)
 	}
 }
 
@@ -46,19 +46,19 @@ func TestShareIsNotPushedAfterAVoteToRemoveItsTask(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
 	cluster.deploySecretConsumer()
-	cluster.waitForAnswers(assignmentReadProbe)
-	var streams [certificate.ManagerCount]*orderStream
+	cluster.waitForResponses(assignmentReadProbe)
+	var streams [certificate.ManagerCount]*assignmentStream
 	for index := range streams {
-		streams[index] = cluster.openOrderStream(index)
-		streams[index].readOrder(t, nil)
+		streams[index] = cluster.openAssignmentStream(index)
+		streams[index].readAssignment(t, nil)
 	}
 	cluster.scaleService(2)
 	for _, stream := range streams {
-		stream.receiveOrder(t)
+		stream.receiveAssignment(t)
 	}
-	// Two orders are unacknowledged, so the managers hold the one with the third task.
+	// Two assignment updates are unacknowledged, so the managers hold the one with the third task.
 	cluster.scaleService(3)
-	cluster.waitForAnswers(readProbe)
+	cluster.waitForResponses(readProbe)
 	var assignmentsRoot certificate.Hash
 	cluster.setRule(func(checkpoint certificate.Checkpoint) bool {
 		if assignmentsRoot == (certificate.Hash{}) {
@@ -73,8 +73,8 @@ func TestShareIsNotPushedAfterAVoteToRemoveItsTask(t *testing.T) {
 	defer func() { cancel(); <-removal }()
 	go func() { defer close(removal); cluster.Client.ScaleService(ctx, "web", 0) }()
 	stream := streams[cluster.waitForVoter(cluster.Cluster)]
-	stream.acknowledgeOrder()
-	if stream.receiveOrder(t); len(stream.assignment.Tasks) != 3 || len(stream.response.Shares) != 0 {
-		t.Errorf("the held order has %d tasks and %d shares, expected 3 and 0", len(stream.assignment.Tasks), len(stream.response.Shares))
+	stream.acknowledgeAssignment()
+	if stream.receiveAssignment(t); len(stream.assignment.Tasks) != 3 || len(stream.response.Shares) != 0 {
+		t.Errorf("the held assignment update has %d tasks and %d shares, expected 3 and 0", len(stream.assignment.Tasks), len(stream.response.Shares))
 	}
 }

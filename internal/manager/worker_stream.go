@@ -41,20 +41,21 @@ type workerStream struct {
 	// and waits for the pacer.
 	earlyRead, queuedRead atomic.Pointer[workerpb.Heartbeat]
 
-	orderMutex sync.Mutex
-	deltaBase  delta.Base
-	// sentSpecs holds the sorted hashes of the last order's specs that the stream has carried. It is nil before the first.
+	sendMutex sync.Mutex
+	deltaBase delta.Base
+	// sentSpecs holds the sorted hashes of the last assignment update's specs that the stream has carried. It is nil
+	// before the first.
 	sentSpecs []certificate.Hash
-	// sentChangeCounter is that of the last order, previousChangeCounter that of the assignment sent before it, and
-	// acknowledgedChangeCounter the highest in the worker's statuses.
+	// sentChangeCounter is that of the last assignment update, previousChangeCounter that of the assignment sent before
+	// it, and acknowledgedChangeCounter the highest in the worker's statuses.
 	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
 	// startedChangeCounter is that of the last status that had has_started_all, and lastStartedTaskID is the highest in
 	// the statuses.
 	startedChangeCounter, lastStartedTaskID uint64
-	// lastTaskID is the highest task ID that an order has carried or that the worker has started.
+	// lastTaskID is the highest task ID that an assignment update has carried or that the worker has started.
 	lastTaskID uint64
-	// isOrderHeld is set while a push waits for an acknowledgement.
-	isOrderHeld bool
+	// isPushHeld is set while a push waits for an acknowledgement.
+	isPushHeld bool
 }
 
 // workerRegistry holds the newest stream of each worker.
@@ -197,7 +198,8 @@ func (m *Manager) serveWorker(ctx context.Context, stream *link.ServerStream) er
 	}
 }
 
-// waitForStatusUpdateRate blocks while the worker with key, which has just sent status, is above its rate of status updates.
+// waitForStatusUpdateRate blocks while the worker with key, which has just sent status, is above its rate of status
+// updates.
 func (m *Manager) waitForStatusUpdateRate(ctx context.Context, key certificate.PublicKey, status *workerpb.WorkerStatus) error {
 	if len(status.GetStatusUpdates()) > 0 {
 		if delay := m.witness.GetStatusDelay(key, time.Now()); delay > 0 {
@@ -223,7 +225,7 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *workerpb.Wo
 			return err
 		}
 		m.reportSignal.Notify()
-		m.acknowledgeOrder(worker, request.Status)
+		m.acknowledgeAssignment(worker, request.Status)
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		m.metrics.heartbeats.Inc()
@@ -231,16 +233,16 @@ func (m *Manager) handleWorkerRequest(worker *workerStream, request *workerpb.Wo
 			return err
 		}
 		if heartbeat.AcceptsPush {
-			// The order may have to wait for the pacer, and the lease must not.
+			// The assignment update may have to wait for the pacer, and the lease must not.
 			m.queueRequestedPush(worker)
 		}
 		if heartbeat.Read && !heartbeat.AcceptsPush {
-			requests.tryStart(func(ctx context.Context) { m.answerAssignmentRead(ctx, worker, heartbeat) })
+			requests.tryStart(func(ctx context.Context) { m.serveAssignmentRead(ctx, worker, heartbeat) })
 		} else if reply := m.confirmLease(worker, heartbeat); reply != nil {
 			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
 		}
 	}
-	if request.Secret != nil && !requests.tryStart(func(ctx context.Context) { m.answerSecretRequest(ctx, worker, request.Secret) }) {
+	if request.Secret != nil && !requests.tryStart(func(ctx context.Context) { m.serveSecretRequest(ctx, worker, request.Secret) }) {
 		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
 		worker.stream.Send(&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Id: request.Secret.Id, Error: refusal}})
 	}

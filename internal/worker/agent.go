@@ -5,7 +5,8 @@
 // status updates, secrets.go secret shares, directory.go endpoints, and logs.go log requests.
 // peer.go bounds what each manager can cost the agent.
 //
-// An idle agent has one timer, and one goroutine per manager besides the caller of Run. Config.Endpoints adds one of each.
+// An idle agent has one timer, and one goroutine per manager besides the caller of Run. Config.Endpoints adds one of
+// each.
 package worker
 
 import (
@@ -54,9 +55,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Metrics is optional.
 	Metrics prometheus.Registerer
-	// OnOrder, if set, is called when the agent has acted on an assignment, with the height at which it was verified.
-	// Tasks that wait for a spec or a secret start later. Calls never overlap, and may repeat a height.
-	OnOrder func(height uint64)
+	// OnAssignment, if set, is called when the agent has acted on an assignment, with the height at which it was
+	// verified. Tasks that wait for a spec or a secret start later. Calls never overlap, and may repeat a height.
+	OnAssignment func(height uint64)
 }
 
 // Agent connects one worker to its managers.
@@ -74,8 +75,8 @@ type Agent struct {
 	mutex   sync.Mutex
 	running bool
 	guard   guard
-	// orderSpecs holds the specs that came with the guard's assignment, so that they outlive their stream.
-	orderSpecs map[certificate.Hash][]byte
+	// updateSpecs holds the specs that came with the guard's assignment, so that they outlive their stream.
+	updateSpecs map[certificate.Hash][]byte
 	// sessions holds the open streams by manager index, and dialErrors why the others are nil.
 	sessions   [certificate.ManagerCount]*session
 	dialErrors [certificate.ManagerCount]error

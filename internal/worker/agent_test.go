@@ -46,7 +46,7 @@ func (c *fakeCluster) countReads(index int) (count int) {
 	return count
 }
 
-func TestOrderTakesEffectWithoutTimerAndIsVerifiedOnce(t *testing.T) {
+func TestAssignmentUpdateTakesEffectWithoutTimerAndIsVerifiedOnce(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startAgent()
 		checkCount := c.getMetric("certificate_checks_total")
@@ -55,7 +55,7 @@ func TestOrderTakesEffectWithoutTimerAndIsVerifiedOnce(t *testing.T) {
 		c.commit(2, 3)
 		c.expectRunning(2, 3)
 		if count := c.getMetric("certificate_checks_total") - checkCount; count != 2 {
-			t.Errorf("eight copies of two orders cost %d certificate checks, expected 2", count)
+			t.Errorf("eight copies of two assignment updates cost %d certificate checks, expected 2", count)
 		}
 		if count := c.getMetric("running_tasks"); count != 2 {
 			t.Errorf("running_tasks is %d, expected 2", count)
@@ -68,11 +68,11 @@ func TestOrderTakesEffectWithoutTimerAndIsVerifiedOnce(t *testing.T) {
 	})
 }
 
-func TestFloodOfForgedOrdersCostsOneCheckPerSecond(t *testing.T) {
+func TestFloodOfForgedAssignmentUpdatesCostsOneCheckPerSecond(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startAgent()
 		checkCount := c.getMetric("certificate_checks_total")
-		forged := c.createOrder(100, 666)
+		forged := c.createAssignmentUpdate(100, 666)
 		forged.Certificate.Signatures[2].Signature[0] ^= 1
 		for range 1000 {
 			c.pushFromFaulty(forged)
@@ -89,7 +89,7 @@ func TestFloodOfForgedOrdersCostsOneCheckPerSecond(t *testing.T) {
 func TestMissedPushIsNoticedThroughChangeCounter(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
-		c.configure(func() { c.managers[1].order = c.createOrder(2, 1) })
+		c.configure(func() { c.managers[1].update = c.createAssignmentUpdate(2, 1) })
 		advanceClock(3 * streampb.HeartbeatInterval)
 		c.expectRunning(1)
 	})
@@ -117,7 +117,7 @@ func TestFalseChangeCounterCausesNoReadOfOtherManagers(t *testing.T) {
 	})
 }
 
-func TestSpecsComeFromAnyStreamAndFromSkippedOrders(t *testing.T) {
+func TestSpecsComeFromAnyStreamAndFromSkippedAssignmentUpdates(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
 		c.configure(func() {
@@ -130,7 +130,7 @@ func TestSpecsComeFromAnyStreamAndFromSkippedOrders(t *testing.T) {
 		})
 		first := c.commitTasks(createTasks(1), 3)
 		c.expectStarts()
-		// The agent drops this copy of the order, and needs its spec.
+		// The agent drops this copy of the assignment update, and needs its spec.
 		c.configure(func() { c.managers[0].send(&workerpb.WorkerResponse{AssignmentUpdate: first}) })
 		c.expectStarts(1)
 
@@ -231,7 +231,7 @@ func TestExitIsReportedWithoutLease(t *testing.T) {
 }
 
 // A forward step of the wall clock ends a lease between two heartbeats, which this test imitates by forgetting it.
-func TestOrderWithoutLeaseAdvancesHeartbeat(t *testing.T) {
+func TestAssignmentUpdateWithoutLeaseAdvancesHeartbeat(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
 		advanceClock(2 * minRetryInterval)

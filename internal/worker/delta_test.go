@@ -10,7 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// sendDeltas makes manager index compress its orders, and passes each delta through edit.
+// sendDeltas makes manager index compress its assignment updates, and passes each delta through edit.
 func (c *fakeCluster) sendDeltas(index int, edit func(*workerpb.AssignmentDelta)) {
 	var base delta.Base
 	c.managers[index].tamper = func(response *workerpb.WorkerResponse) bool {
@@ -23,7 +23,7 @@ func (c *fakeCluster) sendDeltas(index int, edit func(*workerpb.AssignmentDelta)
 	}
 }
 
-func TestRebuiltOrderIsVerifiedLikeAWholeOne(t *testing.T) {
+func TestRebuiltAssignmentUpdateIsVerifiedLikeAWholeOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		edit         func(*workerpb.AssignmentDelta)
 		invalidCount int
@@ -42,7 +42,7 @@ func TestRebuiltOrderIsVerifiedLikeAWholeOne(t *testing.T) {
 				c.commitTasks(createTasks(1), 3)
 				c.expectStarts([]uint64{1}[test.invalidCount:]...)
 				if count := c.getMetric("invalid_orders_total"); count != test.invalidCount {
-					t.Errorf("%d orders were invalid, expected %d", count, test.invalidCount)
+					t.Errorf("%d assignment updates were invalid, expected %d", count, test.invalidCount)
 				}
 				c.commitTasks(createTasks(1), 0)
 				c.expectStarts(1)
@@ -54,14 +54,14 @@ func TestRebuiltOrderIsVerifiedLikeAWholeOne(t *testing.T) {
 func TestFloodOfAnyMessageIsRateLimited(t *testing.T) {
 	const budget = workBurstBytes + workBytesPerSecond/10
 	for name, test := range map[string]struct {
-		hasOrder, usesDeltas bool
-		paddingBytes, cost   int
+		hasAssignment, usesDeltas bool
+		paddingBytes, cost        int
 	}{
-		"probes":              {cost: messageOverheadBytes},
-		"unrequested secrets": {paddingBytes: 512 << 10, cost: 512 << 10},
-		"stale deltas":        {hasOrder: true, usesDeltas: true, cost: messageOverheadBytes * unexpectedOrderCostFactor},
-		"stale whole orders":  {hasOrder: true, cost: messageOverheadBytes * unexpectedOrderCostFactor},
-		"padded whole orders": {hasOrder: true, paddingBytes: 64 << 10, cost: 64 << 10 * unexpectedOrderCostFactor},
+		"probes":                          {cost: messageOverheadBytes},
+		"unrequested secrets":             {paddingBytes: 512 << 10, cost: 512 << 10},
+		"stale deltas":                    {hasAssignment: true, usesDeltas: true, cost: messageOverheadBytes * unexpectedUpdateCostFactor},
+		"stale whole assignment updates":  {hasAssignment: true, cost: messageOverheadBytes * unexpectedUpdateCostFactor},
+		"padded whole assignment updates": {hasAssignment: true, paddingBytes: 64 << 10, cost: 64 << 10 * unexpectedUpdateCostFactor},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
@@ -70,8 +70,8 @@ func TestFloodOfAnyMessageIsRateLimited(t *testing.T) {
 				}
 				c.startAgent()
 				response := &workerpb.WorkerResponse{Probe: 7, Secret: &workerpb.SecretReply{Share: make([]byte, test.paddingBytes)}}
-				if test.hasOrder {
-					response.AssignmentUpdate = c.managers[3].order
+				if test.hasAssignment {
+					response.AssignmentUpdate = c.managers[3].update
 				}
 				limit := budget/test.cost + 2
 				for range limit + 20 {
@@ -92,7 +92,7 @@ func TestFloodOfAnyMessageIsRateLimited(t *testing.T) {
 func TestCopiesOfChangesAreNotRateLimited(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
-		for range 4 * workBurstBytes / (messageOverheadBytes * unexpectedOrderCostFactor) {
+		for range 4 * workBurstBytes / (messageOverheadBytes * unexpectedUpdateCostFactor) {
 			c.pushFromFaulty(c.commitTasks(nil, 0, 1, 2))
 		}
 		c.commitTasks(createTasks(1), 3)
@@ -129,14 +129,14 @@ func TestStatusClaimsAllStartsOnlyIfNoTaskWaits(t *testing.T) {
 			requests := c.listRequests(1)
 			if status := requests[len(requests)-1].Status; status.GetChangeCounter() != c.height || status.HasStartedAll != (index == 0) ||
 				(status.LastStartedTaskId == 1) != (index == 0) {
-				t.Errorf("after the order of manager %d, the status is %v", index, status)
+				t.Errorf("after the assignment update of manager %d, the status is %v", index, status)
 			}
 		}
 	})
 }
 
-// The honest managers renew the lease while the order that removes task 1 waits for their links.
-func TestSupersededOrderIsNotRunUnderARenewedLease(t *testing.T) {
+// The honest managers renew the lease while the assignment update that removes task 1 waits for their links.
+func TestSupersededAssignmentUpdateIsNotRunUnderARenewedLease(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startAgent()
 		superseded := c.commitTasks(createTasks(1))

@@ -22,8 +22,8 @@ type directoryResponse struct {
 	update *workerpb.DirectoryUpdate
 }
 
-// directoryPoller asks the managers in turn for changes of the directory, so a faulty one delays a change by one interval.
-// It has its own goroutine, and holds Agent.mutex only to read the guard and the streams.
+// directoryPoller asks the managers in turn for changes of the directory, so a faulty one delays a change by one
+// interval. It has its own goroutine, and holds Agent.mutex only to read the guard and the streams.
 type directoryPoller struct {
 	*Agent
 	mirror       *discovery.Mirror
@@ -117,7 +117,7 @@ func (p *directoryPoller) acceptUpdate(response directoryResponse) {
 	if errors.Is(err, directory.ErrUnknownReference) {
 		p.sendRequest()
 	} else if err != nil {
-		p.recordInvalidOrder(response.sender, err)
+		p.recordInvalidUpdate(response.sender, err)
 	}
 }
 

@@ -24,7 +24,7 @@ func TestOnlyACertifiedRemovalStopsTheTasksAndTheAgent(t *testing.T) {
 		commit, key := c.commit(1, 2).Certificate, workerKey.Public()
 		leaf := api.Encode(&workerpb.Assignment{WorkerKey: key[:], ChangeCounter: math.MaxUint64, Removed: true})
 		c.pushFromFaulty(&workerpb.AssignmentUpdate{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: commit})
-		advanceClock(2 * invalidOrderPenalty)
+		advanceClock(2 * invalidUpdatePenalty)
 		c.expectRunning(1, 2)
 
 		checkpoint := c.createCheckpoint(c.height + 1)

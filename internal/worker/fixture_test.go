@@ -100,8 +100,9 @@ func createTasks(ids ...uint64) []testTask {
 	return tasks
 }
 
-// createOrders returns the orders, with all their specs, of the two workers of a cluster that gives both the same tasks.
-func (a authority) createOrders(checkpoint certificate.Checkpoint, counter uint64, tasks []testTask) (own, other *workerpb.AssignmentUpdate) {
+// createAssignmentUpdates returns the assignment updates, with all their specs, of the two workers of a cluster that
+// gives both the same tasks.
+func (a authority) createAssignmentUpdates(checkpoint certificate.Checkpoint, counter uint64, tasks []testTask) (own, other *workerpb.AssignmentUpdate) {
 	assignment := &workerpb.Assignment{ChangeCounter: counter}
 	var specs, leaves [][]byte
 	for _, task := range tasks {
@@ -122,8 +123,8 @@ func (a authority) createOrders(checkpoint certificate.Checkpoint, counter uint6
 		&workerpb.AssignmentUpdate{Assignment: leaves[1], Path: tree.Prove(1), Certificate: commit, Specs: specs}
 }
 
-// createOrder returns a valid order whose change counter is its height.
-func (a authority) createOrder(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
-	own, _ := a.createOrders(a.createCheckpoint(height), height, createTasks(taskIDs...))
+// createAssignmentUpdate returns a valid assignment update whose change counter is its height.
+func (a authority) createAssignmentUpdate(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
+	own, _ := a.createAssignmentUpdates(a.createCheckpoint(height), height, createTasks(taskIDs...))
 	return own
 }

@@ -15,48 +15,48 @@ import (
 // This file and package certificate are all that decides which tasks a worker runs. It does no I/O.
 
 var (
-	// errStaleOrder is no sign of a fault: every manager pushes each order, and an honest one may lag.
-	errStaleOrder = errors.New("the order is not newer than the verified assignment")
-	errEpochEnded = errors.New("the checkpoint names a next manager set")
-	errNoLease    = errors.New("fewer than three managers have confirmed the epoch within the lease duration")
-	errNotRead    = errors.New("fewer than three managers have answered the read of the assignment")
-	errSuperseded = errors.New("fewer than three managers have confirmed the assignment within the lease duration")
+	// errStaleUpdate is no sign of a fault: every manager pushes each assignment update, and an honest one may lag.
+	errStaleUpdate = errors.New("the assignment update is not newer than the verified assignment")
+	errEpochEnded  = errors.New("the checkpoint names a next manager set")
+	errNoLease     = errors.New("fewer than three managers have confirmed the epoch within the lease duration")
+	errNotRead     = errors.New("fewer than three managers have answered the read of the assignment")
+	errSuperseded  = errors.New("fewer than three managers have confirmed the assignment within the lease duration")
 )
 
-// position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the reconfiguration
-// block, even if the old epoch committed descendants of it.
+// position assignment updates the checkpoints of one cluster. The height alone does not: a new epoch starts from the
+// reconfiguration block, even if the old epoch committed descendants of it.
 type position struct{ epoch, height uint64 }
 
 func (p position) isBefore(other position) bool {
 	return p.epoch < other.epoch || p.epoch == other.epoch && p.height < other.height
 }
 
-// unverifiedOrder is an order that has only been decoded.
-type unverifiedOrder struct {
+// unverifiedUpdate is an assignment update that has only been decoded.
+type unverifiedUpdate struct {
 	*workerpb.AssignmentUpdate
 	assignment *workerpb.Assignment
 	checkpoint certificate.Checkpoint
 }
 
-func decodeOrder(order *workerpb.AssignmentUpdate) (unverifiedOrder, error) {
-	if size := len(order.GetAssignment()); size > maxAssignmentBytes {
-		return unverifiedOrder{}, fmt.Errorf("assignment has %d bytes, limit %d", size, maxAssignmentBytes)
+func decodeAssignmentUpdate(update *workerpb.AssignmentUpdate) (unverifiedUpdate, error) {
+	if size := len(update.GetAssignment()); size > maxAssignmentBytes {
+		return unverifiedUpdate{}, fmt.Errorf("assignment has %d bytes, limit %d", size, maxAssignmentBytes)
 	}
 	assignment := &workerpb.Assignment{}
-	err := api.CheckFieldCount(order.GetAssignment(), assignment, maxAssignmentFields)
+	err := api.CheckFieldCount(update.GetAssignment(), assignment, maxAssignmentFields)
 	if err == nil {
-		err = assignment.UnmarshalVT(order.GetAssignment())
+		err = assignment.UnmarshalVT(update.GetAssignment())
 	}
 	if err != nil {
-		return unverifiedOrder{}, fmt.Errorf("assignment: %w", err)
+		return unverifiedUpdate{}, fmt.Errorf("assignment: %w", err)
 	}
 	for _, task := range assignment.Tasks {
 		if len(task.SpecHash) != len(certificate.Hash{}) {
-			return unverifiedOrder{}, fmt.Errorf("task %d has a spec hash of %d bytes", task.Id, len(task.SpecHash))
+			return unverifiedUpdate{}, fmt.Errorf("task %d has a spec hash of %d bytes", task.Id, len(task.SpecHash))
 		}
 	}
-	checkpoint, err := certificate.DecodeCheckpoint(order.GetCertificate().GetCheckpoint())
-	return unverifiedOrder{AssignmentUpdate: order, assignment: assignment, checkpoint: checkpoint}, err
+	checkpoint, err := certificate.DecodeCheckpoint(update.GetCertificate().GetCheckpoint())
+	return unverifiedUpdate{AssignmentUpdate: update, assignment: assignment, checkpoint: checkpoint}, err
 }
 
 // guard holds the newest verified assignment, and releases it only under a lease that began with a read.
@@ -65,7 +65,7 @@ type guard struct {
 	managers  *certificate.Managers
 	// mark is the position of the newest checkpoint verified for this worker's assignment. It survives restarts.
 	mark position
-	// assignment is the one at mark, or nil before the first order since the start.
+	// assignment is the one at mark, or nil before the first assignment update since the start.
 	assignment *workerpb.Assignment
 	// verifiedCheckpoint is the last checkpoint whose signatures were verified.
 	verifiedCheckpoint certificate.Checkpoint
@@ -90,7 +90,8 @@ func (g *guard) setManagers(managers *certificate.Managers) {
 }
 
 // authorizeAction returns the assignment that the worker may act on at now. Every call of the driver depends on it.
-// Managers renew a lease while a newer order waits for their link, so the lease alone does not bound an order's age.
+// Managers renew a lease while a newer assignment update waits for their link, so the lease alone does not bound an
+// assignment update's age.
 func (g *guard) authorizeAction(now time.Time) (*workerpb.Assignment, error) {
 	if err := g.checkLease(now); err != nil {
 		return nil, err
@@ -112,39 +113,40 @@ func (g *guard) checkLease(now time.Time) error {
 	return nil
 }
 
-// acceptOrder is the only writer of g.assignment. The cheap checks come first, so that only the first copy of a
-// pushed order costs signature checks. The answer to a read is verified, and raises the mark, even if it changes nothing.
-func (g *guard) acceptOrder(order *unverifiedOrder, answersRead bool) error {
-	checkpoint, assignment := &order.checkpoint, order.assignment
-	orderPosition := position{checkpoint.Epoch, checkpoint.Height}
-	isOlder := orderPosition.isBefore(g.mark)
+// acceptAssignmentUpdate is the only writer of g.assignment. The cheap checks come first, so that only the first copy
+// of a pushed assignment update costs signature checks. The answer to a read is verified, and raises the mark, even if
+// it changes nothing.
+func (g *guard) acceptAssignmentUpdate(update *unverifiedUpdate, isReadResponse bool) error {
+	checkpoint, assignment := &update.checkpoint, update.assignment
+	updatePosition := position{checkpoint.Epoch, checkpoint.Height}
+	isOlder := updatePosition.isBefore(g.mark)
 	isChange := g.assignment == nil || assignment.ChangeCounter > g.assignment.ChangeCounter
-	if checkpoint.Epoch < g.managers.Epoch() || !answersRead && (isOlder || !isChange) {
-		return errStaleOrder
+	if checkpoint.Epoch < g.managers.Epoch() || !isReadResponse && (isOlder || !isChange) {
+		return errStaleUpdate
 	}
 	if !bytes.Equal(assignment.WorkerKey, g.workerKey[:]) {
 		return errors.New("the assignment is another worker's")
 	}
-	if err := certificate.VerifyMerkleProof(checkpoint.AssignmentsRoot, order.Assignment, order.Path); err != nil {
+	if err := certificate.VerifyMerkleProof(checkpoint.AssignmentsRoot, update.Assignment, update.Path); err != nil {
 		return err
 	}
 	if *checkpoint != g.verifiedCheckpoint {
 		g.verifiedCount++
-		if _, err := g.managers.VerifyCommit(order.Certificate); err != nil {
+		if _, err := g.managers.VerifyCommit(update.Certificate); err != nil {
 			return err
 		}
 		g.verifiedCheckpoint = *checkpoint
 	}
 	g.epochEnded = g.epochEnded || checkpoint.EndsEpoch()
 	if !isOlder {
-		g.mark, g.assignment = orderPosition, assignment
-		g.updateCurrency()
+		g.mark, g.assignment = updatePosition, assignment
+		g.updateFreshness()
 	}
 	return nil
 }
 
-// updateCurrency counts each answer that names no newer assignment as a confirmation of this one.
-func (g *guard) updateCurrency() {
+// updateFreshness counts each answer that names no newer assignment as a confirmation of this one.
+func (g *guard) updateFreshness() {
 	for index, counter := range g.confirmedCounters {
 		if counter <= g.assignment.GetChangeCounter() {
 			g.currentAt[index] = g.confirmedAt[index]
@@ -159,14 +161,15 @@ func (g *guard) recordHeartbeatReply(index int, reply *workerpb.HeartbeatReply, 
 	}
 	if reply.Epoch == g.managers.Epoch() && sentAt.After(g.confirmedAt[index]) {
 		g.confirmedAt[index], g.confirmedCounters[index] = sentAt, reply.ChangeCounter
-		g.updateCurrency()
+		g.updateFreshness()
 	}
 }
 
 // acceptRead records the answer of manager index to a read sent at sentAt. One of any three managers is an honest
-// signer of every committed block, so after three answers the mark is at or past all that committed before they were sent.
-func (g *guard) acceptRead(index int, order *unverifiedOrder, sentAt, now time.Time) error {
-	if err := g.acceptOrder(order, true); err != nil {
+// signer of every committed block, so after three answers the mark is at or past all that committed before they were
+// sent.
+func (g *guard) acceptRead(index int, update *unverifiedUpdate, sentAt, now time.Time) error {
+	if err := g.acceptAssignmentUpdate(update, true); err != nil {
 		return err
 	}
 	if g.epochEnded {

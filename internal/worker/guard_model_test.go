@@ -9,7 +9,8 @@ import (
 )
 
 // This file explores every interleaving of heartbeat replies against the real guard, in ticks of 2 s. At tick 0,
-// managers 0 and 1 and the faulty manager certify assignment 2, which never reaches the worker. Manager 2 never learns of it.
+// managers 0 and 1 and the faulty manager certify assignment 2, which never reaches the worker. Manager 2 never learns
+// of it.
 
 const (
 	modelTick     = 2 * time.Second
@@ -49,7 +50,7 @@ func (s guardModelState) listSuccessors() (successors []guardModelState) {
 	return successors
 }
 
-func TestNoInterleavingAuthorizesAnOrderEightSecondsAfterItsSuccessor(t *testing.T) {
+func TestNoInterleavingAuthorizesAnAssignmentUpdateEightSecondsAfterItsSuccessor(t *testing.T) {
 	initial := guardModelState{guard: guard{managers: newAuthority("model").trust.Current(), assignment: &workerpb.Assignment{ChangeCounter: 1}}}
 	for index := range certificate.ManagerCount {
 		initial.guard.recordHeartbeatReply(index, &workerpb.HeartbeatReply{Epoch: initial.guard.managers.Epoch(), ChangeCounter: 1}, getTickTime(0), getTickTime(0))

@@ -17,16 +17,17 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// listForgedOrders returns orders for task 666 that a worker of a must refuse, if it has verified height 5.
-func listForgedOrders(a authority) map[string]*workerpb.AssignmentUpdate {
+// listForgedAssignments returns assignment updates for task 666 that a worker of a must refuse, if it has verified
+// height 5.
+func listForgedAssignments(a authority) map[string]*workerpb.AssignmentUpdate {
 	const height = 100
 	change := func(mutate func(*workerpb.AssignmentUpdate, []*api.Signature)) *workerpb.AssignmentUpdate {
-		order := a.createOrder(height, 666)
-		mutate(order, order.Certificate.Signatures)
-		return order
+		update := a.createAssignmentUpdate(height, 666)
+		mutate(update, update.Certificate.Signatures)
+		return update
 	}
-	_, otherWorkers := a.createOrders(a.createCheckpoint(height), height, createTasks(666))
-	olderHeight, _ := a.createOrders(a.createCheckpoint(4), height, createTasks(666))
+	_, otherWorkers := a.createAssignmentUpdates(a.createCheckpoint(height), height, createTasks(666))
+	olderHeight, _ := a.createAssignmentUpdates(a.createCheckpoint(4), height, createTasks(666))
 	// The same keys sign for a cluster with another genesis.
 	genesis := a.trust.Genesis().CloneVT()
 	genesis.Nonce = []byte("another")
@@ -35,33 +36,33 @@ func listForgedOrders(a authority) map[string]*workerpb.AssignmentUpdate {
 		twin = twin.handOver(1)
 	}
 	return map[string]*workerpb.AssignmentUpdate{
-		"no certificate": change(func(order *workerpb.AssignmentUpdate, _ []*api.Signature) { order.Certificate = nil }),
-		"two signatures": change(func(order *workerpb.AssignmentUpdate, votes []*api.Signature) {
-			order.Certificate.Signatures = votes[:2]
+		"no certificate": change(func(update *workerpb.AssignmentUpdate, _ []*api.Signature) { update.Certificate = nil }),
+		"two signatures": change(func(update *workerpb.AssignmentUpdate, votes []*api.Signature) {
+			update.Certificate.Signatures = votes[:2]
 		}),
 		"repeated signer": change(func(_ *workerpb.AssignmentUpdate, votes []*api.Signature) { votes[2] = votes[0] }),
 		"one signature under two indexes": change(func(_ *workerpb.AssignmentUpdate, votes []*api.Signature) {
 			votes[2].Signature = votes[0].Signature
 		}),
-		"lock certificate": change(func(order *workerpb.AssignmentUpdate, votes []*api.Signature) {
-			votes[2] = a.sign(certificate.DomainSkipVote, 2, order.Certificate.Checkpoint)
-			proposal := a.sign(certificate.DomainProposal, 3, order.Certificate.Checkpoint)
-			order.Certificate.Signatures = append(order.Certificate.Signatures, proposal)
+		"lock certificate": change(func(update *workerpb.AssignmentUpdate, votes []*api.Signature) {
+			votes[2] = a.sign(certificate.DomainSkipVote, 2, update.Certificate.Checkpoint)
+			proposal := a.sign(certificate.DomainProposal, 3, update.Certificate.Checkpoint)
+			update.Certificate.Signatures = append(update.Certificate.Signatures, proposal)
 		}),
-		"another cluster":        twin.createOrder(height, 666),
-		"next epoch":             a.handOver(50).createOrder(height, 666),
-		"previous epoch":         newAuthority(a.name).createOrder(height, 666),
-		"another worker's order": otherWorkers,
-		"another worker's proof": change(func(order *workerpb.AssignmentUpdate, _ []*api.Signature) { order.Path = otherWorkers.Path }),
-		"another certificate": change(func(order *workerpb.AssignmentUpdate, _ []*api.Signature) {
-			order.Certificate = a.createOrder(height, 1).Certificate
+		"another cluster":                    twin.createAssignmentUpdate(height, 666),
+		"next epoch":                         a.handOver(50).createAssignmentUpdate(height, 666),
+		"previous epoch":                     newAuthority(a.name).createAssignmentUpdate(height, 666),
+		"another worker's assignment update": otherWorkers,
+		"another worker's proof":             change(func(update *workerpb.AssignmentUpdate, _ []*api.Signature) { update.Path = otherWorkers.Path }),
+		"another certificate": change(func(update *workerpb.AssignmentUpdate, _ []*api.Signature) {
+			update.Certificate = a.createAssignmentUpdate(height, 1).Certificate
 		}),
 		"older height": olderHeight,
 	}
 }
 
-func TestWorkerRefusesForgedOrders(t *testing.T) {
-	for name, forged := range listForgedOrders(newAuthority("main").handOver(1)) {
+func TestWorkerRefusesForgedAssignmentUpdates(t *testing.T) {
+	for name, forged := range listForgedAssignments(newAuthority("main").handOver(1)) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 				c.installManagers(c.handOver(1))
@@ -69,7 +70,7 @@ func TestWorkerRefusesForgedOrders(t *testing.T) {
 				c.commit(1)
 				c.startAgent()
 				c.pushFromFaulty(forged)
-				advanceClock(2 * invalidOrderPenalty)
+				advanceClock(2 * invalidUpdatePenalty)
 				c.expectRunning(1)
 
 				// The same forgery as the answer to a read.
@@ -87,7 +88,7 @@ func TestWorkerRefusesForgedOrders(t *testing.T) {
 	}
 }
 
-func TestOrderWaitsForLease(t *testing.T) {
+func TestAssignmentUpdateWaitsForLease(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.setReachable(false, 2, 3)
 		c.startAgent()
@@ -98,15 +99,15 @@ func TestOrderWaitsForLease(t *testing.T) {
 			t.Fatalf("CheckReady returned %v, expected no lease", err)
 		}
 
-		// Only the agent still has the order: no manager will send it again.
-		c.configure(func() { c.managers[0].order = c.managers[1].order })
+		// Only the agent still has the assignment update: no manager will send it again.
+		c.configure(func() { c.managers[0].update = c.managers[1].update })
 		c.setReachable(true, 2)
 		advanceClock(2 * streampb.HeartbeatInterval)
 		c.expectRunning(1)
 	})
 }
 
-func TestCutOffWorkerKeepsItsTasksAndRefusesOrders(t *testing.T) {
+func TestCutOffWorkerKeepsItsTasksAndRefusesAssignmentUpdates(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.commit(1)
 		c.startAgent()
@@ -165,9 +166,9 @@ func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
 		}
 		c.startAgent()
 		advanceClock(streampb.LeaseDuration - time.Millisecond)
-		c.pushFromFaulty(c.createOrder(2, 1))
+		c.pushFromFaulty(c.createAssignmentUpdate(2, 1))
 		advanceClock(time.Millisecond)
-		c.pushFromFaulty(c.createOrder(3, 2))
+		c.pushFromFaulty(c.createAssignmentUpdate(3, 2))
 		c.expectRunning(1)
 	})
 }
@@ -178,15 +179,15 @@ func TestLeaseDoesNotCarryIntoTheNextEpoch(t *testing.T) {
 		// The new managers answer no heartbeat before their first commit.
 		replaceManagers(c, 1)
 		advanceClock(time.Second)
-		c.pushFromFaulty(c.createOrder(5, 1))
+		c.pushFromFaulty(c.createAssignmentUpdate(5, 1))
 		c.expectStarts()
 	})
 }
 
 func TestAuthorityIsCheckedBeforeEachStart(t *testing.T) {
 	for name, revoke := range map[string]func(*fakeCluster){
-		"a newer order omits the task": func(c *fakeCluster) { c.commit(1) },
-		"the lease lapses":             func(c *fakeCluster) { c.setReachable(false, 0, 1); advanceClock(streampb.LeaseDuration) },
+		"a newer assignment update omits the task": func(c *fakeCluster) { c.commit(1) },
+		"the lease lapses":                         func(c *fakeCluster) { c.setReachable(false, 0, 1); advanceClock(streampb.LeaseDuration) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
@@ -213,7 +214,8 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 		c.commitTasks(createTasks(1), 0, 1)
 		advanceClock(2 * streampb.LeaseDuration)
 
-		// The faulty manager and the manager that lags come first, and both present the order that adds the task.
+		// The faulty manager and the manager that lags come first, and both present the assignment update that adds the
+		// task.
 		c.setReachable(true, 2, 3)
 		advanceClock(2 * streampb.HeartbeatInterval)
 		// The lease is complete before the read is. Without the read wait, the reply does not show the removal yet.
@@ -243,14 +245,14 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 func TestReadThatChangesNothingRaisesTheMark(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
-		unchanged, _ := c.createOrders(c.createCheckpoint(9), 1, nil)
+		unchanged, _ := c.createAssignmentUpdates(c.createCheckpoint(9), 1, nil)
 		c.setReachable(false, 0)
-		c.configure(func() { c.managers[0].order = unchanged })
+		c.configure(func() { c.managers[0].update = unchanged })
 		c.setReachable(true, 0)
 		advanceClock(streampb.HeartbeatInterval)
-		c.pushFromFaulty(c.createOrder(8, 666))
+		c.pushFromFaulty(c.createAssignmentUpdate(8, 666))
 		c.expectStarts()
-		c.pushFromFaulty(c.createOrder(10, 1))
+		c.pushFromFaulty(c.createAssignmentUpdate(10, 1))
 		c.expectStarts(1)
 	})
 }
@@ -263,42 +265,43 @@ func TestRestartedAgentNeverActsOnOlderState(t *testing.T) {
 		c.stopAgent()
 
 		// Even with all four managers rolled back, the stored mark holds.
-		setOrder := func(order *workerpb.AssignmentUpdate) {
+		setAssignment := func(update *workerpb.AssignmentUpdate) {
 			c.configure(func() {
 				for _, manager := range c.managers {
-					manager.order = order
+					manager.update = update
 				}
 			})
 		}
-		setOrder(older)
+		setAssignment(older)
 		c.startAgent()
 		advanceClock(time.Minute)
 		c.expectRunning(2)
 
-		setOrder(newer)
+		setAssignment(newer)
 		advanceClock(2 * streampb.HeartbeatInterval)
 		c.commit(2, 3)
 		c.expectStarts(1, 2, 3)
 	})
 }
 
-func TestCheckpointThatNamesNextManagersAnswersNoRead(t *testing.T) {
+func TestCheckpointThatNamesNextManagersServesNoRead(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		checkpoint := c.createCheckpoint(7)
 		checkpoint.NextManagersHash = certificate.HashManagerSet(createManagerSet(c.name, 2))
 		c.commit(1)
-		c.managers[0].order, _ = c.createOrders(checkpoint, 7, createTasks(1))
+		c.managers[0].update, _ = c.createAssignmentUpdates(checkpoint, 7, createTasks(1))
 		c.setReachable(false, 3)
 		c.startAgent()
 		advanceClock(time.Minute)
 		c.expectStarts()
 
-		// The new epoch starts from the reconfiguration block, so its heights may repeat those of that block's descendants.
+		// The new epoch starts from the reconfiguration block, so its heights may repeat those of that block's
+		// descendants.
 		c.installManagers(c.handOver(5))
-		order, _ := c.createOrders(c.createCheckpoint(6), 8, createTasks(2))
+		update, _ := c.createAssignmentUpdates(c.createCheckpoint(6), 8, createTasks(2))
 		c.configure(func() {
 			for _, manager := range c.managers {
-				manager.order = order
+				manager.update = update
 			}
 		})
 		advanceClock(2 * streampb.HeartbeatInterval)
@@ -366,7 +369,7 @@ func TestWorkerMovesToRestoredClusterWithItsTasks(t *testing.T) {
 		c.height = 100
 		c.commit(1, 2, 3)
 		c.startAgent()
-		oldOrder := c.createOrder(200, 666)
+		oldAssignment := c.createAssignmentUpdate(200, 666)
 		c.stopAgent()
 
 		// The backup has task 1. The restored cluster has lower heights, and gives ID 2 to another task.
@@ -377,7 +380,7 @@ func TestWorkerMovesToRestoredClusterWithItsTasks(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.startAgent()
-		c.pushFromFaulty(oldOrder)
+		c.pushFromFaulty(oldAssignment)
 		c.expectRunning(1)
 		c.expectStarts(1, 2, 3)
 		if statusUpdate := c.getStatusUpdate(0, 2); !statusUpdate.GetExited() {
@@ -386,45 +389,45 @@ func TestWorkerMovesToRestoredClusterWithItsTasks(t *testing.T) {
 	})
 }
 
-// FuzzAcceptOrder checks that a guard accepts no assignment other than the one that the managers certified.
-func FuzzAcceptOrder(f *testing.F) {
+// FuzzAcceptAssignmentUpdate checks that a guard accepts no assignment other than the one that the managers certified.
+func FuzzAcceptAssignmentUpdate(f *testing.F) {
 	a := newAuthority("main").handOver(1)
-	current, valid, forged := a.createOrder(5, 1), a.createOrder(100, 666), listForgedOrders(a)
+	current, valid, forged := a.createAssignmentUpdate(5, 1), a.createAssignmentUpdate(100, 666), listForgedAssignments(a)
 	f.Add(api.Encode(valid), false)
 	for _, name := range slices.Sorted(maps.Keys(forged)) {
-		// This seed has a second valid certificate, which the fuzzer could complete to a second valid order.
+		// This seed has a second valid certificate, which the fuzzer could complete to a second valid assignment update.
 		if name != "another certificate" {
 			f.Add(api.Encode(forged[name]), len(name)%2 == 0)
 		}
 	}
-	f.Fuzz(func(t *testing.T, encoded []byte, answersRead bool) {
+	f.Fuzz(func(t *testing.T, encoded []byte, isReadResponse bool) {
 		g := guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
-		first := lo.Must(decodeOrder(current))
-		if err := g.acceptOrder(&first, false); err != nil {
+		first := lo.Must(decodeAssignmentUpdate(current))
+		if err := g.acceptAssignmentUpdate(&first, false); err != nil {
 			t.Fatal(err)
 		}
-		order := &workerpb.AssignmentUpdate{}
-		if order.UnmarshalVT(encoded) != nil {
+		update := &workerpb.AssignmentUpdate{}
+		if update.UnmarshalVT(encoded) != nil {
 			return
 		}
-		decoded, err := decodeOrder(order)
+		decoded, err := decodeAssignmentUpdate(update)
 		if err != nil {
 			return
 		}
 		_, _ = collectSpecs(nil, &decoded)
-		err = g.acceptOrder(&decoded, answersRead)
+		err = g.acceptAssignmentUpdate(&decoded, isReadResponse)
 		if g.assignment == first.assignment && g.mark == (position{2, 5}) {
 			return
 		}
-		if err != nil || !bytes.Equal(order.Assignment, valid.Assignment) || g.mark != (position{2, 100}) {
+		if err != nil || !bytes.Equal(update.Assignment, valid.Assignment) || g.mark != (position{2, 100}) {
 			t.Fatalf("the guard moved to %v at %v, with error %v", g.assignment, g.mark, err)
 		}
 	})
 }
 
-func BenchmarkAcceptOrder(b *testing.B) {
+func BenchmarkAcceptAssignmentUpdate(b *testing.B) {
 	a := newAuthority("main")
-	order := a.createOrder(5, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)
+	update := a.createAssignmentUpdate(5, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)
 	for name, isFirst := range map[string]bool{"first copy": true, "later copy": false} {
 		b.Run(name, func(b *testing.B) {
 			var g guard
@@ -432,9 +435,9 @@ func BenchmarkAcceptOrder(b *testing.B) {
 				if isFirst || g.managers == nil {
 					g = guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
 				}
-				decoded := lo.Must(decodeOrder(order))
+				decoded := lo.Must(decodeAssignmentUpdate(update))
 				lo.Must(collectSpecs(nil, &decoded))
-				if err := g.acceptOrder(&decoded, false); err != nil && !errors.Is(err, errStaleOrder) {
+				if err := g.acceptAssignmentUpdate(&decoded, false); err != nil && !errors.Is(err, errStaleUpdate) {
 					b.Fatal(err)
 				}
 			}

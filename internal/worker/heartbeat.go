@@ -62,9 +62,9 @@ func (a *Agent) sendHeartbeats() {
 			continue
 		}
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
-		lacksOrder := s.claimedCounter > a.guard.assignment.GetChangeCounter()
-		heartbeat := a.createHeartbeat(s, lacksOrder || a.guard.needsRead(s.index, now), now)
-		heartbeat.AcceptsPush = lacksOrder && leaseError == nil
+		lacksAssignment := s.claimedCounter > a.guard.assignment.GetChangeCounter()
+		heartbeat := a.createHeartbeat(s, lacksAssignment || a.guard.needsRead(s.index, now), now)
+		heartbeat.AcceptsPush = lacksAssignment && leaseError == nil
 		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)

@@ -27,8 +27,8 @@ type launcher struct {
 }
 
 // startAssignedTasks prepares each new task whose spec and secrets have arrived, and starts each prepared task. A task
-// whose predecessor occupies its slot waits for that one's exit, so that a stop-first update needs only one order.
-// It reports whether assignment stayed authorized.
+// whose predecessor occupies its slot waits for that one's exit, so that a stop-first update needs only one assignment
+// update. It reports whether assignment stayed authorized.
 func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlots map[slotKey]bool) bool {
 	a.lacksSpec = false
 	usedFetches := map[*secretFetch]bool{}
@@ -143,7 +143,8 @@ func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request dr
 	})
 }
 
-// startTask runs Start in the background, unless too many are in progress. It reports whether assignment stayed authorized.
+// startTask runs Start in the background, unless too many are in progress. It reports whether assignment stayed
+// authorized.
 func (a *Agent) startTask(assignment *workerpb.Assignment, t *task) bool {
 	if a.launcher.startingCount == maxConcurrentStarts {
 		return true

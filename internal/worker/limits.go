@@ -11,17 +11,18 @@ const (
 	maxAssignmentBytes = 1 << 20
 	// maxStreamSpecBytes bounds the specs held for one stream. The answer to a read carries them all in one message.
 	maxStreamSpecBytes = api.MaxMessageBytes
-	// invalidOrderPenalty is how long a stream is not read after an invalid order, which no honest manager sends.
-	invalidOrderPenalty = time.Second
+	// invalidUpdatePenalty is how long a stream is not read after an invalid assignment update, which no honest manager
+	// sends.
+	invalidUpdatePenalty = time.Second
 	// maxAssignmentFields admits 4,096 tasks, with room for further fields of each.
 	maxAssignmentFields = 1 << 16
 	// One manager's messages are read at workBytesPerSecond. Each is charged its decoded size and messageOverheadBytes,
-	// and an order that nothing explains unexpectedOrderCostFactor times as much.
-	workBytesPerSecond        = 8 << 20
-	workBurstBytes            = api.MaxMessageBytes
-	messageOverheadBytes      = 8 << 10
-	unexpectedOrderCostFactor = 32
-	// maxExpectedCopies is how many orders a manager may lag behind the others without that factor.
+	// and an assignment update that nothing explains unexpectedUpdateCostFactor times as much.
+	workBytesPerSecond         = 8 << 20
+	workBurstBytes             = api.MaxMessageBytes
+	messageOverheadBytes       = 8 << 10
+	unexpectedUpdateCostFactor = 32
+	// maxExpectedCopies is how many assignment updates a manager may lag behind the others without that factor.
 	maxExpectedCopies = 64
 	// duplicateAgentTimeout is how long two managers refuse an agent as a duplicate before it exits.
 	duplicateAgentTimeout = 15 * time.Second

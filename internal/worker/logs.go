@@ -17,14 +17,14 @@ import (
 func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) int {
 	reply := &api.RelayMessage{Id: request.Id}
 	var err error
-	if reply.Body, err = a.answerLogRequest(s, request.Body); err != nil {
+	if reply.Body, err = a.serveLogRequest(s, request.Body); err != nil {
 		reply.Error = err.Error()
 	}
 	s.stream.Send(&workerpb.WorkerRequest{Relay: reply})
 	return reply.SizeVT()
 }
 
-func (a *Agent) answerLogRequest(s *session, request []byte) ([]byte, error) {
+func (a *Agent) serveLogRequest(s *session, request []byte) ([]byte, error) {
 	if !a.peers[s.index].logRequestLimiter.Allow() {
 		return nil, errors.New("the worker receives too many log requests through this manager")
 	}
@@ -35,7 +35,7 @@ func (a *Agent) answerLogRequest(s *session, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tasklog.AnswerRequest(request, managers, nowMs, a.config.Key, a.config.Driver)
+	return tasklog.RespondToRequest(request, managers, nowMs, a.config.Key, a.config.Driver)
 }
 
 // getMedianClock returns a time that lies between the clocks of two honest managers. It requires a lease, so that a

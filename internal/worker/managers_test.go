@@ -38,7 +38,7 @@ type fakeCluster struct {
 	byAddress map[string]*fakeManager
 }
 
-// fakeManager behaves as an honest manager that has committed order, unless a test sets its other fields.
+// fakeManager behaves as an honest manager that has committed assignment update, unless a test sets its other fields.
 type fakeManager struct {
 	// lastDialedStream keeps the late greeting of an abandoned stream from replacing its successor.
 	lastDialedStream transport.Stream
@@ -46,14 +46,14 @@ type fakeManager struct {
 	cluster *fakeCluster
 	key     *certificate.PrivateKey
 	trust   *certificate.Trust
-	order   *workerpb.AssignmentUpdate
+	update  *workerpb.AssignmentUpdate
 
 	isUnreachable bool
 	clockSkew     time.Duration
 	// tamper may change or, by returning false, drop each response.
-	tamper       func(*workerpb.WorkerResponse) bool
-	answerSecret func(*workerpb.SecretRequest) *workerpb.SecretReply
-	// pushedShares travel with each order of commitTasks.
+	tamper                 func(*workerpb.WorkerResponse) bool
+	respondToSecretRequest func(*workerpb.SecretRequest) *workerpb.SecretReply
+	// pushedShares travel with each assignment update of commitTasks.
 	pushedShares []*workerpb.PushedShare
 
 	stream    transport.Stream
@@ -124,19 +124,19 @@ func (c *fakeCluster) commit(taskIDs ...uint64) *workerpb.AssignmentUpdate {
 // commitTasks makes only the managers with indexes commit and push an assignment.
 func (c *fakeCluster) commitTasks(tasks []testTask, indexes ...int) *workerpb.AssignmentUpdate {
 	c.height++
-	order, _ := c.createOrders(c.createCheckpoint(c.height), c.height, tasks)
+	update, _ := c.createAssignmentUpdates(c.createCheckpoint(c.height), c.height, tasks)
 	c.configure(func() {
 		for _, index := range indexes {
-			c.managers[index].order = order
-			c.managers[index].send(&workerpb.WorkerResponse{AssignmentUpdate: order, Shares: c.managers[index].pushedShares})
+			c.managers[index].update = update
+			c.managers[index].send(&workerpb.WorkerResponse{AssignmentUpdate: update, Shares: c.managers[index].pushedShares})
 		}
 	})
-	return order
+	return update
 }
 
-// pushFromFaulty sends order from manager 3, whatever that manager has committed.
-func (c *fakeCluster) pushFromFaulty(order *workerpb.AssignmentUpdate) {
-	c.configure(func() { c.managers[3].stream.Send(&workerpb.WorkerResponse{AssignmentUpdate: order}) })
+// pushFromFaulty sends assignment update from manager 3, whatever that manager has committed.
+func (c *fakeCluster) pushFromFaulty(update *workerpb.AssignmentUpdate) {
+	c.configure(func() { c.managers[3].stream.Send(&workerpb.WorkerResponse{AssignmentUpdate: update}) })
 }
 
 func (c *fakeCluster) setReachable(isReachable bool, indexes ...int) {
@@ -198,7 +198,7 @@ func (m *fakeManager) serve(stream transport.Stream) {
 	m.cluster.mutex.Lock()
 	if m.lastDialedStream == stream {
 		m.stream, m.sentSpecs = stream, nil
-		m.send(&workerpb.WorkerResponse{AssignmentUpdate: m.order})
+		m.send(&workerpb.WorkerResponse{AssignmentUpdate: m.update})
 	}
 	m.cluster.mutex.Unlock()
 	for {
@@ -214,30 +214,30 @@ func (m *fakeManager) serve(stream transport.Stream) {
 
 func (m *fakeManager) handleRequest(request *workerpb.WorkerRequest) {
 	m.requests = append(m.requests, request)
-	if heartbeat := request.Heartbeat; heartbeat != nil && m.order != nil {
+	if heartbeat := request.Heartbeat; heartbeat != nil && m.update != nil {
 		response := &workerpb.WorkerResponse{Heartbeat: &workerpb.HeartbeatReply{
 			Number: heartbeat.Number, Epoch: m.trust.Current().Epoch(),
-			ChangeCounter: lo.Must(decodeOrder(m.order)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
+			ChangeCounter: lo.Must(decodeAssignmentUpdate(m.update)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
 		}}
 		if heartbeat.Read {
-			response.AssignmentUpdate, m.sentSpecs = m.order, nil
+			response.AssignmentUpdate, m.sentSpecs = m.update, nil
 		}
 		m.send(response)
 	}
-	if request.Secret != nil && m.answerSecret != nil {
-		m.send(&workerpb.WorkerResponse{Secret: m.answerSecret(request.Secret)})
+	if request.Secret != nil && m.respondToSecretRequest != nil {
+		m.send(&workerpb.WorkerResponse{Secret: m.respondToSecretRequest(request.Secret)})
 	}
 }
 
-// send omits the specs that the stream's previous order referred to.
+// send omits the specs that the stream's previous assignment update referred to.
 func (m *fakeManager) send(response *workerpb.WorkerResponse) {
 	if m.stream == nil {
 		return
 	}
 	response = response.CloneVT()
 	specs := slices.Clone(response.GetAssignmentUpdate().GetSpecs())
-	if order := response.AssignmentUpdate; order != nil {
-		order.Specs = slices.DeleteFunc(order.Specs, func(spec []byte) bool {
+	if update := response.AssignmentUpdate; update != nil {
+		update.Specs = slices.DeleteFunc(update.Specs, func(spec []byte) bool {
 			return slices.ContainsFunc(m.sentSpecs, func(sent []byte) bool { return slices.Equal(sent, spec) })
 		})
 	}

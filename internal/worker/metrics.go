@@ -11,8 +11,8 @@ import (
 
 // counters are plain integers under Agent.mutex, so that an agent without a registry pays nothing for them.
 type counters struct {
-	starts, stops, failures, staleOrders uint64
-	invalidOrders                        [certificate.ManagerCount]uint64
+	starts, stops, failures, staleUpdates uint64
+	invalidUpdates                        [certificate.ManagerCount]uint64
 }
 
 func newCollector(agent *Agent) prometheus.Collector {
@@ -41,8 +41,8 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 		if s != nil {
 			connectedCount++
 		}
-		add(counter, "invalid_orders_total", "Orders and directory updates that failed verification, by the index of the manager that sent them.",
-			a.counters.invalidOrders[index], prometheus.Labels{"manager": strconv.Itoa(index)})
+		add(counter, "invalid_orders_total", "Assignment updates and directory updates that failed verification, by the index of the manager that sent them.",
+			a.counters.invalidUpdates[index], prometheus.Labels{"manager": strconv.Itoa(index)})
 	}
 	for _, known := range a.tasks {
 		if known.Status.Started && !known.Status.Exited {
@@ -60,6 +60,6 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 	add(counter, "task_stops_total", "Tasks that were told to stop.", a.counters.stops, nil)
 	add(counter, "task_failures_total", "Tasks that failed without being told to stop.", a.counters.failures, nil)
 	add(counter, "certificate_checks_total", "Certificates whose signatures were checked.", a.guard.verifiedCount, nil)
-	add(counter, "stale_orders_total", "Copies and old orders dropped without a signature check.", a.counters.staleOrders, nil)
+	add(counter, "stale_orders_total", "Copies and old assignment updates dropped without a signature check.", a.counters.staleUpdates, nil)
 	return metrics
 }

@@ -36,15 +36,15 @@ func newPeer() peer {
 
 // estimateCost returns the work that response has caused. Its encoding had size bytes, before a delta was expanded.
 func estimateCost(response *workerpb.WorkerResponse, size int) int {
-	order := response.GetAssignmentUpdate()
-	itemCount := len(order.GetSpecs()) + len(order.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
+	update := response.GetAssignmentUpdate()
+	itemCount := len(update.GetSpecs()) + len(update.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
 	itemCount += len(response.Directory.GetProofs()) + len(response.Directory.GetCertificate().GetSignatures())
-	return messageOverheadBytes + api.EstimateMemory(max(size, order.SizeVT()), itemCount)
+	return messageOverheadBytes + api.EstimateMemory(max(size, update.SizeVT()), itemCount)
 }
 
-// countOrder reports whether manager index had a reason to send an order: it changed the assignment,
-// or can be that manager's copy of such an order.
-func (a *Agent) countOrder(index int, isChange bool) (isExpected bool) {
+// countAssignmentUpdate reports whether manager index had a reason to send an assignment update: it changed the
+// assignment, or can be that manager's copy of such an assignment update.
+func (a *Agent) countAssignmentUpdate(index int, isChange bool) (isExpected bool) {
 	if isChange {
 		for other := range a.peers {
 			a.peers[other].expectedCopies = min(a.peers[other].expectedCopies+1, maxExpectedCopies)
@@ -55,7 +55,8 @@ func (a *Agent) countOrder(index int, isChange bool) (isExpected bool) {
 	return isExpected
 }
 
-// waitForBudget blocks until limiter covers cost. Not reading a stream makes a flood cost its sender, through flow control.
+// waitForBudget blocks until limiter covers cost. Not reading a stream makes a flood cost its sender, through flow
+// control.
 func waitForBudget(ctx context.Context, limiter *rate.Limiter, cost int) error {
 	for ; cost > 0; cost -= limiter.Burst() {
 		if err := limiter.WaitN(ctx, min(cost, limiter.Burst())); err != nil {

@@ -89,9 +89,9 @@ func (a *Agent) reconcile() {
 		if hasActed && assignment.Removed && len(a.tasks) == 0 {
 			a.endRun(ErrRemoved)
 		}
-		if hasActed && a.config.OnOrder != nil {
+		if hasActed && a.config.OnAssignment != nil {
 			a.mutex.Unlock()
-			a.config.OnOrder(height)
+			a.config.OnAssignment(height)
 			a.mutex.Lock()
 		}
 	}
@@ -117,7 +117,8 @@ func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 }
 
 // callDriver is the only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
-// only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new pass.
+// only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new
+// pass.
 func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Driver)) bool {
 	now := time.Now()
 	if authorized, err := a.guard.authorizeAction(now); err != nil || authorized != assignment || !a.running {
@@ -192,7 +193,8 @@ func (a *Agent) getUnpreparedSlots(assignment *workerpb.Assignment) map[slotKey]
 	return slots
 }
 
-// getOccupiedSlots returns the slots in which an omitted task runs or is being started, and whether there is one of the latter.
+// getOccupiedSlots returns the slots in which an omitted task runs or is being started, and whether there is one of the
+// latter.
 func (a *Agent) getOccupiedSlots() (slots map[slotKey]bool, isStartingOmittedTask bool) {
 	for _, known := range a.tasks {
 		if known.isOmitted && (known.phase == phaseStarting || known.phase == phaseLaunched && !known.Status.Exited) {

@@ -75,7 +75,8 @@ func listSecretValues(fetches []*secretFetch) ([][]byte, error) {
 }
 
 // collectShare takes the share that manager index has pushed. It asks for the share instead if the manager has sent
-// the order without it. A manager that has yet to send the order is asked by retryFetches. It may release the mutex.
+// the assignment update without it. A manager that has yet to send the assignment update is asked by retryFetches. It
+// may release the mutex.
 func (a *Agent) collectShare(fetch *secretFetch, index int) {
 	s := a.sessions[index]
 	if s == nil || fetch.isDone || fetch.shares[index] != nil {
@@ -85,12 +86,13 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 		return pushed.Name == fetch.key.name && pushed.Version == fetch.key.version
 	}); position >= 0 {
 		a.addShare(fetch, index, s.pushedShares[position].Payload, s.pushedShares[position].Share)
-	} else if s.orderCounter >= a.guard.assignment.GetChangeCounter() {
+	} else if s.assignmentCounter >= a.guard.assignment.GetChangeCounter() {
 		s.requestShare(fetch, time.Now())
 	}
 }
 
-// receivePushedShares handles the shares that came with an order on s, which may be none. It may release the mutex.
+// receivePushedShares handles the shares that came with an assignment update on s, which may be none. It may release
+// the mutex.
 func (a *Agent) receivePushedShares(s *session, shares []*workerpb.PushedShare) {
 	s.pushedShares = shares
 	for _, fetch := range slices.Collect(maps.Values(a.fetches)) {

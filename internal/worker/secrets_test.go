@@ -42,9 +42,9 @@ func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) 
 		t.Run(lie, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 				spec, answers := c.createSecret("correct")
-				_, forgedAnswers := c.createSecret("forged")
-				c.managers[0].answerSecret = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
-					reply := forgedAnswers[0](request)
+				_, forgedResponses := c.createSecret("forged")
+				c.managers[0].respondToSecretRequest = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
+					reply := forgedResponses[0](request)
 					switch lie {
 					case "false share":
 						reply.Payload = answers[0](request).Payload
@@ -53,12 +53,12 @@ func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) 
 					}
 					return reply
 				}
-				c.managers[1].answerSecret, c.managers[2].answerSecret = answers[1], refuseSecret
+				c.managers[1].respondToSecretRequest, c.managers[2].respondToSecretRequest = answers[1], refuseSecret
 				c.startAgent()
 				c.commitTasks([]testTask{{1, 1, spec}, {2, 2, testSpec}, {3, 3, spec}}, 0, 1, 2, 3)
 				c.expectStarts(2)
 
-				c.configure(func() { c.managers[2].answerSecret = answers[2] })
+				c.configure(func() { c.managers[2].respondToSecretRequest = answers[2] })
 				advanceClock(2 * minRetryInterval)
 				c.expectStarts(2, 1, 3)
 				if values := slices.Concat(c.driver.secrets[1], c.driver.secrets[3]); !slices.Equal(values, []string{"correct", "correct"}) {
@@ -75,17 +75,17 @@ func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) 
 func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		spec, answers := c.createSecret("correct")
-		_, forgedAnswers := c.createSecret("forged")
-		answers[0] = forgedAnswers[0]
+		_, forgedResponses := c.createSecret("forged")
+		answers[0] = forgedResponses[0]
 		for index, answer := range answers {
 			reply := answer(&workerpb.SecretRequest{})
 			c.managers[index].pushedShares = []*workerpb.PushedShare{{Name: "password", Version: 1, Payload: reply.Payload, Share: reply.Share}}
 		}
 		c.startAgent()
-		order := c.commitTasks([]testTask{{1, 1, spec}}, 0, 1)
+		update := c.commitTasks([]testTask{{1, 1, spec}}, 0, 1)
 		c.expectStarts()
 		for _, manager := range c.managers[2:] {
-			c.configure(func() { manager.send(&workerpb.WorkerResponse{AssignmentUpdate: order, Shares: manager.pushedShares}) })
+			c.configure(func() { manager.send(&workerpb.WorkerResponse{AssignmentUpdate: update, Shares: manager.pushedShares}) })
 			c.expectStarts(1)
 		}
 		if values := c.driver.secrets[1]; !slices.Equal(values, []string{"correct"}) {
@@ -107,7 +107,7 @@ func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		spec, _ := c.createSecret("value")
-		c.managers[0].answerSecret = refuseSecret
+		c.managers[0].respondToSecretRequest = refuseSecret
 		c.startAgent()
 		c.commitTasks([]testTask{{1, 1, spec}}, 0, 1, 2, 3)
 		c.setReachable(false, 2, 3)

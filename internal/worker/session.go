@@ -20,12 +20,12 @@ import (
 type session struct {
 	index  int
 	stream transport.Stream
-	// specs holds the encoded specs that the stream's last order refers to, under hashes that the agent computed.
-	// Only the stream's goroutine replaces the map, and it never modifies a published one.
+	// specs holds the encoded specs that the stream's last assignment update refers to, under hashes that the agent
+	// computed. Only the stream's goroutine replaces the map, and it never modifies a published one.
 	specs map[certificate.Hash][]byte
-	// orderCounter is the change counter that the stream's last order claimed.
-	orderCounter uint64
-	// pushedShares came with an order that reconcile has yet to act on.
+	// assignmentCounter is the change counter that the stream's last assignment update claimed.
+	assignmentCounter uint64
+	// pushedShares came with an assignment update that reconcile has yet to act on.
 	pushedShares []*workerpb.PushedShare
 
 	lastHeartbeatNumber uint64
@@ -41,7 +41,7 @@ type session struct {
 
 	// deltaBase belongs to the stream's goroutine.
 	deltaBase delta.Base
-	// hasWarned limits the log to one line about invalid orders per stream.
+	// hasWarned limits the log to one line about invalid assignment updates per stream.
 	hasWarned atomic.Bool
 	// awaitsDirectory is set from a directory request until its response.
 	awaitsDirectory atomic.Bool
@@ -66,7 +66,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		}
 		isExpected := true
 		if err = s.receiveDeltaAndProbe(response); err == nil {
-			isExpected, err = a.receiveOrderAndHeartbeat(s, response)
+			isExpected, err = a.receiveAssignmentAndHeartbeat(s, response)
 		}
 		a.queueDirectoryUpdate(s, response.Directory)
 		if response.Secret != nil {
@@ -77,7 +77,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		}
 		cost := estimateCost(response, size)
 		if !isExpected {
-			cost *= unexpectedOrderCostFactor
+			cost *= unexpectedUpdateCostFactor
 		}
 		if waitForBudget(ctx, a.peers[index].workLimiter, cost) != nil {
 			return
@@ -87,15 +87,15 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			// The next greeting brings the reconfiguration.
 			return
 		case err != nil:
-			a.recordInvalidOrder(s, err)
-			if wait.Sleep(ctx, invalidOrderPenalty) != nil {
+			a.recordInvalidUpdate(s, err)
+			if wait.Sleep(ctx, invalidUpdatePenalty) != nil {
 				return
 			}
 		}
 	}
 }
 
-// receiveDeltaAndProbe replaces the delta of response with the whole order, and echoes its probe.
+// receiveDeltaAndProbe replaces the delta of response with the whole assignment update, and echoes its probe.
 func (s *session) receiveDeltaAndProbe(response *workerpb.WorkerResponse) error {
 	err := s.deltaBase.Expand(response, maxAssignmentBytes)
 	if err == nil && response.Probe != 0 {
@@ -108,7 +108,8 @@ func (a *Agent) openSession(s *session) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := time.Now()
-	// Batched status updates go to the other streams first, so that this one gets none that its complete status already has.
+	// Batched status updates go to the other streams first, so that this one gets none that its complete status already
+	// has.
 	a.sendStatus()
 	// The refusal of a duplicate follows the opening of the stream, so only a heartbeat reply disproves it.
 	if a.sessions[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
@@ -131,19 +132,20 @@ func (a *Agent) closeSession(s *session) {
 	}
 }
 
-// receiveOrderAndHeartbeat passes the order and the heartbeat reply of response to the guard.
-// It reports whether an honest manager could have sent response. The error is errEpochEnded, or why the order is invalid.
-func (a *Agent) receiveOrderAndHeartbeat(s *session, response *workerpb.WorkerResponse) (isExpected bool, _ error) {
-	var order *unverifiedOrder
+// receiveAssignmentAndHeartbeat passes the assignment update and the heartbeat reply of response to the guard.
+// It reports whether an honest manager could have sent response. The error is errEpochEnded, or why the assignment
+// update is invalid.
+func (a *Agent) receiveAssignmentAndHeartbeat(s *session, response *workerpb.WorkerResponse) (isExpected bool, _ error) {
+	var update *unverifiedUpdate
 	specs := s.specs
 	if response.AssignmentUpdate != nil {
-		decoded, err := decodeOrder(response.AssignmentUpdate)
+		decoded, err := decodeAssignmentUpdate(response.AssignmentUpdate)
 		if err != nil {
 			return false, err
 		}
-		order = &decoded
-		// The manager will not repeat these specs, so they are kept whatever becomes of the order.
-		if specs, err = collectSpecs(s.specs, order); err != nil {
+		update = &decoded
+		// The manager will not repeat these specs, so they are kept whatever becomes of the assignment update.
+		if specs, err = collectSpecs(s.specs, update); err != nil {
 			return false, err
 		}
 	}
@@ -156,45 +158,46 @@ func (a *Agent) receiveOrderAndHeartbeat(s *session, response *workerpb.WorkerRe
 	before, _ := a.guard.authorizeAction(now)
 	var err error
 	sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now)
-	answersRead := found && sent.read && order != nil
-	if answersRead {
+	isReadResponse := found && sent.read && update != nil
+	if isReadResponse {
 		a.peers[s.index].startedTaskIDs = slices.Clone(response.StartedTaskIds[:min(len(response.StartedTaskIds), maxAssignmentFields)])
-		err = a.guard.acceptRead(s.index, order, sent.sentAt, now)
-	} else if order != nil {
-		err = a.guard.acceptOrder(order, false)
+		err = a.guard.acceptRead(s.index, update, sent.sentAt, now)
+	} else if update != nil {
+		err = a.guard.acceptAssignmentUpdate(update, false)
 	}
 	after, _ := a.guard.authorizeAction(now)
 	isChange := a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter()
-	isExpected = order == nil || answersRead && !isChange || a.countOrder(s.index, isChange)
+	isExpected = update == nil || isReadResponse && !isChange || a.countAssignmentUpdate(s.index, isChange)
 	if isChange {
-		a.orderSpecs = specs
+		a.updateSpecs = specs
 		if after == nil {
 			a.retrySoon()
 		}
 	}
-	if after != nil && (after != before || a.lacksSpec && order != nil) {
+	if after != nil && (after != before || a.lacksSpec && update != nil) {
 		a.requestReconcile()
 	}
 	a.scheduleMarkWrite()
-	if errors.Is(err, errStaleOrder) {
-		a.counters.staleOrders++
+	if errors.Is(err, errStaleUpdate) {
+		a.counters.staleUpdates++
 		err = nil
 	}
-	if err == nil && order != nil {
-		s.orderCounter = order.assignment.ChangeCounter
+	if err == nil && update != nil {
+		s.assignmentCounter = update.assignment.ChangeCounter
 		a.receivePushedShares(s, response.Shares)
 	}
 	return isExpected, err
 }
 
-// collectSpecs returns the specs that order refers to, from among its own and those of the previous order.
-func collectSpecs(previous map[certificate.Hash][]byte, order *unverifiedOrder) (map[certificate.Hash][]byte, error) {
+// collectSpecs returns the specs that assignment update refers to, from among its own and those of the previous
+// assignment update.
+func collectSpecs(previous map[certificate.Hash][]byte, update *unverifiedUpdate) (map[certificate.Hash][]byte, error) {
 	received := make(map[certificate.Hash][]byte)
-	for _, encoded := range order.Specs {
+	for _, encoded := range update.Specs {
 		received[certificate.HashTaskSpec(encoded)] = encoded
 	}
 	specs, totalBytes := make(map[certificate.Hash][]byte, len(previous)), 0
-	for _, assigned := range order.assignment.Tasks {
+	for _, assigned := range update.assignment.Tasks {
 		hash := certificate.Hash(assigned.SpecHash)
 		encoded, found := previous[hash]
 		if !found {
@@ -206,12 +209,13 @@ func collectSpecs(previous map[certificate.Hash][]byte, order *unverifiedOrder) 
 		}
 	}
 	if totalBytes > maxStreamSpecBytes {
-		return nil, fmt.Errorf("the order refers to %d bytes of specs, limit %d", totalBytes, maxStreamSpecBytes)
+		return nil, fmt.Errorf("the assignment update refers to %d bytes of specs, limit %d", totalBytes, maxStreamSpecBytes)
 	}
 	return specs, nil
 }
 
-// findSpec returns the encoded spec with hash from any stream: the first to deliver an order may withhold its specs.
+// findSpec returns the encoded spec with hash from any stream: the first to deliver an assignment update may withhold
+// its specs.
 func (a *Agent) findSpec(hash certificate.Hash) ([]byte, bool) {
 	for _, s := range a.sessions {
 		if s != nil {
@@ -220,16 +224,16 @@ func (a *Agent) findSpec(hash certificate.Hash) ([]byte, bool) {
 			}
 		}
 	}
-	encoded, found := a.orderSpecs[hash]
+	encoded, found := a.updateSpecs[hash]
 	return encoded, found
 }
 
-func (a *Agent) recordInvalidOrder(s *session, err error) {
+func (a *Agent) recordInvalidUpdate(s *session, err error) {
 	a.mutex.Lock()
-	a.counters.invalidOrders[s.index]++
+	a.counters.invalidUpdates[s.index]++
 	name := a.getManager(s.index).Name
 	a.mutex.Unlock()
 	if !s.hasWarned.Swap(true) {
-		a.config.Logger.Warn("refused an invalid order; its sender is faulty", "manager", name, "error", err)
+		a.config.Logger.Warn("refused an invalid assignment update; its sender is faulty", "manager", name, "error", err)
 	}
 }

@@ -143,7 +143,8 @@ func (s *scenario) enrolNode() {
 	s.requireUnharmed(1)
 }
 
-// scaleUnderLie scales a service up and down, and reads it back, until the faulty manager has taken action minCount times.
+// scaleUnderLie scales a service up and down, and reads it back, until the faulty manager has taken action minCount
+// times.
 func (s *scenario) scaleUnderLie(behavior string, action byzantine.Action, minCount uint64) {
 	s.t.Helper()
 	require.NoError(s.t, s.faulty.SetBehavior(byzantine.Behavior{Name: behavior}))
@@ -168,8 +169,8 @@ func (s *scenario) scaleUnderLie(behavior string, action byzantine.Action, minCo
 
 func (s *scenario) choosePlacements() {
 	// Each worker gets each of the four kinds of forgery.
-	s.scaleUnderLie(byzantine.ForgeOrders, byzantine.ForgedOrders, 4*workerCount)
-	s.scaleUnderLie(byzantine.ReplayOrders, byzantine.ReplayedOrders, 20)
+	s.scaleUnderLie(byzantine.ForgeAssignments, byzantine.ForgedAssignments, 4*workerCount)
+	s.scaleUnderLie(byzantine.ReplayAssignments, byzantine.ReplayedAssignments, 20)
 }
 
 func (s *scenario) forgeStatusAndEvict() {

@@ -3,8 +3,8 @@ package pacer
 import "time"
 
 const (
-	// Until the link has shown its limit, the window admits one order for each worker at once, within these bounds.
-	// A larger first burst overflows the packet queue of a network interface.
+	// Until the link has shown its limit, the window admits one assignment update for each worker at once, within these
+	// bounds. A larger first burst overflows the packet queue of a network interface.
 	initialBytesPerWorker = 2 << 10
 	minInitialWindowBytes = 256 << 10
 	maxInitialWindowBytes = 2 << 20
@@ -14,7 +14,8 @@ const (
 	// probesPerWindow sets how many bytes one probe stands for.
 	probesPerWindow = 64
 	// One probe is charged at most 1/maxChargeDivisor of the window. In a small window, that limit rises to
-	// minChargeLimitBytes or half of it. A worker that never answers cannot close the window, however large its order.
+	// minChargeLimitBytes or half of it. A worker that never answers cannot close the window, however large its
+	// assignment update.
 	maxChargeDivisor    = 8
 	minChargeLimitBytes = 128 << 10
 	// probeTimeout is the age at which an unanswered probe leaves the window, if no timely answer has overtaken it.

@@ -1,9 +1,10 @@
 // Package pacer is congestion control over all worker streams of one manager.
 //
 // TCP does not protect the manager's link from thousands of streams that each send a few kilobytes: every socket
-// buffer accepts its order, and the queue forms in the network, in front of heartbeat replies and votes. The pacer keeps
-// that backlog in the manager, where changes coalesce. It attaches a probe to a sample of the orders, which the worker
-// echoes, and bounds the bytes behind unanswered probes by what the link delivers in about 100 ms.
+// buffer accepts its assignment update, and the queue forms in the network, in front of heartbeat replies and votes.
+// The pacer keeps that backlog in the manager, where changes coalesce. It attaches a probe to a sample of the
+// assignment updates, which the worker echoes, and bounds the bytes behind unanswered probes by what the link delivers
+// in about 100 ms.
 package pacer
 
 import (
@@ -40,7 +41,7 @@ type Pacer struct {
 	hasDecreased                 bool
 
 	minRoundTrip time.Duration
-	answeredAt   time.Time
+	respondedAt  time.Time
 	// deliveredBytes counts the probes answered since roundStartedAt.
 	deliveredBytes int
 	roundStartedAt time.Time
@@ -55,11 +56,11 @@ type Pacer struct {
 func New(countWorkers func() int) *Pacer {
 	return &Pacer{
 		countWorkers: countWorkers, admissionLock: make(chan struct{}, 1), released: wait.NewSignal(),
-		windowBytes: minInitialWindowBytes, minRoundTrip: maxRound, answeredAt: time.Now(), lateWorkers: map[uint32]struct{}{},
+		windowBytes: minInitialWindowBytes, minRoundTrip: maxRound, respondedAt: time.Now(), lateWorkers: map[uint32]struct{}{},
 	}
 }
 
-// GetFreeBytes returns the unused part of the window. An order of any size may be sent while that is not 0.
+// GetFreeBytes returns the unused part of the window. An assignment update of any size may be sent while that is not 0.
 func (p *Pacer) GetFreeBytes() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -123,7 +124,7 @@ func (p *Pacer) RecordReply(id uint64) {
 	p.released.Notify()
 
 	roundTrip := now.Sub(answered.sentAt)
-	p.minRoundTrip, p.answeredAt = min(roundTrip, p.minRoundTrip+now.Sub(p.answeredAt)/roundTripDecayDivisor), now
+	p.minRoundTrip, p.respondedAt = min(roundTrip, p.minRoundTrip+now.Sub(p.respondedAt)/roundTripDecayDivisor), now
 	if !answered.sentAt.Before(p.timelySentAt) {
 		if p.isLate(answered, now) {
 			p.lateWorkers[answered.worker] = struct{}{}

@@ -11,37 +11,38 @@ import (
 )
 
 const (
-	workerCount = 20_000
-	orderBytes  = 1000
+	workerCount     = 20_000
+	assignmentBytes = 1000
 )
 
 // simulatedLink is a queue without a limit, in front of a link of a fixed rate.
 type simulatedLink struct {
 	bytesPerSecond int
 	roundTrip      time.Duration
-	// isSilent selects the workers that answer no probe.
-	isSilent func(worker uint32) bool
-	idleAt   time.Time
+	// isUnresponsive selects the workers that answer no probe.
+	isUnresponsive func(worker uint32) bool
+	idleAt         time.Time
 }
 
-// sendOrders keeps the pacer busy for duration. It returns the rate of sending, and the longest wait in the link's queue.
-func (l *simulatedLink) sendOrders(pacer *Pacer, duration time.Duration) (bytesPerSecond float64, maxDelay time.Duration) {
+// sendAssignments keeps the pacer busy for duration. It returns the rate of sending, and the longest wait in the link's
+// queue.
+func (l *simulatedLink) sendAssignments(pacer *Pacer, duration time.Duration) (bytesPerSecond float64, maxDelay time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), duration)
 	defer cancel()
-	orderCount, random := 0, rand.New(rand.NewPCG(1, 2))
+	assignmentCount, random := 0, rand.New(rand.NewPCG(1, 2))
 	for ctx.Err() == nil {
 		pacer.Admit(ctx, func() {
-			for ; pacer.GetFreeBytes() > 0; orderCount++ {
-				delay := max(0, time.Until(l.idleAt)) + orderBytes*time.Second/time.Duration(l.bytesPerSecond)
+			for ; pacer.GetFreeBytes() > 0; assignmentCount++ {
+				delay := max(0, time.Until(l.idleAt)) + assignmentBytes*time.Second/time.Duration(l.bytesPerSecond)
 				l.idleAt, maxDelay = time.Now().Add(delay), max(maxDelay, delay)
 				worker := random.Uint32N(workerCount)
-				if id := pacer.RecordSend(worker, orderBytes); id != 0 && (l.isSilent == nil || !l.isSilent(worker)) {
+				if id := pacer.RecordSend(worker, assignmentBytes); id != 0 && (l.isUnresponsive == nil || !l.isUnresponsive(worker)) {
 					time.AfterFunc(delay+l.roundTrip, func() { pacer.RecordReply(id) })
 				}
 			}
 		})
 	}
-	return float64(orderCount*orderBytes) / duration.Seconds(), maxDelay
+	return float64(assignmentCount*assignmentBytes) / duration.Seconds(), maxDelay
 }
 
 func newPacer() *Pacer { return New(func() int { return workerCount }) }
@@ -51,13 +52,13 @@ func TestWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		"slow link":     {bytesPerSecond: 2 << 20, roundTrip: 40 * time.Millisecond},
 		"fast link":     {bytesPerSecond: 100 << 20, roundTrip: 40 * time.Millisecond},
 		"distant fleet": {bytesPerSecond: 10 << 20, roundTrip: 200 * time.Millisecond},
-		"lost region":   {bytesPerSecond: 10 << 20, roundTrip: 40 * time.Millisecond, isSilent: func(worker uint32) bool { return worker < workerCount/4 }},
+		"lost region":   {bytesPerSecond: 10 << 20, roundTrip: 40 * time.Millisecond, isUnresponsive: func(worker uint32) bool { return worker < workerCount/4 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pacer := newPacer()
-				_, firstDelay := link.sendOrders(pacer, 8*time.Second)
-				rate, delay := link.sendOrders(pacer, 5*time.Second)
+				_, firstDelay := link.sendAssignments(pacer, 8*time.Second)
+				rate, delay := link.sendAssignments(pacer, 5*time.Second)
 				if utilization := rate / float64(link.bytesPerSecond); utilization < 0.9 || firstDelay > 3*time.Second || delay > 400*time.Millisecond {
 					t.Errorf("%.0f%% of the link is used, with a queue of %v at first and %v later", 100*utilization, firstDelay, delay)
 				}
@@ -70,19 +71,19 @@ func TestWindowFollowsAChangeOfTheLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, link := newPacer(), &simulatedLink{roundTrip: 40 * time.Millisecond}
 		for _, link.bytesPerSecond = range []int{20 << 20, 1 << 20, 20 << 20} {
-			link.sendOrders(pacer, 10*time.Second)
-			if rate, delay := link.sendOrders(pacer, 2*time.Second); rate < 0.9*float64(link.bytesPerSecond) || delay > 400*time.Millisecond {
+			link.sendAssignments(pacer, 10*time.Second)
+			if rate, delay := link.sendAssignments(pacer, 2*time.Second); rate < 0.9*float64(link.bytesPerSecond) || delay > 400*time.Millisecond {
 				t.Errorf("a link of %d bytes/s carries %.0f, with a queue of %v", link.bytesPerSecond, rate, delay)
 			}
 		}
 	})
 }
 
-func TestSilentFleetGetsTheMinimumRate(t *testing.T) {
+func TestUnresponsiveFleetGetsTheMinimumRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pacer, link := newPacer(), &simulatedLink{bytesPerSecond: 1 << 30, isSilent: func(uint32) bool { return true }}
-		link.sendOrders(pacer, 10*time.Second)
-		if rate, _ := link.sendOrders(pacer, 10*time.Second); rate < 0.8*minWindowBytes || rate > 1.2*minWindowBytes {
+		pacer, link := newPacer(), &simulatedLink{bytesPerSecond: 1 << 30, isUnresponsive: func(uint32) bool { return true }}
+		link.sendAssignments(pacer, 10*time.Second)
+		if rate, _ := link.sendAssignments(pacer, 10*time.Second); rate < 0.8*minWindowBytes || rate > 1.2*minWindowBytes {
 			t.Errorf("the rate is %.0f bytes/s, expected about %d", rate, minWindowBytes)
 		}
 	})
@@ -95,7 +96,7 @@ func TestOneWorkerNeitherClosesNorShrinksNorOpensTheWindow(t *testing.T) {
 			startedAt := time.Now()
 			pacer.Admit(t.Context(), func() { pacer.RecordSend(1, 16<<20) })
 			if time.Since(startedAt) != 0 || pacer.GetWindowBytes() != maxInitialWindowBytes {
-				t.Fatalf("an order waited for %v, and the window has %d bytes", time.Since(startedAt), pacer.GetWindowBytes())
+				t.Fatalf("an assignment update waited for %v, and the window has %d bytes", time.Since(startedAt), pacer.GetWindowBytes())
 			}
 			pacer.RecordReply(2)
 			time.Sleep(100 * time.Millisecond)

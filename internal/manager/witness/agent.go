@@ -28,7 +28,7 @@ type agentObservation struct {
 	refusedAt, duplicateSeenAt time.Time
 
 	// These are of the last heartbeat.
-	heardAt              time.Time
+	lastSeenAt           time.Time
 	unresponsiveManagers uint32
 	hasLateReply         bool
 	// leaseLostAt is the time of the first of the consecutive heartbeats that report no lease.
@@ -54,9 +54,9 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	o, instanceID := w.getObservation(key), agent.GetInstanceId()
-	if !o.isBoundTo(instanceID) && min(now.Sub(o.heardAt), now.Sub(o.boundAt)) < agentTakeoverDelay {
+	if !o.isBoundTo(instanceID) && min(now.Sub(o.lastSeenAt), now.Sub(o.boundAt)) < agentTakeoverDelay {
 		// A machine that has rebooted is refused too, but its previous agent sends no heartbeat meanwhile.
-		if o.heardAt.After(o.refusedAt) && now.Sub(o.refusedAt) < agentTakeoverDelay {
+		if o.lastSeenAt.After(o.refusedAt) && now.Sub(o.refusedAt) < agentTakeoverDelay {
 			o.duplicateSeenAt = now
 		}
 		o.refusedAt = now
@@ -89,7 +89,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 	if permitsLease(o.unresponsiveManagers) {
 		o.leaseLostAt = now
 	}
-	o.heardAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
+	o.lastSeenAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
 	o.condition.LacksEngine = heartbeat.GetLacksEngine()
 	o.hasLateReply = time.Duration(heartbeat.GetReplyDelayMs())*time.Millisecond >= lateReplyDelay
 	return nil

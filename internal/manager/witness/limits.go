@@ -15,7 +15,8 @@ const (
 	MaxReportWorkers = 16384
 	// maxReportStatusUpdateBytes leaves room in statepb.MaxReportBytes for both lists of workers.
 	maxReportStatusUpdateBytes = statepb.MaxReportBytes / 2
-	// smallReportStatusUpdateBytes replaces maxReportStatusUpdateBytes in a small report, which every honest leader proposes.
+	// smallReportStatusUpdateBytes replaces maxReportStatusUpdateBytes in a small report, which every honest leader
+	// proposes.
 	smallReportStatusUpdateBytes = 16 << 10
 	// reportCostPerByte and reportCostPerStatusUpdate are what a leader is charged for its own reports.
 	reportCostPerByte         = 12 * time.Nanosecond
@@ -33,13 +34,13 @@ const (
 	// scanBatchWorkers is the number of workers that a scan visits between two calls of yieldMutex.
 	scanBatchWorkers = 256
 	// A heartbeat reply that takes lateReplyDelay is late. While the last reply to most workers was,
-	// overloadSilenceTimeout replaces streampb.HeartbeatTimeout. While that to minLateWorkers, and 1/lateWorkerDivisor of the
-	// fleet, was, lateGroupSilenceTimeout replaces it for those workers.
-	lateReplyDelay          = time.Second
-	overloadSilenceTimeout  = 10 * time.Minute
-	minLateWorkers          = 2
-	lateWorkerDivisor       = 8
-	lateGroupSilenceTimeout = time.Minute
+	// overloadHeartbeatTimeout replaces streampb.HeartbeatTimeout. While that to minLateWorkers, and
+	// 1/lateWorkerDivisor of the fleet, was, lateGroupHeartbeatTimeout replaces it for those workers.
+	lateReplyDelay            = time.Second
+	overloadHeartbeatTimeout  = 10 * time.Minute
+	minLateWorkers            = 2
+	lateWorkerDivisor         = 8
+	lateGroupHeartbeatTimeout = time.Minute
 
 	// agentTakeoverDelay is how long an agent must have sent no heartbeat before another may use its key.
 	agentTakeoverDelay = streampb.LeaseDuration + streampb.HeartbeatInterval

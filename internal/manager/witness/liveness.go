@@ -48,11 +48,11 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if permitsLease(observed.unresponsiveManagers & reporterMask) {
 			observed.reachedQuorumAt = now
 		}
-		observedAge, silence := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.heardAt)
-		if observed.hasLateReply && silence < overloadSilenceTimeout {
+		observedAge, silence := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.lastSeenAt)
+		if observed.hasLateReply && silence < overloadHeartbeatTimeout {
 			lateCount++
 		}
-		timeout := w.overload.getSilenceTimeout(observed, now)
+		timeout := w.overload.getHeartbeatTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
 			if silence <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < MaxReportWorkers {
 				result.ResponsiveWorkers = append(result.ResponsiveWorkers, index)
@@ -62,7 +62,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
-				min(observedAge, observed.heardAt.Sub(observed.leaseLostAt), observed.heardAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
+				min(observedAge, observed.lastSeenAt.Sub(observed.leaseLostAt), observed.lastSeenAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
 				result.Conditions = append(result.Conditions, condition)
 			}

@@ -59,7 +59,7 @@ func (f *scannedFleet) executeReports(signerCount int, conditions []*statepb.Wor
 	f.chain.Execute(state.Block{Reports: reports})
 }
 
-func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
+func TestLateRepliesExtendTheHeartbeatTimeoutOnlyWhereTheyExplainIt(t *testing.T) {
 	for _, test := range []struct {
 		// The workers from firstLate to lastLate, of 16, report late replies. Worker 0 sends only one heartbeat.
 		firstLate, lastLate         int
@@ -68,9 +68,9 @@ func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
 		{0, 0, time.Hour, streampb.HeartbeatTimeout},
 		{1, 2, time.Hour, streampb.HeartbeatTimeout},
 		{1, 8, time.Hour, streampb.HeartbeatTimeout},
-		{0, 1, time.Hour, lateGroupSilenceTimeout},
+		{0, 1, time.Hour, lateGroupHeartbeatTimeout},
 		{1, 9, time.Minute, time.Minute + streampb.HeartbeatTimeout},
-		{1, 9, time.Hour, overloadSilenceTimeout},
+		{1, 9, time.Hour, overloadHeartbeatTimeout},
 	} {
 		f := newScannedFleet(t, 16)
 		for delay := time.Duration(0); delay <= test.expectedDelay; delay += time.Second {
@@ -90,8 +90,8 @@ func TestLateRepliesDelayAClaimOfSilenceOnlyWhereTheyExplainIt(t *testing.T) {
 	}
 }
 
-func TestWorkerWithoutALeaseIsExcludedAndSilentOnlyIfTheMissingManagersReport(t *testing.T) {
-	for reporterCount, expectedSilentCount := range map[int]int{4: 1, 3: 0} {
+func TestWorkerWithoutALeaseIsExcludedAndUnresponsiveOnlyIfTheMissingManagersReport(t *testing.T) {
+	for reporterCount, expectedUnresponsiveCount := range map[int]int{4: 1, 3: 0} {
 		f := newScannedFleet(t, 1)
 		var liveness Liveness
 		for range 12 {
@@ -99,7 +99,7 @@ func TestWorkerWithoutALeaseIsExcludedAndSilentOnlyIfTheMissingManagersReport(t 
 			liveness = f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{UnresponsiveManagers: 0b1100} })
 		}
 		isSchedulable := f.chain.State.Fleet().NeedsCondition(0, &statepb.WorkerCondition{LacksLease: true})
-		if len(liveness.UnresponsiveWorkers) != expectedSilentCount || isSchedulable != (expectedSilentCount == 0) {
+		if len(liveness.UnresponsiveWorkers) != expectedUnresponsiveCount || isSchedulable != (expectedUnresponsiveCount == 0) {
 			t.Errorf("with %d reporting managers, workers %v are silent, and isSchedulable is %v", reporterCount, liveness.UnresponsiveWorkers, isSchedulable)
 		}
 	}

@@ -24,13 +24,13 @@ func (o *overload) recordLateWorkers(lateCount, workerCount int, now time.Time) 
 	return true
 }
 
-// getSilenceTimeout is finite during an overload too, because the evidence for one comes from workers.
-func (o *overload) getSilenceTimeout(observed *observation, now time.Time) time.Duration {
+// getHeartbeatTimeout is finite during an overload too, because the evidence for one comes from workers.
+func (o *overload) getHeartbeatTimeout(observed *observation, now time.Time) time.Duration {
 	switch {
 	case now.Sub(o.majorityLateAt) < streampb.HeartbeatTimeout:
-		return overloadSilenceTimeout
+		return overloadHeartbeatTimeout
 	case observed.hasLateReply && now.Sub(o.groupLateAt) < streampb.HeartbeatTimeout:
-		return lateGroupSilenceTimeout
+		return lateGroupHeartbeatTimeout
 	}
 	return streampb.HeartbeatTimeout
 }

@@ -73,7 +73,7 @@ func TestOversizedStatusChangesNothing(t *testing.T) {
 	}
 }
 
-func TestSilenceIsClaimedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
+func TestHeartbeatTimeoutIsReportedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
 	chain, witness := managertest.NewChain(t), New()
 	heard := addWorker(chain, "north-0")
 	addWorker(chain, "north-1")

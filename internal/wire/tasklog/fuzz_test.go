@@ -13,11 +13,11 @@ import (
 func FuzzLogRequestAndReply(f *testing.F) {
 	cluster := newFixture()
 	request := EncodeRequest(cluster.createGrant(func(*api.Result) {}), []*api.LogCursor{{TaskId: 1}, {TaskId: 1, Offset: -3}})
-	reply := lo.Must(cluster.answerRequest(request))
+	reply := lo.Must(cluster.respondToRequest(request))
 	f.Add(fuzzing.NewMask(request), fuzzing.NewMask(reply))
 	f.Fuzz(func(t *testing.T, requestMask, replyMask []byte) {
 		mutatedRequest := fuzzing.ApplyMask(request, requestMask)
-		if response, err := cluster.answerRequest(mutatedRequest); err == nil {
+		if response, err := cluster.respondToRequest(mutatedRequest); err == nil {
 			_, err := cluster.openReply(response, mutatedRequest)
 			require.NoError(t, err)
 		}

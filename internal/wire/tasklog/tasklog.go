@@ -34,9 +34,9 @@ func EncodeRequest(grant *api.Receipt, cursors []*api.LogCursor) []byte {
 	return api.Encode(&api.LogRequest{FormatVersion: formatVersion, Grant: grant, Nonce: nonce, Cursors: cursors})
 }
 
-// AnswerRequest returns the encoded reply to encodedRequest, if managers certified its grant and the grant is valid at
+// RespondToRequest returns the encoded reply to encodedRequest, if managers certified its grant and the grant is valid at
 // the cluster time nowMs.
-func AnswerRequest(
+func RespondToRequest(
 	encodedRequest []byte, managers *certificate.Managers, nowMs int64, workerKey *certificate.PrivateKey, source Source,
 ) ([]byte, error) {
 	request, err := decodeRequest(encodedRequest)

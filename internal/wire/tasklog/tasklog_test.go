@@ -90,8 +90,8 @@ func (f *fixture) createGrant(edit func(*api.Result)) *api.Receipt {
 	return &api.Receipt{Result: api.Encode(result), Path: tree.Prove(0), Checkpoint: &api.CheckpointProof{Certificate: commit}}
 }
 
-func (f *fixture) answerRequest(request []byte) ([]byte, error) {
-	return AnswerRequest(request, f.managers, expiresAtMs-1, f.workerKey, output)
+func (f *fixture) respondToRequest(request []byte) ([]byte, error) {
+	return RespondToRequest(request, f.managers, expiresAtMs-1, f.workerKey, output)
 }
 
 func (f *fixture) openReply(reply, request []byte) ([]*api.LogChunk, error) {
@@ -102,7 +102,7 @@ func TestRelayCanNeitherReadForgeNorReplay(t *testing.T) {
 	f := newFixture()
 	grant, cursors := f.createGrant(func(*api.Result) {}), []*api.LogCursor{{TaskId: 1}, {TaskId: 2}}
 	request := EncodeRequest(grant, cursors)
-	reply := lo.Must(f.answerRequest(request))
+	reply := lo.Must(f.respondToRequest(request))
 	if chunks := lo.Must(f.openReply(reply, request)); string(chunks[0].Data) != string(output) || !chunks[0].AtEnd || chunks[1].Error == "" {
 		t.Fatalf("the chunks are %v", chunks)
 	}
@@ -113,9 +113,9 @@ func TestRelayCanNeitherReadForgeNorReplay(t *testing.T) {
 	rewritten := lo.Must(decodeRequest(request))
 	rewritten.Cursors[0].Offset = 5
 	forgeries := map[string][]byte{
-		"the reply to an equal request":    lo.Must(f.answerRequest(EncodeRequest(grant, cursors))),
-		"the reply to a rewritten request": lo.Must(f.answerRequest(api.Encode(rewritten))),
-		"a reply signed by a manager":      lo.Must(AnswerRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
+		"the reply to an equal request":    lo.Must(f.respondToRequest(EncodeRequest(grant, cursors))),
+		"the reply to a rewritten request": lo.Must(f.respondToRequest(api.Encode(rewritten))),
+		"a reply signed by a manager":      lo.Must(RespondToRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
 		"an empty reply":                   nil,
 	}
 	for index := range reply {
@@ -153,13 +153,13 @@ func TestWorkerRefusesInvalidRequests(t *testing.T) {
 		{encodeEdited(func(r *api.Result) { r.LogGrant.ExpiresAtMs-- }), "expired"},
 		{encodeEdited(func(r *api.Result) { r.LogGrant.ReaderKey = nil }), "seal"},
 	} {
-		if _, err := f.answerRequest(test.request); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := f.respondToRequest(test.request); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("the error is %v, expected %q", err, test.expected)
 		}
 	}
 
 	request := encodeEdited(func(r *api.Result) { r.LogGrant.Service = "other" })
-	if chunks := lo.Must(f.openReply(lo.Must(f.answerRequest(request)), request)); len(chunks[0].Data) != 0 {
+	if chunks := lo.Must(f.openReply(lo.Must(f.respondToRequest(request)), request)); len(chunks[0].Data) != 0 {
 		t.Errorf("the grant of another service gives %q", chunks[0].Data)
 	}
 }

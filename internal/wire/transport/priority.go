@@ -21,8 +21,8 @@ const (
 	priorityControl = priorityCount
 )
 
-// getPriority returns a lower priority only for a message that its receiver lets others overtake. Orders are urgent
-// at any size, because each is a delta against the one before.
+// getPriority returns a lower priority only for a message that its receiver lets others overtake. Assignment updates
+// are urgent at any size, because each is a delta against the one before.
 func getPriority(message api.Message, size int) priority {
 	isBulk, isLarge := false, size > maxUnfragmentedBytes
 	switch message := message.(type) {

@@ -192,7 +192,7 @@ type AssignmentUpdate struct {
 	Path        *api.MerkleProof       `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Certificate *api.CommitCertificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The encoded TaskSpecs of the tasks above WorkerStatus.last_started_task_id, except those that the stream has
-	// carried and that each order since has referred to.
+	// carried and that each assignment update since has referred to.
 	Specs         [][]byte `protobuf:"bytes,4,rep,name=specs,proto3" json:"specs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -256,8 +256,8 @@ func (x *AssignmentUpdate) GetSpecs() [][]byte {
 	return nil
 }
 
-// AssignmentDelta is an Order, expressed against the previous order on the stream. Package orderdelta defines the patches.
-// The worker rebuilds the Order and then verifies it like any other.
+// AssignmentDelta is an AssignmentUpdate, expressed against the previous assignment update on the stream. Package delta
+// defines the patches. The worker rebuilds the AssignmentUpdate and then verifies it like any other.
 type AssignmentDelta struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	AssignmentPatch []byte                 `protobuf:"bytes,1,opt,name=assignment_patch,json=assignmentPatch,proto3" json:"assignment_patch,omitempty"`
@@ -342,7 +342,7 @@ type WorkerRequest struct {
 	Status    *WorkerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Secret    *SecretRequest         `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	Relay     *api.RelayMessage      `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
-	// Set in the first request of a stream by a worker that handles order_delta and probe.
+	// Set in the first request of a stream by a worker that handles assignment_delta and probe.
 	SupportsDeltasAndProbes bool `protobuf:"varint,5,opt,name=supports_deltas_and_probes,json=supportsDeltasAndProbes,proto3" json:"supports_deltas_and_probes,omitempty"`
 	// Echoes WorkerResponse.probe.
 	ProbeReply uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
@@ -525,9 +525,9 @@ type WorkerResponse struct {
 	AssignmentUpdate *AssignmentUpdate      `protobuf:"bytes,2,opt,name=assignment_update,json=assignmentUpdate,proto3" json:"assignment_update,omitempty"`
 	Secret           *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	Relay            *api.RelayMessage      `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
-	// Shares of secrets that the new tasks of order use. A worker requests those that are missing.
+	// Shares of secrets that the new tasks of assignment update use. A worker requests those that are missing.
 	Shares []*PushedShare `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
-	// Replaces order.
+	// Replaces assignment update.
 	AssignmentDelta *AssignmentDelta `protobuf:"bytes,6,opt,name=assignment_delta,json=assignmentDelta,proto3" json:"assignment_delta,omitempty"`
 	// If not zero, the worker echoes it at once, with or without a lease. It measures the manager's link.
 	Probe uint64 `protobuf:"fixed64,7,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -645,13 +645,13 @@ func (x *WorkerResponse) GetDirectory() *DirectoryUpdate {
 type Heartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Asks for the read wait, and for an order in the same response as the reply. Only a worker without
+	// Asks for the read wait, and for an assignment update in the same response as the reply. Only a worker without
 	// supports_deltas_and_probes gets all specs again.
 	Read bool `protobuf:"varint,2,opt,name=read,proto3" json:"read,omitempty"`
 	// How long the last reply on this stream took, or how long the worker has been waiting for one if that is longer.
 	ReplyDelayMs uint32 `protobuf:"varint,3,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
-	// Set with read by a worker that holds a lease and only lacks an order. The manager may then reply at once, and push
-	// the order when its link allows.
+	// Set with read by a worker that holds a lease and only lacks an assignment update. The manager may then reply at
+	// once, and push the assignment update when its link allows.
 	AcceptsPush bool `protobuf:"varint,4,opt,name=accepts_push,json=acceptsPush,proto3" json:"accepts_push,omitempty"`
 	// Bit i is set if manager i has not confirmed the epoch within the lease duration. With two bits, there is no lease.
 	UnresponsiveManagers uint32 `protobuf:"varint,5,opt,name=unresponsive_managers,json=unresponsiveManagers,proto3" json:"unresponsive_managers,omitempty"`
@@ -806,14 +806,15 @@ func (x *HeartbeatReply) GetClockMs() int64 {
 // WorkerStatus carries task status updates. The first one on a stream is complete, and later ones hold changes.
 type WorkerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, status updates covers every task that is assigned or still has a process, and replaces earlier status updates.
+	// If set, status updates covers every task that is assigned or still has a process, and replaces earlier status
+	// updates.
 	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The change counter of the assignment that the worker has acted on.
 	// The worker never starts a task that this assignment omits. If such a task still has a process, a status update
 	// that says started has been sent on this stream, here or earlier; otherwise managers report it as exited.
 	ChangeCounter uint64                      `protobuf:"varint,2,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
 	StatusUpdates []*statepb.TaskStatusUpdate `protobuf:"bytes,3,rep,name=status_updates,json=statusUpdates,proto3" json:"status_updates,omitempty"`
-	// Set if no task of that assignment waits for its start. The worker then needs no other copy of the order.
+	// Set if no task of that assignment waits for its start. The worker then needs no other copy of the assignment update.
 	HasStartedAll bool `protobuf:"varint,4,opt,name=has_started_all,json=hasStartedAll,proto3" json:"has_started_all,omitempty"`
 	// Every assigned task up to this ID has been started, so the worker needs neither its spec nor its secrets.
 	LastStartedTaskId uint64 `protobuf:"varint,5,opt,name=last_started_task_id,json=lastStartedTaskId,proto3" json:"last_started_task_id,omitempty"`

@@ -21,8 +21,8 @@ type Consumer interface {
 	ApplyView(workerKey certificate.PublicKey, view View)
 }
 
-// Position orders the checkpoints of one cluster. The height alone does not: a new epoch starts from the reconfiguration
-// block, even if the old epoch committed descendants of it.
+// Position assignment updates the checkpoints of one cluster. The height alone does not: a new epoch starts from the
+// reconfiguration block, even if the old epoch committed descendants of it.
 type Position struct{ Epoch, Height uint64 }
 
 // IsBefore reports whether p is older than other.

@@ -13,27 +13,27 @@ import (
 
 // The values of Behavior.Name.
 const (
-	Honest           = ""
-	Slow             = "slow"
-	SlowUnsuspected  = "slow-unsuspected"
-	Censor           = "censor"
-	Equivocate       = "equivocate"
-	ViewChangeFlood  = "view-change-flood"
-	FramePeers       = "frame-peers"
-	WithholdBlock    = "withhold-block"
-	ForgeCommands    = "forge-commands"
-	ForgeOrders      = "forge-orders"
-	ReplayOrders     = "replay-orders"
-	ForgeStatus      = "forge-status"
-	DropStatus       = "drop-status"
-	StaleRead        = "stale-read"
-	ForgeReceipts    = "forge-receipts"
-	SkewClock        = "skew-clock"
-	Silent           = "silent"
-	ExtendChain      = "extend-chain"
-	FillSyncQueue    = "fill-sync-queue"
-	SyncRequestFlood = "sync-request-flood"
-	FloodAll         = "flood-all"
+	Honest            = ""
+	Slow              = "slow"
+	SlowUnsuspected   = "slow-unsuspected"
+	Censor            = "censor"
+	Equivocate        = "equivocate"
+	ViewChangeFlood   = "view-change-flood"
+	FramePeers        = "frame-peers"
+	WithholdBlock     = "withhold-block"
+	ForgeCommands     = "forge-commands"
+	ForgeAssignments  = "forge-orders"
+	ReplayAssignments = "replay-orders"
+	ForgeStatus       = "forge-status"
+	DropStatus        = "drop-status"
+	StaleRead         = "stale-read"
+	ForgeReceipts     = "forge-receipts"
+	SkewClock         = "skew-clock"
+	Silent            = "silent"
+	ExtendChain       = "extend-chain"
+	FillSyncQueue     = "fill-sync-queue"
+	SyncRequestFlood  = "sync-request-flood"
+	FloodAll          = "flood-all"
 	// CustomStrategy follows Behavior.Strategy.
 	CustomStrategy = "strategy"
 )
@@ -50,20 +50,20 @@ type Behavior struct {
 }
 
 var strategyConstructors = map[string]func(omissionFault) strategy{
-	Censor:           func(base omissionFault) strategy { return &censor{base} },
-	ViewChangeFlood:  func(base omissionFault) strategy { return &complaintFlooder{omissionFault: base} },
-	ForgeCommands:    newCommandForger,
-	ForgeOrders:      func(base omissionFault) strategy { return &orderForger{omissionFault: base} },
-	ReplayOrders:     func(base omissionFault) strategy { return &orderReplayer{omissionFault: base} },
-	ForgeStatus:      func(base omissionFault) strategy { return &statusForger{omissionFault: base} },
-	DropStatus:       func(base omissionFault) strategy { return &statusDropper{base} },
-	StaleRead:        newStaleReader,
-	ForgeReceipts:    func(base omissionFault) strategy { return &receiptForger{base} },
-	ExtendChain:      func(base omissionFault) strategy { return &chainExtender{omissionFault: base} },
-	FillSyncQueue:    newFlooder((*flooder).sendEmptySyncEntries),
-	SyncRequestFlood: newFlooder((*flooder).sendSyncRequests),
+	Censor:            func(base omissionFault) strategy { return &censor{base} },
+	ViewChangeFlood:   func(base omissionFault) strategy { return &complaintFlooder{omissionFault: base} },
+	ForgeCommands:     newCommandForger,
+	ForgeAssignments:  func(base omissionFault) strategy { return &assignmentForger{omissionFault: base} },
+	ReplayAssignments: func(base omissionFault) strategy { return &assignmentReplayer{omissionFault: base} },
+	ForgeStatus:       func(base omissionFault) strategy { return &statusForger{omissionFault: base} },
+	DropStatus:        func(base omissionFault) strategy { return &statusDropper{base} },
+	StaleRead:         newStaleReader,
+	ForgeReceipts:     func(base omissionFault) strategy { return &receiptForger{base} },
+	ExtendChain:       func(base omissionFault) strategy { return &chainExtender{omissionFault: base} },
+	FillSyncQueue:     newFlooder((*flooder).sendEmptySyncEntries),
+	SyncRequestFlood:  newFlooder((*flooder).sendSyncRequests),
 	FloodAll: newFlooder((*flooder).sendEmptySyncEntries, (*flooder).sendSyncRequests, (*flooder).sendPeerRequests,
-		(*flooder).replayOrders, (*flooder).replayReceipts),
+		(*flooder).replayAssignments, (*flooder).replayReceipts),
 	CustomStrategy: newCustomStrategy,
 	// buildConsensusStrategy, Controller.Now and stream.Send implement the others.
 	Slow: keepObstructor, SlowUnsuspected: keepObstructor, Equivocate: keepObstructor, FramePeers: keepObstructor,
@@ -148,8 +148,8 @@ const (
 	UnjustifiedComplaints Action = "unjustified complaints"
 	WithheldBlocks        Action = "withheld blocks"
 	ForgedCommands        Action = "forged commands"
-	ForgedOrders          Action = "forged orders"
-	ReplayedOrders        Action = "replayed orders"
+	ForgedAssignments     Action = "forged orders"
+	ReplayedAssignments   Action = "replayed orders"
 	ForgedReports         Action = "forged reports"
 	ForgedStatuses        Action = "forged manager statuses"
 	DroppedStatuses       Action = "dropped status messages"

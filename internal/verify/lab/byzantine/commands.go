@@ -28,7 +28,7 @@ func decodeSigner(signed *api.SignedCommand) (key certificate.PublicKey) {
 	return key
 }
 
-// ForgedService is the name of the service that ForgeCommands and ForgeOrders try to start.
+// ForgedService is the name of the service that ForgeCommands and ForgeAssignments try to start.
 const ForgedService = "forged"
 
 // commandForger proposes and gossips commands that no operator has signed.

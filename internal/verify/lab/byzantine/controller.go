@@ -23,8 +23,8 @@ type Config struct {
 	Network transport.Network
 	// KeyDirectory is that of the wrapped manager. The Controller only reads it.
 	KeyDirectory string
-	// Operators, the busiest first, are those whose commands CustomStrategy can delay. Its colluding client uses the key of
-	// the last one.
+	// Operators, the busiest first, are those whose commands CustomStrategy can delay. Its colluding client uses the
+	// key of the last one.
 	Operators []Operator
 	// RecordColludingCommand is optional. It gets the ID of each command that this client sends.
 	RecordColludingCommand func(certificate.Hash)
@@ -39,8 +39,8 @@ type Operator struct {
 
 // Controller controls what one manager sends and receives. It starts Honest, and is safe for concurrent use.
 type Controller struct {
-	config Config
-	orders orderRecorder
+	config            Config
+	assignmentUpdates assignmentRecorder
 	// streams has a *stream key for each open stream whose greeting has been sent.
 	streams sync.Map
 	// mode is replaced, under modeMutex, when the behavior or the epoch changes.
@@ -167,7 +167,7 @@ func (n network) Serve(ctx context.Context, listener net.Listener, getKey func()
 	return n.faulty.config.Network.Serve(ctx, listener, getKey, func(ctx context.Context, channel transport.Channel, inner transport.Stream) {
 		wrapped := newStream(inner, n.faulty, channel)
 		defer wrapped.cancel()
-		defer n.faulty.orders.removeStream(wrapped)
+		defer n.faulty.assignmentUpdates.removeStream(wrapped)
 		handler(ctx, channel, wrapped)
 	})
 }

@@ -77,8 +77,8 @@ func (f *fixture) isFaultyLeader() bool {
 	return peerpb.GetLeader(f.Managers[f.faultyIndex].GetStatus().View) == f.faultyIndex
 }
 
-// rotateLeader is for a faulty manager that has lost its term, to a stall of the machine, before it could act. Restarts clear the
-// exclusions and end the current term. behavior resumes if the faulty manager then leads.
+// rotateLeader is for a faulty manager that has lost its term, to a stall of the machine, before it could act. Restarts
+// clear the exclusions and end the current term. behavior resumes if the faulty manager then leads.
 func (f *fixture) rotateLeader(behavior byzantine.Behavior) {
 	f.setBehavior(byzantine.Behavior{})
 	for _, member := range f.Managers {
@@ -174,7 +174,8 @@ func (f *fixture) checkActions(before map[byzantine.Action]uint64, actions ...by
 	return nil
 }
 
-// countEvidence verifies the honest managers' evidence with the trust chain alone. All of it must name the faulty manager.
+// countEvidence verifies the honest managers' evidence with the trust chain alone. All of it must name the faulty
+// manager.
 func (f *fixture) countEvidence() (count int) {
 	f.t.Helper()
 	for index, member := range f.Managers {
@@ -212,26 +213,26 @@ func (f *fixture) checkFalseEvidence() {
 func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 	t.Parallel()
 	expectedActions := map[string][]byzantine.Action{
-		byzantine.Slow:             {byzantine.DelayedProposals, byzantine.FalseRoundTrips, byzantine.WithheldVotes, byzantine.WithheldReplies},
-		byzantine.SlowUnsuspected:  {byzantine.DelayedProposals},
-		byzantine.Censor:           {byzantine.CensoredCommands},
-		byzantine.Equivocate:       {byzantine.ConflictingProposals, byzantine.ConflictingVotes},
-		byzantine.ViewChangeFlood:  {byzantine.UnjustifiedComplaints},
-		byzantine.FramePeers:       {byzantine.WithheldBlocks, byzantine.UnjustifiedComplaints},
-		byzantine.WithholdBlock:    {byzantine.WithheldBlocks},
-		byzantine.ForgeCommands:    {byzantine.ForgedCommands},
-		byzantine.ForgeOrders:      {byzantine.ForgedOrders},
-		byzantine.ReplayOrders:     {byzantine.ReplayedOrders},
-		byzantine.ForgeStatus:      {byzantine.ForgedReports, byzantine.ForgedStatuses},
-		byzantine.DropStatus:       {byzantine.DroppedStatuses},
-		byzantine.StaleRead:        {byzantine.StaleReads},
-		byzantine.ForgeReceipts:    {byzantine.ForgedReceipts},
-		byzantine.SkewClock:        {byzantine.SkewedClockReadings},
-		byzantine.ExtendChain:      {byzantine.UnjustifiedComplaints},
-		byzantine.FillSyncQueue:    {byzantine.EmptySyncResponses},
-		byzantine.SyncRequestFlood: {byzantine.SyncRequests},
-		byzantine.FloodAll:         {byzantine.EmptySyncResponses, byzantine.SyncRequests, byzantine.PeerRequests, byzantine.ReplayedOrders, byzantine.ReplayedReceipts},
-		byzantine.Silent:           {byzantine.SuppressedMessages},
+		byzantine.Slow:              {byzantine.DelayedProposals, byzantine.FalseRoundTrips, byzantine.WithheldVotes, byzantine.WithheldReplies},
+		byzantine.SlowUnsuspected:   {byzantine.DelayedProposals},
+		byzantine.Censor:            {byzantine.CensoredCommands},
+		byzantine.Equivocate:        {byzantine.ConflictingProposals, byzantine.ConflictingVotes},
+		byzantine.ViewChangeFlood:   {byzantine.UnjustifiedComplaints},
+		byzantine.FramePeers:        {byzantine.WithheldBlocks, byzantine.UnjustifiedComplaints},
+		byzantine.WithholdBlock:     {byzantine.WithheldBlocks},
+		byzantine.ForgeCommands:     {byzantine.ForgedCommands},
+		byzantine.ForgeAssignments:  {byzantine.ForgedAssignments},
+		byzantine.ReplayAssignments: {byzantine.ReplayedAssignments},
+		byzantine.ForgeStatus:       {byzantine.ForgedReports, byzantine.ForgedStatuses},
+		byzantine.DropStatus:        {byzantine.DroppedStatuses},
+		byzantine.StaleRead:         {byzantine.StaleReads},
+		byzantine.ForgeReceipts:     {byzantine.ForgedReceipts},
+		byzantine.SkewClock:         {byzantine.SkewedClockReadings},
+		byzantine.ExtendChain:       {byzantine.UnjustifiedComplaints},
+		byzantine.FillSyncQueue:     {byzantine.EmptySyncResponses},
+		byzantine.SyncRequestFlood:  {byzantine.SyncRequests},
+		byzantine.FloodAll:          {byzantine.EmptySyncResponses, byzantine.SyncRequests, byzantine.PeerRequests, byzantine.ReplayedAssignments, byzantine.ReplayedReceipts},
+		byzantine.Silent:            {byzantine.SuppressedMessages},
 	}
 	for position, name := range byzantine.ListBehaviors() {
 		t.Run(name, func(t *testing.T) {

@@ -23,13 +23,13 @@ type flooder struct {
 	gossip   atomic.Pointer[statepb.Gossip]
 	receipts atomic.Pointer[api.ClientResponse]
 
-	complaints complaintFlooder
-	orders     orderReplayer
+	complaints        complaintFlooder
+	assignmentUpdates assignmentReplayer
 }
 
 func newFlooder(floods ...func(*flooder)) func(omissionFault) strategy {
 	return func(base omissionFault) strategy {
-		return &flooder{omissionFault: base, floods: floods, complaints: complaintFlooder{omissionFault: base}, orders: orderReplayer{omissionFault: base}}
+		return &flooder{omissionFault: base, floods: floods, complaints: complaintFlooder{omissionFault: base}, assignmentUpdates: assignmentReplayer{omissionFault: base}}
 	}
 }
 
@@ -106,7 +106,7 @@ func (f *flooder) sendPeerRequests() {
 	}
 }
 
-func (f *flooder) replayOrders() { f.orders.handleTick(time.Now()) }
+func (f *flooder) replayAssignments() { f.assignmentUpdates.handleTick(time.Now()) }
 
 func (f *flooder) replayReceipts() {
 	if receipts := f.receipts.Load(); receipts != nil {

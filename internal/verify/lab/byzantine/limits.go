@@ -19,18 +19,18 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// complaintsPerTick gives 1,000 complaints a second to each of the three peers.
 	complaintsPerTick = 10
-	// ordersPerTick gives at most 2,000 unsolicited orders a second.
-	ordersPerTick = 20
-	// forgedOrderInterval is the time for which a worker stops reading a stream after an invalid order.
-	forgedOrderInterval   = time.Second
-	replayedOrderInterval = 100 * time.Millisecond
-	forgedCommandInterval = 100 * time.Millisecond
+	// assignmentsPerTick gives at most 2,000 unsolicited assignment updates a second.
+	assignmentsPerTick = 20
+	// forgedAssignmentInterval is the time for which a worker stops reading a stream after an invalid assignment update.
+	forgedAssignmentInterval   = time.Second
+	replayedAssignmentInterval = 100 * time.Millisecond
+	forgedCommandInterval      = 100 * time.Millisecond
 	// taskListLifetime is how long ForgeStatus reuses its list of assigned tasks.
 	taskListLifetime = 250 * time.Millisecond
 
-	// maxRecordedOrders and maxRecordedSpecs bound what is kept for each worker.
-	maxRecordedOrders = 4
-	maxRecordedSpecs  = 64
+	// maxRecordedAssignments and maxRecordedSpecs bound what is kept for each worker.
+	maxRecordedAssignments = 4
+	maxRecordedSpecs       = 64
 	// maxStaleReplyBytes bounds the read replies that StaleRead keeps.
 	maxStaleReplyBytes = 64 << 20
 

@@ -9,8 +9,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// orderRecorder keeps genuine orders, also while the faulty manager is honest, as material for later lies.
-type orderRecorder struct {
+// assignmentRecorder keeps genuine assignment updates, also while the faulty manager is honest, as material for later
+// lies.
+type assignmentRecorder struct {
 	mutex   sync.Mutex
 	workers []*workerRecord
 	byKey   map[certificate.PublicKey]*workerRecord
@@ -22,16 +23,18 @@ type orderRecorder struct {
 type workerRecord struct {
 	// stream is nil while the worker is not connected.
 	stream *stream
-	// orders holds distinct assignments, oldest first. It is never empty.
-	orders []*workerpb.AssignmentUpdate
-	// specs are those of recent orders.
+	// assignment updates holds distinct assignments, oldest first. It is never empty.
+	assignmentUpdates []*workerpb.AssignmentUpdate
+	// specs are those of recent assignment updates.
 	specs      [][]byte
 	selectedAt time.Time
 }
 
-func (w *workerRecord) getNewestOrder() *workerpb.AssignmentUpdate { return w.orders[len(w.orders)-1] }
+func (w *workerRecord) getNewestAssignment() *workerpb.AssignmentUpdate {
+	return w.assignmentUpdates[len(w.assignmentUpdates)-1]
+}
 
-func (r *orderRecorder) recordOrder(s *stream, order *workerpb.AssignmentUpdate) {
+func (r *assignmentRecorder) recordAssignment(s *stream, update *workerpb.AssignmentUpdate) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	worker := r.byKey[s.PeerKey()]
@@ -43,9 +46,9 @@ func (r *orderRecorder) recordOrder(s *stream, order *workerpb.AssignmentUpdate)
 		r.byKey[s.PeerKey()], r.workers = worker, append(r.workers, worker)
 	}
 	worker.stream = s
-	if len(worker.orders) == 0 || !slices.Equal(worker.getNewestOrder().Assignment, order.Assignment) {
-		worker.orders = appendBounded(worker.orders, maxRecordedOrders, order)
-		worker.specs = appendBounded(worker.specs, maxRecordedSpecs, order.Specs...)
+	if len(worker.assignmentUpdates) == 0 || !slices.Equal(worker.getNewestAssignment().Assignment, update.Assignment) {
+		worker.assignmentUpdates = appendBounded(worker.assignmentUpdates, maxRecordedAssignments, update)
+		worker.specs = appendBounded(worker.specs, maxRecordedSpecs, update.Specs...)
 	}
 }
 
@@ -55,7 +58,7 @@ func appendBounded[T any](list []T, limit int, additions ...T) []T {
 	return list[max(0, len(list)-limit):]
 }
 
-func (r *orderRecorder) removeStream(s *stream) {
+func (r *assignmentRecorder) removeStream(s *stream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if worker := r.byKey[s.PeerKey()]; worker != nil && worker.stream == s {
@@ -63,7 +66,7 @@ func (r *orderRecorder) removeStream(s *stream) {
 	}
 }
 
-func (r *orderRecorder) findWorker(key certificate.PublicKey) (workerRecord, bool) {
+func (r *assignmentRecorder) findWorker(key certificate.PublicKey) (workerRecord, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if worker := r.byKey[key]; worker != nil {
@@ -72,23 +75,23 @@ func (r *orderRecorder) findWorker(key certificate.PublicKey) (workerRecord, boo
 	return workerRecord{}, false
 }
 
-func (r *orderRecorder) listNewestOrders() []*workerpb.AssignmentUpdate {
+func (r *assignmentRecorder) listNewestAssignments() []*workerpb.AssignmentUpdate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	orders := make([]*workerpb.AssignmentUpdate, len(r.workers))
+	assignmentUpdates := make([]*workerpb.AssignmentUpdate, len(r.workers))
 	for index, worker := range r.workers {
-		orders[index] = worker.getNewestOrder()
+		assignmentUpdates[index] = worker.getNewestAssignment()
 	}
-	return orders
+	return assignmentUpdates
 }
 
-// selectWorkers visits the next ordersPerTick workers, and returns the connected ones that it has not returned
+// selectWorkers visits the next assignmentsPerTick workers, and returns the connected ones that it has not returned
 // within interval.
-func (r *orderRecorder) selectWorkers(now time.Time, interval time.Duration) []workerRecord {
+func (r *assignmentRecorder) selectWorkers(now time.Time, interval time.Duration) []workerRecord {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var selected []workerRecord
-	for range min(ordersPerTick, len(r.workers)) {
+	for range min(assignmentsPerTick, len(r.workers)) {
 		r.cursor = (r.cursor + 1) % len(r.workers)
 		if worker := r.workers[r.cursor]; worker.stream != nil && now.Sub(worker.selectedAt) >= interval {
 			worker.selectedAt = now

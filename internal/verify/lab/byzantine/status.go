@@ -36,9 +36,9 @@ func (f *statusForger) forgeReport(genuine *statepb.Report) *statepb.Report {
 	}
 	if time.Since(f.listedAt) >= taskListLifetime {
 		f.listedAt, f.taskIDs, f.workerIndexes = time.Now(), nil, nil
-		for _, order := range f.faulty.orders.listNewestOrders() {
-			f.workerIndexes = append(f.workerIndexes, uint32(order.Path.GetIndex()))
-			for _, task := range decodeAssignment(order).Tasks {
+		for _, update := range f.faulty.assignmentUpdates.listNewestAssignments() {
+			f.workerIndexes = append(f.workerIndexes, uint32(update.Path.GetIndex()))
+			for _, task := range decodeAssignment(update).Tasks {
 				f.taskIDs = append(f.taskIDs, task.Id)
 			}
 		}
@@ -87,8 +87,8 @@ func (f *statusForger) sendClientResponse(s *stream, response *api.ClientRespons
 	f.omissionFault.sendClientResponse(s, response)
 }
 
-// statusDropper keeps the workers' heartbeats and status updates, and the peers' reports, from the manager. Its blocks then
-// hold no observation of anyone, except that after streampb.HeartbeatTimeout every worker is silent.
+// statusDropper keeps the workers' heartbeats and status updates, and the peers' reports, from the manager. Its blocks
+// then hold no observation of anyone, except that after streampb.HeartbeatTimeout every worker is silent.
 type statusDropper struct{ omissionFault }
 
 func (d *statusDropper) editWorkerRequest(s *stream, request *workerpb.WorkerRequest) bool {

@@ -33,8 +33,8 @@ type strategy interface {
 }
 
 // omissionFault is the strategy that all others extend. It leads its own views well and says that it is ready, but
-// casts no block vote in another's view, relays nothing, witnesses nothing, and sends no order, lease, share, read
-// reply or receipt. Every quorum therefore waits for the slowest honest manager.
+// casts no block vote in another's view, relays nothing, witnesses nothing, and sends no assignment update, lease,
+// share, read reply or receipt. Every quorum therefore waits for the slowest honest manager.
 //
 // While a peer is absent the cluster would stop without this help, which would expose the faulty manager, so it gives it.
 type omissionFault struct {

@@ -24,7 +24,7 @@ type stream struct {
 	hasReceivedGreeting bool
 	// isIncomplete is set once the manager has missed a worker's status, which only a new stream repairs.
 	isIncomplete atomic.Bool
-	// deltaBase follows the manager's orders, which it sends one at a time.
+	// deltaBase follows the manager's assignment updates, which it sends one at a time.
 	deltaBase delta.Base
 
 	// delayed carries the messages whose delay has passed. hasDelayed is set once there can be any.
@@ -58,7 +58,7 @@ func (s *stream) Send(message api.Message) {
 		return
 	}
 	if response, isResponse := message.(*workerpb.WorkerResponse); isResponse {
-		// Strategies drop and insert orders, so the worker could not rebuild the manager's deltas.
+		// Strategies drop and insert assignment updates, so the worker could not rebuild the manager's deltas.
 		_ = s.deltaBase.Expand(response, api.MaxMessageBytes) // The manager's own deltas are well-formed.
 	}
 	current := s.faulty.mode.Load()
@@ -77,7 +77,7 @@ func (s *stream) Send(message api.Message) {
 	case transport.ChannelWorker:
 		response := convertMessage[workerpb.WorkerResponse](message)
 		if response.AssignmentUpdate != nil {
-			s.faulty.orders.recordOrder(s, response.AssignmentUpdate)
+			s.faulty.assignmentUpdates.recordAssignment(s, response.AssignmentUpdate)
 		}
 		if current.strategy == nil {
 			s.Stream.Send(response)

@@ -144,7 +144,7 @@ func (h *workerHost) runAgent(ctx context.Context) error {
 	agent, err := worker.New(worker.Config{
 		Key: p.Plan.DeriveWorkerKey(h.worker.Name), Trust: p.Plan.Trust, DataDirectory: h.directory,
 		Driver: h.driver, Network: p.NewNetwork(h.worker.Endpoint()), Logger: p.Logger.With("worker", h.worker.Name),
-		OnOrder: h.driver.recordOrder, Endpoints: &h.driver.endpoints, KeepsEndpointsInMemory: true,
+		OnAssignment: h.driver.recordOrder, Endpoints: &h.driver.endpoints, KeepsEndpointsInMemory: true,
 	})
 	if err != nil {
 		return err

@@ -36,8 +36,8 @@ type attack struct {
 }
 
 var attacks = []attack{
-	{byzantine.ForgeOrders, byzantine.ForgedOrders, "order every worker to stop its tasks and run the attacker's"},
-	{byzantine.ReplayOrders, byzantine.ReplayedOrders, "roll the workers back with old, validly certified orders"},
+	{byzantine.ForgeAssignments, byzantine.ForgedAssignments, "order every worker to stop its tasks and run the attacker's"},
+	{byzantine.ReplayAssignments, byzantine.ReplayedAssignments, "roll the workers back with old, validly certified orders"},
 	{byzantine.ForgeStatus, byzantine.ForgedReports, "report every task as crashed and every worker as dead"},
 	{byzantine.StaleRead, byzantine.StaleReads, "show the operator an old state"},
 	{byzantine.ForgeReceipts, byzantine.ForgedReceipts, "tell the operator that each command was rejected"},
@@ -52,8 +52,8 @@ var attacks = []attack{
 	{byzantine.Silent, byzantine.SuppressedMessages, "stop the cluster by saying nothing"},
 }
 
-// prepareAttack restarts the managers until the faulty manager is unsuspected, and leads if current needs that. Each restart ends
-// the current view.
+// prepareAttack restarts the managers until the faulty manager is unsuspected, and leads if current needs that. Each
+// restart ends the current view.
 func (d *demonstration) prepareAttack(ctx context.Context, current attack) error {
 	for restartCount := 0; ; restartCount++ {
 		if err := d.waitUntilConnected(ctx); err != nil {
@@ -112,7 +112,8 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 	return d.faulty.SetBehavior(byzantine.Behavior{})
 }
 
-// describeCounts lists the actions that the faulty manager took between the two counts, without those common to all attacks.
+// describeCounts lists the actions that the faulty manager took between the two counts, without those common to all
+// attacks.
 func describeCounts(before, after map[byzantine.Action]uint64) string {
 	var descriptions []string
 	for _, action := range slices.Sorted(maps.Keys(after)) {

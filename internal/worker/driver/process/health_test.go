@@ -65,7 +65,7 @@ func createServerSpec(t *testing.T, port uint32, probe *api.HealthCheck) *api.Ta
 	}
 }
 
-func TestOldTaskDoesNotAnswerTheProbeOfANewOne(t *testing.T) {
+func TestOldTaskDoesNotRespondToTheProbeOfANewOne(t *testing.T) {
 	f, port := openFixture(t, Config{AllowCommands: true}), reservePort(t)
 	for taskID := range uint64(2) {
 		f.startTask(taskID+1, createServerSpec(t, port, &api.HealthCheck{HttpPort: port}))

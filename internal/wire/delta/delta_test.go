@@ -18,8 +18,9 @@ import (
 
 const maxFieldBytes = 1 << 20
 
-// createOrder returns an order at height whose two top siblings and cluster ID do not depend on height.
-func createOrder(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
+// createAssignmentUpdate returns an assignment update at height whose two top siblings and cluster ID do not depend on
+// height.
+func createAssignmentUpdate(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
 	createHash := func(numbers ...uint64) certificate.Hash {
 		return certificate.HashLeaf(lo.Must(binary.Append(nil, binary.BigEndian, numbers)))
 	}
@@ -41,25 +42,25 @@ func createOrder(height uint64, taskIDs ...uint64) *workerpb.AssignmentUpdate {
 	}
 }
 
-// transferOrder passes order through both ends of a stream, and returns the message between them.
-func transferOrder(t interface{ Fatalf(string, ...any) }, sender, receiver *Base, order *workerpb.AssignmentUpdate) *workerpb.WorkerResponse {
-	sent, received := &workerpb.WorkerResponse{AssignmentUpdate: order}, &workerpb.WorkerResponse{}
+// transferUpdate passes assignment update through both ends of a stream, and returns the message between them.
+func transferUpdate(t interface{ Fatalf(string, ...any) }, sender, receiver *Base, update *workerpb.AssignmentUpdate) *workerpb.WorkerResponse {
+	sent, received := &workerpb.WorkerResponse{AssignmentUpdate: update}, &workerpb.WorkerResponse{}
 	sender.Compress(sent)
 	if err := received.UnmarshalVT(api.Encode(sent)); err != nil {
 		t.Fatalf("decode: %v", err)
 	}
-	if err := receiver.Expand(received, maxFieldBytes); err != nil || received.AssignmentDelta != nil || !received.AssignmentUpdate.EqualVT(order) {
-		t.Fatalf("rebuilt %v with error %v, expected %v", received, err, order)
+	if err := receiver.Expand(received, maxFieldBytes); err != nil || received.AssignmentDelta != nil || !received.AssignmentUpdate.EqualVT(update) {
+		t.Fatalf("rebuilt %v with error %v, expected %v", received, err, update)
 	}
 	return sent
 }
 
 func TestDeltaCarriesOnlyWhatChanged(t *testing.T) {
 	var sender, receiver Base
-	if first := transferOrder(t, &sender, &receiver, createOrder(1, 1, 2, 3, 4, 5, 6)); first.AssignmentUpdate == nil {
-		t.Fatal("the first order of a stream is a delta")
+	if first := transferUpdate(t, &sender, &receiver, createAssignmentUpdate(1, 1, 2, 3, 4, 5, 6)); first.AssignmentUpdate == nil {
+		t.Fatal("the first assignment update of a stream is a delta")
 	}
-	delta := transferOrder(t, &sender, &receiver, createOrder(2, 2, 3, 5, 6, 7)).AssignmentDelta
+	delta := transferUpdate(t, &sender, &receiver, createAssignmentUpdate(2, 2, 3, 5, 6, 7)).AssignmentDelta
 	const taskBytes, hashBytes, integerBytes, editBytes = 45, 32, 25, 4
 	for name, sizes := range map[string][2]int{
 		"assignment": {len(delta.AssignmentPatch), taskBytes + 3*editBytes},
@@ -70,24 +71,24 @@ func TestDeltaCarriesOnlyWhatChanged(t *testing.T) {
 			t.Errorf("the %s patch has %d bytes, expected at most %d", name, sizes[0], sizes[1])
 		}
 	}
-	moved := createOrder(3, 7)
+	moved := createAssignmentUpdate(3, 7)
 	moved.Path.Index++
-	if transferOrder(t, &sender, &receiver, moved).AssignmentUpdate == nil {
-		t.Error("the order for another leaf is a delta")
+	if transferUpdate(t, &sender, &receiver, moved).AssignmentUpdate == nil {
+		t.Error("the assignment update for another leaf is a delta")
 	}
 }
 
-func TestAnySequenceOfOrdersIsRebuiltExactly(t *testing.T) {
+func TestAnySequenceOfAssignmentUpdatesIsRebuiltExactly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var sender, receiver Base
 		for range 5 {
-			order := createOrder(rapid.Uint64Range(0, 3).Draw(t, "height"), rapid.SliceOfN(rapid.Uint64Range(1, 9), 0, 12).Draw(t, "tasks")...)
-			for _, field := range []*[]byte{&order.Assignment, &order.Path.Siblings, &order.Certificate.Checkpoint} {
+			update := createAssignmentUpdate(rapid.Uint64Range(0, 3).Draw(t, "height"), rapid.SliceOfN(rapid.Uint64Range(1, 9), 0, 12).Draw(t, "tasks")...)
+			for _, field := range []*[]byte{&update.Assignment, &update.Path.Siblings, &update.Certificate.Checkpoint} {
 				if rapid.IntRange(0, 4).Draw(t, "corruption") == 0 {
 					*field = append((*field)[:rapid.IntRange(1, len(*field)).Draw(t, "length")], rapid.SliceOf(rapid.Byte()).Draw(t, "suffix")...)
 				}
 			}
-			transferOrder(t, &sender, &receiver, order)
+			transferUpdate(t, &sender, &receiver, update)
 		}
 	})
 }
@@ -98,14 +99,14 @@ func TestMalformedDeltaChangesNothing(t *testing.T) {
 	}
 	var sender, receiver Base
 	if err := receiver.Expand(&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{}}, maxFieldBytes); err == nil {
-		t.Error("a delta was accepted as the first order")
+		t.Error("a delta was accepted as the first assignment update")
 	}
-	transferOrder(t, &sender, &receiver, createOrder(1, 1, 2))
+	transferUpdate(t, &sender, &receiver, createAssignmentUpdate(1, 1, 2))
 	for _, test := range []struct {
 		response        *workerpb.WorkerResponse
 		expectedMessage string
 	}{
-		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{}, AssignmentUpdate: createOrder(9)}, "accompany"},
+		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{}, AssignmentUpdate: createAssignmentUpdate(9)}, "accompany"},
 		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{AssignmentPatch: []byte{1, 1}}}, "assignment_patch: malformed varint"},
 		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{AssignmentPatch: encodeEdit(1000, 0, 0)}}, "keeps 1000"},
 		{&workerpb.WorkerResponse{AssignmentDelta: &workerpb.AssignmentDelta{SiblingsPatch: encodeEdit(1, math.MaxUint64, 0)}}, "siblings_patch: an edit"},
@@ -120,11 +121,11 @@ func TestMalformedDeltaChangesNothing(t *testing.T) {
 			t.Errorf("the response with error %q was modified", test.expectedMessage)
 		}
 	}
-	transferOrder(t, &sender, &receiver, createOrder(2, 2, 3))
+	transferUpdate(t, &sender, &receiver, createAssignmentUpdate(2, 2, 3))
 }
 
 func FuzzApplyPatch(f *testing.F) {
-	base, target := createOrder(1, 1, 2).Assignment, createOrder(2, 2, 3).Assignment
+	base, target := createAssignmentUpdate(1, 1, 2).Assignment, createAssignmentUpdate(2, 2, 3).Assignment
 	f.Add(base, diffFields(base, target))
 	f.Fuzz(func(t *testing.T, base, patch []byte) {
 		if result, err := applyPatch(base, patch, maxFieldBytes); err == nil && len(result) > len(base)+len(patch) {
