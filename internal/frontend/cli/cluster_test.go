@@ -9,16 +9,24 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"unicode"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 // These tests need managers that misbehave, so they run in this process instead of in a script.
+
+const controlText = "a\x1b[2Jb\r\nc\td\u009b\u202e\x7f\U000e0001é"
+
+func findNonGraphic(text string) int {
+	return strings.IndexFunc(text, func(character rune) bool { return character != '\n' && !unicode.IsGraphic(character) })
+}
 
 // runCommand runs a command line as the administrator, requires its exit code, and returns its standard output.
 func runCommand(t *testing.T, cluster *testcluster.Cluster, expectedCode int, arguments ...string) string {
@@ -36,7 +44,7 @@ func TestUnknownOutcomeIsResolvedByCommandStatus(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(_ int, network transport.Network) transport.Network {
 		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) { response.Receipts, response.ExecutedCommands = nil, nil })
 	}})
-	output := runCommand(t, cluster, exitUnknown, "--format", "json", "--timeout", "5s", "service", "create", "--name", "web", "nginx")
+	output := runCommand(t, cluster, app.ExitUnknown, "--format", "json", "--timeout", "5s", "service", "create", "--name", "web", "nginx")
 	var document struct {
 		Outcome   string `json:"outcome"`
 		CommandID string `json:"command_id"`
@@ -80,8 +88,8 @@ func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {
 	}})
 	genuine, forged := signConflictingVotes(t, cluster, 3, 3), signConflictingVotes(t, cluster, 3, 0)
 	claims.Store(&api.ManagerStatus{
-		Phase:    hostileText + strings.Repeat("x", 1<<16),
-		Peers:    []*api.PeerStatus{{Index: 99, Suspicion: "out of range"}, {Index: 0, Suspicion: hostileText}},
+		Phase:    controlText + strings.Repeat("x", 1<<16),
+		Peers:    []*api.PeerStatus{{Index: 99, Suspicion: "out of range"}, {Index: 0, Suspicion: controlText}},
 		Evidence: [][]byte{forged, {1, 2, 3}, genuine, genuine},
 	})
 
@@ -104,9 +112,27 @@ func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {
 	if output := runCommand(t, cluster, 0, "evidence", "verify", path); !strings.Contains(output, proven) {
 		t.Errorf("got %q, expected %q", output, proven)
 	}
-	runCommand(t, cluster, exitFailure, "receipt", "verify", path)
-	if err := saveProof(path, apijson.EvidenceFormat, forged); err != nil {
+	runCommand(t, cluster, app.ExitFailure, "receipt", "verify", path)
+	if err := app.SaveProof(path, apijson.EvidenceFormat, forged); err != nil {
 		t.Fatal(err)
 	}
-	runCommand(t, cluster, exitFailure, "evidence", "verify", path)
+	runCommand(t, cluster, app.ExitFailure, "evidence", "verify", path)
+}
+
+func TestCurrentTasksAreListedWhileTheHistoryIsUnavailable(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Workers: 1, WrapNetwork: func(_ int, network transport.Network) transport.Network {
+		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+			if result := new(api.QueryResult); result.UnmarshalVT(response.GetRead().GetResult()) == nil && len(result.Tasks) > 0 && result.Tasks[0].End != nil {
+				response.Read, response.Error = nil, "the event archive lacks a segment"
+			}
+		})
+	}})
+	runCommand(t, cluster, 0, "service", "create", "--name", "web", "--replicas", "2", "nginx")
+	runCommand(t, cluster, 0, "service", "scale", "web=1")
+	var stdout, stderr strings.Builder
+	code := Run(t.Context(), []string{"--config", cluster.AdminConfigPath, "service", "ps", "web"}, nil, &stdout, &stderr)
+	if code != 0 || !strings.Contains(stdout.String(), "running") || !strings.Contains(stderr.String(), "Warning: past tasks are missing") {
+		t.Errorf("the exit code is %d, with the output:\n%s%s", code, &stdout, &stderr)
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
 const (
@@ -128,7 +129,7 @@ func retryUntilMatch(script *testscript.TestScript, arguments []string) {
 func newCommand(script *testscript.TestScript, arguments []string) *exec.Cmd {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir = script.MkAbs(".")
-	for _, name := range []string{"PATH", "XDG_STATE_HOME", "GORACE", "GOCOVERDIR", configVariable} {
+	for _, name := range []string{"PATH", "XDG_STATE_HOME", "GORACE", "GOCOVERDIR", app.ConfigVariable} {
 		command.Env = append(command.Env, name+"="+script.Getenv(name))
 	}
 	return command

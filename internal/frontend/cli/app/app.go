@@ -1,0 +1,27 @@
+package app
+
+import (
+	"io"
+	"time"
+
+	"github.com/quorate/quorate/client"
+)
+
+// App holds the global flags and the streams of one invocation.
+type App struct {
+	configPath       string
+	UseJSON          bool
+	Template         *Template
+	Timeout          time.Duration
+	receiptDirectory string
+	Stdin            io.Reader
+	Stdout, Stderr   io.Writer
+
+	// started is set once the command line has been accepted. Earlier errors are usage errors.
+	started bool
+	// Printed is set once the JSON document of this invocation has been written.
+	Printed          bool
+	hasPrintedNotice bool
+	// Applied is the newest command of this invocation that the cluster has applied.
+	Applied *client.Outcome
+}

@@ -1,0 +1,55 @@
+package app
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
+)
+
+// omittedFlagValues has, for the flags that select or restrict something, the value that would act as if the flag were absent.
+var omittedFlagValues = map[string]string{
+	"config": "", "trust": "", "name": "", "service": "", "node": "", "prefix": "", "token-file": "", "evidence-dir": "",
+	"if-version": "0", "to-revision": "0", "task": "0",
+}
+
+// rejectEmptyValues keeps an unset shell variable from selecting everything, or another cluster, or from dropping a condition.
+func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if value, found := omittedFlagValues[flag.Name]; found && flag.Value.String() == value {
+			err = fmt.Errorf("--%s is %q, which names nothing: give a value, or omit the flag", flag.Name, value)
+		}
+	})
+	// The arguments of a task may be empty.
+	if index := slices.Index(arguments, ""); index >= 0 && command.CommandPath() != "quorate service create" && command.Name() != cobra.ShellCompRequestCmd {
+		err = fmt.Errorf("argument %d is empty", index+1)
+	}
+	return err
+}
+
+// BindGlobalFlags gives root the streams and the global flags, and the checks that precede every command.
+func (a *App) BindGlobalFlags(root *cobra.Command) {
+	root.SetIn(a.Stdin)
+	root.SetOut(a.Stdout)
+	root.SetErr(a.Stderr)
+	root.PersistentPreRunE = func(command *cobra.Command, arguments []string) error {
+		if a.Timeout <= 0 {
+			return fmt.Errorf("--timeout is %v, expected a positive duration", a.Timeout)
+		}
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), rejectEmptyValues(command, arguments))
+		a.started = err == nil
+		return err
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.configPath, "config", "", "operator configuration `file` (default $"+ConfigVariable+", or the running development cluster's)")
+	flagvalue.NewChoice(map[string]bool{"table": false, "json": true}).
+		Bind(flags, "format", "output format (default table)", func(useJSON bool) { a.UseJSON = useJSON })
+	flags.DurationVar(&a.Timeout, "timeout", defaultTimeout, "time limit of each read, and of the wait for each receipt")
+	flags.StringVar(&a.receiptDirectory, "receipt-dir", os.Getenv(receiptDirectoryVariable),
+		"`directory` in which to save the receipt of each command (default $"+receiptDirectoryVariable+")")
+}

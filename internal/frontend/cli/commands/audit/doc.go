@@ -1,0 +1,2 @@
+// Package audit implements the commands that show and verify what happened: status, events, command, receipt and evidence.
+package audit

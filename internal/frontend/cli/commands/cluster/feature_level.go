@@ -1,0 +1,44 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
+	"github.com/quorate/quorate/internal/frontend/cli/output"
+)
+
+// NewFeatureLevelCommand returns `quorate feature-level`.
+func NewFeatureLevelCommand(a *app.App) *cobra.Command {
+	return &cobra.Command{
+		Use:   "feature-level [LEVEL]",
+		Short: "Show the feature level, or raise it after all managers have been upgraded",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, arguments []string) error {
+			if len(arguments) == 1 {
+				level, err := flagvalue.ParseCount(arguments[0])
+				if err != nil {
+					return app.NewUsageError("level %q: %w", arguments[0], err)
+				}
+				return conn.ExecuteAndPrint(ctx, arguments, func(string) *api.Operation {
+					return &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: level}}}
+				})
+			}
+			cluster, err := conn.GetCluster(ctx)
+			if err != nil {
+				return err
+			}
+			supported, lines := output.Object{}, []string{fmt.Sprintf("Feature level: %d", cluster.FeatureLevel)}
+			for index, reporter := range cluster.Reporters {
+				name := cluster.Managers.Managers[index].Name
+				supported[name] = reporter.FeatureLevel
+				lines = append(lines, fmt.Sprintf("%s reports support for level %d", name, reporter.FeatureLevel))
+			}
+			return a.PrintLines(output.Object{"feature_level": cluster.FeatureLevel, "supported": supported}, lines...)
+		}),
+	}
+}

@@ -1,0 +1,2 @@
+// Package workload implements the commands that run workloads: service, stack, secret, node and task.
+package workload

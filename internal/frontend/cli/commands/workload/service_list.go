@@ -1,0 +1,72 @@
+package workload
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/cli/listing"
+	"github.com/quorate/quorate/internal/frontend/cli/lists"
+	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/frontend/cli/specflags"
+	"github.com/quorate/quorate/internal/frontend/compose"
+)
+
+var serviceListing = listing.Definition[*api.ServiceInfo]{
+	Headers: []any{"NAME", "MODE", "REPLICAS", "IMAGE", "RUNTIME", "PORTS", "STATUS"},
+	GetRow: func(service *api.ServiceInfo) []any {
+		spec := service.GetSpec()
+		return []any{
+			spec.GetName(), getServiceMode(service), fmt.Sprintf("%d/%d", service.RunningTasks, service.DesiredTasks),
+			removeDigest(spec.GetTask().GetImage()), spec.GetTask().GetRuntime().FormatName(),
+			lists.Join(spec.GetTask().GetPorts(), specflags.FormatPort), describeServiceStatus(service),
+		}
+	},
+	Filters: map[string]listing.FilterKey[*api.ServiceInfo]{
+		"id":    listing.NewTextFilter(strings.HasPrefix, getServiceName),
+		"name":  listing.NewTextFilter(strings.HasPrefix, getServiceName),
+		"stack": listing.NewTextFilter(listing.IsEqual, func(service *api.ServiceInfo) string { return service.GetSpec().GetStack() }),
+		"status": listing.NewChoiceFilter("degraded ready", func(service *api.ServiceInfo) string {
+			if service.RunningTasks+service.CompletedTasks < service.DesiredTasks {
+				return "degraded"
+			}
+			return "ready"
+		}),
+		"mode":  listing.NewChoiceFilter("global replicated", getServiceMode),
+		"label": listing.NewLabelFilter(func(service *api.ServiceInfo) []*api.Label { return compose.ListSwarmLabels(service.Spec) }),
+	},
+}
+
+func getServiceName(service *api.ServiceInfo) string { return service.GetSpec().GetName() }
+
+func getServiceMode(service *api.ServiceInfo) string {
+	if service.GetSpec().GetGlobal() {
+		return "global"
+	}
+	return "replicated"
+}
+
+// describeServiceStatus says all that is unusual about service.
+func describeServiceStatus(service *api.ServiceInfo) string {
+	var parts []string
+	if service.PendingTasks > 0 {
+		parts = append(parts, output.DescribePending(service))
+	}
+	if service.RolloutState != api.RolloutState_ROLLOUT_STATE_NONE && service.RolloutState != api.RolloutState_ROLLOUT_STATE_COMPLETED {
+		parts = append(parts, output.DescribeRollout(service))
+	}
+	if service.UpdatedTasks < service.RunningTasks {
+		parts = append(parts, fmt.Sprintf("%d/%d updated", service.UpdatedTasks, service.DesiredTasks))
+	}
+	parts = append(parts, output.DescribeCounts(
+		output.NamedCount{Count: uint64(service.StartingTasks), State: "starting"}, output.NamedCount{Count: uint64(service.CompletedTasks), State: "complete"},
+		output.NamedCount{Count: uint64(service.LostTasks), State: "on down workers"}, output.NamedCount{Count: uint64(service.RestartingTasks), State: "restarting"},
+		output.NamedCount{Count: uint64(service.FailedTasks), State: "failed"})...)
+	if service.RunningTasks+service.CompletedTasks < service.DesiredTasks && service.LastFailure != "" {
+		parts = append(parts, "last failure: "+service.LastFailure)
+	}
+	if service.GetSpec().GetGlobal() && service.DesiredTasks == 0 {
+		parts = append(parts, output.NoEligibleWorkerMessage)
+	}
+	return strings.Join(parts, "; ")
+}

@@ -1,0 +1,2 @@
+// Package progress waits until an applied command has taken effect on the workers, and displays its progress.
+package progress

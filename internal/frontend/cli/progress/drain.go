@@ -1,0 +1,190 @@
+package progress
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/cli/output"
+)
+
+// workerWatch is one watch of all the workers of a drain, which their observers share.
+type workerWatch struct {
+	start   func()
+	changed wait.Broadcast
+
+	mutex  sync.Mutex
+	latest workerSnapshot
+}
+
+// workerSnapshot is one result of a workerWatch.
+type workerSnapshot struct {
+	// version counts the results, from 1.
+	version uint64
+	byName  map[string]*api.WorkerInfo
+	// isUnsupported is set at feature level 1, which ignores Query.workers and does not count stopping tasks.
+	isUnsupported bool
+	err           error
+}
+
+// newWorkerWatch returns a watch of names that lasts from the first call of waitForSnapshot until ctx ends.
+func newWorkerWatch(ctx context.Context, conn *app.Connection, names []string) *workerWatch {
+	w := &workerWatch{}
+	w.start = sync.OnceFunc(func() {
+		go func() {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			for update := range conn.Client.Watch(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Workers: names}, getWatchHeight(conn)) {
+				next := workerSnapshot{byName: map[string]*api.WorkerInfo{}, err: update.Err}
+				for _, node := range update.Result.GetWorkers() {
+					next.byName[output.GetNodeName(node)], next.isUnsupported = node, node.StoppingTaskCount == nil
+				}
+				w.mutex.Lock()
+				next.version = w.latest.version + 1
+				w.latest = next
+				w.mutex.Unlock()
+				if w.changed.Notify(); next.isUnsupported {
+					return
+				}
+			}
+		}()
+	})
+	return w
+}
+
+// waitForSnapshot returns the first result after version, or that of version again after maxObservationInterval.
+func (w *workerWatch) waitForSnapshot(ctx context.Context, version uint64) (latest workerSnapshot) {
+	w.start()
+	waitCtx, cancel := ctx, func() {}
+	if version > 0 {
+		waitCtx, cancel = context.WithTimeout(ctx, maxObservationInterval)
+	}
+	defer cancel()
+	isNewer := func() bool {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		latest = w.latest
+		return latest.version > version
+	}
+	if w.changed.WaitUntil(waitCtx, isNewer); !isNewer() && ctx.Err() != nil {
+		latest.err = ctx.Err()
+	}
+	return latest
+}
+
+// ObserveDrains returns the constructor of the observers of names. Their shared watch ends with ctx.
+func ObserveDrains(ctx context.Context, conn *app.Connection, names []string) ObserverConstructor {
+	watch := newWorkerWatch(ctx, conn, names)
+	return func(conn *app.Connection, name string) Observer {
+		var snapshot workerSnapshot
+		var highestCount uint32
+		var advancedAt time.Time
+		previousRemaining, observeAtLevel1 := uint64(math.MaxUint64), observeLevel1Drain(conn, name)
+		return func(ctx context.Context) (observation, error) {
+			if !snapshot.isUnsupported {
+				snapshot = watch.waitForSnapshot(ctx, snapshot.version)
+			}
+			node, found := snapshot.byName[name]
+			switch {
+			case snapshot.err != nil:
+				return observation{}, snapshot.err
+			case snapshot.isUnsupported:
+				return observeAtLevel1(ctx)
+			case !found:
+				_, err := app.GetOnlyItem([]*api.WorkerInfo{}, "worker", name)
+				return observation{}, err
+			}
+			liveCount, lostCount := node.TaskCount+node.GetStoppingTaskCount(), uint32(0)
+			if node.Down {
+				liveCount, lostCount = 0, liveCount
+			}
+			current := describeRemainingTasks(name, liveCount, lostCount, &highestCount)
+			if current.remaining < previousRemaining {
+				advancedAt = time.Now()
+			}
+			if previousRemaining = current.remaining; current.done {
+				return current, nil
+			}
+			if time.Since(advancedAt) >= maxObservationInterval {
+				current.cause = node.Message
+			}
+			if err := checkDraining(node); err != nil || time.Since(advancedAt) < drainStallDelay {
+				return current, err
+			}
+			result, err := conn.Read(ctx, app.NewWorkerTasksQuery(name))
+			if err != nil {
+				return observation{}, err
+			}
+			return explainStalledDrain(ctx, conn, current, node, result.Tasks)
+		}
+	}
+}
+
+// observeLevel1Drain watches the tasks of one worker.
+func observeLevel1Drain(conn *app.Connection, name string) Observer {
+	var initialCount uint32
+	previousRemaining := uint64(math.MaxUint64)
+	readNext := watchQuery(conn, app.NewWorkerTasksQuery(name))
+	return func(ctx context.Context) (observation, error) {
+		result, err := readNext(ctx)
+		if err != nil {
+			return observation{}, err
+		}
+		current := describeStoppingTasks(name, result.Tasks, &initialCount)
+		// A drain that is complete or advancing needs no explanation, which would cost further reads.
+		isAdvancing := current.remaining < previousRemaining
+		if previousRemaining = current.remaining; current.done || isAdvancing {
+			return current, nil
+		}
+		node, err := conn.GetWorker(ctx, name)
+		if err == nil {
+			err = checkDraining(node)
+		}
+		if err != nil {
+			return observation{}, err
+		}
+		return explainStalledDrain(ctx, conn, current, node, result.Tasks)
+	}
+}
+
+func checkDraining(node *api.WorkerInfo) error {
+	if node.Availability != api.Availability_AVAILABILITY_DRAIN {
+		return errors.New("another command has ended the drain of " + output.GetNodeName(node))
+	}
+	return nil
+}
+
+// explainStalledDrain adds to current why tasks are still on node.
+func explainStalledDrain(ctx context.Context, conn *app.Connection, current observation, node *api.WorkerInfo, tasks []*api.TaskInfo) (_ observation, err error) {
+	current.cause = node.Message
+	current.isBlocked, err = areReplacementsPending(ctx, conn, tasks)
+	return current, err
+}
+
+// areReplacementsPending reports whether each of tasks belongs to a service with replicas that fit on no worker.
+func areReplacementsPending(ctx context.Context, conn *app.Connection, tasks []*api.TaskInfo) (bool, error) {
+	isPending := map[string]bool{}
+	for _, task := range tasks {
+		if !task.Assigned {
+			return false, nil
+		}
+		if isPending[task.Service] {
+			continue
+		}
+		service, err := conn.GetService(ctx, task.Service)
+		if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
+			return false, nil
+		}
+		if service.GetPendingTasks() == 0 {
+			return false, err
+		}
+		isPending[task.Service] = true
+	}
+	return true, nil
+}

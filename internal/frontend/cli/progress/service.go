@@ -1,0 +1,215 @@
+package progress
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/cli/output"
+)
+
+// serviceGoal is what a command asked of a service.
+type serviceGoal int
+
+const (
+	goalDeploy serviceGoal = iota
+	goalRollback
+	// goalScale concerns the replica count alone, whatever becomes of a rollout.
+	goalScale
+	goalRebalance
+)
+
+func (g serviceGoal) followsRollout() bool { return g == goalDeploy || g == goalRollback }
+
+func (g serviceGoal) isFailedBy(state api.RolloutState) bool {
+	switch state {
+	case api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED:
+		return g.followsRollout()
+	case api.RolloutState_ROLLOUT_STATE_ROLLED_BACK:
+		// A deploy clears the outcome of an earlier rollout, so this one is its own.
+		return g == goalDeploy
+	default:
+		return false
+	}
+}
+
+// isSupersededBy reports whether current rolls out other tasks than first, the earliest observation after the command.
+// The rollback of a deploy is followed to its end, which isFailedBy reports.
+func (g serviceGoal) isSupersededBy(current, first *api.ServiceInfo) bool {
+	isOwnRollback := g == goalDeploy && current.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+	return g.followsRollout() && !isOwnRollback && !current.Spec.GetTask().EqualVT(first.Spec.GetTask())
+}
+
+// ObserveDeploy follows the rollout of the service name.
+func ObserveDeploy(conn *app.Connection, name string) Observer {
+	return observeService(conn, name, goalDeploy)
+}
+
+// ObserveRollback follows the rollback of the service name.
+func ObserveRollback(conn *app.Connection, name string) Observer {
+	return observeService(conn, name, goalRollback)
+}
+
+// ObserveScale follows the replica count of the service name.
+func ObserveScale(conn *app.Connection, name string) Observer {
+	return observeService(conn, name, goalScale)
+}
+
+// ObserveRebalance follows the rebalancing of the service name.
+func ObserveRebalance(conn *app.Connection, name string) Observer {
+	return observeService(conn, name, goalRebalance)
+}
+
+func observeService(conn *app.Connection, name string, goal serviceGoal) Observer {
+	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
+	var earlierFailure string
+	var first *api.ServiceInfo
+	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
+	return func(ctx context.Context) (observation, error) {
+		var service *api.ServiceInfo
+		result, err := readNext(ctx)
+		if err == nil {
+			service, err = app.GetOnlyItem(result.Services, "service", name)
+		}
+		if err != nil {
+			return observation{}, fmt.Errorf("the progress of service %s cannot be read: %w", name, err)
+		}
+		if goal.isFailedBy(service.RolloutState) {
+			return observation{}, fmt.Errorf("the rollout of service %s failed: %s", name, output.DescribeRollout(service))
+		}
+		if first == nil {
+			if first = service; !goal.followsRollout() {
+				earlierFailure = service.LastFailure
+			}
+		}
+		if goal.isSupersededBy(service, first) {
+			return observation{}, fmt.Errorf("another command has replaced revision %d of service %s by revision %d", first.Revision, name, service.Revision)
+		}
+		completedCount, err := countCompletedSlots(ctx, conn, service)
+		return describeProgress(service, goal, completedCount, earlierFailure), err
+	}
+}
+
+// countCompletedSlots counts the replicas that have exited successfully and are not restarted.
+func countCompletedSlots(ctx context.Context, conn *app.Connection, service *api.ServiceInfo) (uint32, error) {
+	if service.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_ANY || service.RunningTasks >= service.DesiredTasks {
+		return 0, nil
+	}
+	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service.Spec.Name})
+	if err != nil {
+		return 0, err
+	}
+	newestBySlot := map[uint32]*api.TaskInfo{}
+	for _, task := range result.Tasks {
+		if task.Id > newestBySlot[task.Slot].GetId() {
+			newestBySlot[task.Slot] = task
+		}
+	}
+	var count uint32
+	for _, task := range newestBySlot {
+		if task.State == api.TaskState_TASK_STATE_COMPLETE {
+			count++
+		}
+	}
+	return min(count, service.DesiredTasks-service.RunningTasks), nil
+}
+
+func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount uint32, earlierFailure string) observation {
+	isRolling := goal.followsRollout() && (service.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
+		service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK)
+	desired, running := service.DesiredTasks, service.RunningTasks+completedCount
+	current := observation{
+		description: fmt.Sprintf("%s: %d/%d running", service.Spec.GetName(), service.RunningTasks, desired),
+		completed:   running,
+		total:       desired,
+		hasDeadline: isRolling,
+	}
+	if goal.followsRollout() {
+		current.completed = service.UpdatedTasks + completedCount
+	}
+	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
+	isRebalancing := goal == goalRebalance && service.Rebalancing
+	current.done = current.remaining == 0 && !isRolling && !isRebalancing
+	if service.Spec.GetTask().RunsCode() && completedCount < desired {
+		current.stabilityPeriod = stabilityPeriod
+	}
+
+	if completedCount > 0 {
+		current.description += fmt.Sprintf(", %d complete", completedCount)
+	}
+	if isRolling {
+		current.description += fmt.Sprintf(", %d updated (%s)", service.UpdatedTasks, apijson.FormatEnum(service.RolloutState))
+	}
+	if isRebalancing {
+		current.description += ", rebalancing"
+	}
+	if service.StoppingTasks > 0 {
+		current.description += fmt.Sprintf(", %d stopping", service.StoppingTasks)
+	}
+	switch {
+	case service.StoppingTasks > 0:
+		// A task that stops frees capacity, so nothing is blocked yet.
+	case service.PendingTasks > 0:
+		current.cause, current.isBlocked = output.DescribePending(service), true
+	case service.Spec.GetGlobal() && desired == 0:
+		current.warning = fmt.Sprintf("service %s has no task, because %s", service.Spec.Name, output.NoEligibleWorkerMessage)
+	case running < desired && service.LostTasks > 0 && service.RestartingTasks+service.FailedTasks == 0:
+		current.cause = fmt.Sprintf("%d on down workers", service.LostTasks)
+	case !isRolling && running < desired && service.LastFailure != "":
+		current.cause, current.isBlocked = service.LastFailure, service.LastFailure != earlierFailure
+	}
+	return current
+}
+
+// ObserveRemoval follows the tasks of the removed service name until they have stopped.
+func ObserveRemoval(conn *app.Connection, name string) Observer {
+	var initialCount uint32
+	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: name})
+	return func(ctx context.Context) (observation, error) {
+		result, err := readNext(ctx)
+		if err != nil && client.GetResultCode(err) != api.ResultCode_RESULT_CODE_NOT_FOUND {
+			return observation{}, fmt.Errorf("the tasks of service %s cannot be read: %w", name, err)
+		}
+		return describeStoppingTasks(name, result.GetTasks(), &initialCount), nil
+	}
+}
+
+// describeStoppingTasks describes the progress of the live ones among tasks toward 0 from the highest count so far.
+func describeStoppingTasks(name string, tasks []*api.TaskInfo, highestCount *uint32) observation {
+	return describeRemainingTasks(name, countTasks(tasks, liveTaskStates...), countTasks(tasks, api.TaskState_TASK_STATE_LOST), highestCount)
+}
+
+// describeRemainingTasks is describeStoppingTasks for taskCount live tasks and lostCount on down workers.
+func describeRemainingTasks(name string, taskCount, lostCount uint32, highestCount *uint32) observation {
+	warning := ""
+	if lostCount > 0 {
+		warning = fmt.Sprintf("%s: %d tasks are on down workers, and may run until those reconnect", name, lostCount)
+	}
+	*highestCount = max(*highestCount, taskCount)
+	return observation{
+		warning:     warning,
+		description: fmt.Sprintf("%s: %d tasks remain", name, taskCount),
+		completed:   *highestCount - taskCount,
+		total:       *highestCount,
+		remaining:   uint64(taskCount),
+		done:        taskCount == 0,
+	}
+}
+
+// liveTaskStates are those of the tasks that have, or may soon have, a process on a worker that is up.
+var liveTaskStates = []api.TaskState{
+	api.TaskState_TASK_STATE_ASSIGNED, api.TaskState_TASK_STATE_STARTING, api.TaskState_TASK_STATE_RUNNING, api.TaskState_TASK_STATE_STOPPING,
+}
+
+func countTasks(tasks []*api.TaskInfo, states ...api.TaskState) (count uint32) {
+	for _, task := range tasks {
+		if slices.Contains(states, task.State) {
+			count++
+		}
+	}
+	return count
+}
