@@ -19,6 +19,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/verify/inprocess"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -54,7 +55,7 @@ func waitForLines(c *testcluster.Cluster, service string, lineCount int) (lines 
 
 // pendingLogDriver has one line of output for each task, after it has returned tasklog.ErrPending pendingCount times.
 type pendingLogDriver struct {
-	testcluster.Driver
+	inprocess.Driver
 	pendingCount atomic.Int32
 }
 

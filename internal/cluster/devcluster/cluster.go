@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
@@ -17,6 +18,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/cluster/launcher"
 )
 
 // Config configures a development cluster.
@@ -43,13 +45,15 @@ type Cluster struct {
 	// Workers is the number of workers that were started.
 	Workers int
 
-	config   Config
-	lock     *flock.Flock
-	children []*child
-	// lifetime ends when the children must stop.
-	lifetime     context.Context
-	stopChildren context.CancelFunc
-	unregister   func()
+	config     Config
+	lock       *flock.Flock
+	unregister func()
+	nodes      *launcher.Launcher
+	// nodeNames lists the nodes in the order of their first starts.
+	nodeNames        []string
+	managerExitCount atomic.Int32
+	// pidFileMutex orders the removal of a PID file after its creation.
+	pidFileMutex sync.Mutex
 }
 
 // Start returns when the cluster accepts commands and its workers are connected. ctx bounds only the start.
@@ -72,7 +76,6 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c.lifetime, c.stopChildren = context.WithCancel(context.WithoutCancel(ctx))
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -84,35 +87,24 @@ func (c *Cluster) start(ctx context.Context) error {
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
+	c.nodes = c.createLauncher(abort)
 
 	err := c.openOrCreate()
 	if err != nil {
 		return err
 	}
-	var failedManagers atomic.Int32
-	for index := range certificate.ManagerCount {
-		manager := &child{
-			name:      bootstrap.GetLocalManagerName(index),
-			directory: filepath.Dir(c.KeyDirectories[index]),
-			arguments: []string{"manager", "--key-dir", c.KeyDirectories[index], "--data-dir", c.DataDirectories[index]},
-		}
-		c.children = append(c.children, manager)
-		err := c.startChild(manager, func() {
-			if failedManagers.Add(1) > certificate.ManagerCount-certificate.Quorum {
-				abort(errors.New("two managers exited"))
-			}
-		})
-		if err != nil {
+	for _, name := range listManagerNames() {
+		if err := c.startNode(name, func() error { return c.nodes.StartManager(name) }); err != nil {
 			return err
 		}
 	}
-	if c.Client, err = client.Dial(c.lifetime, c.AdminConfig, client.WithReadyTimeout(startTimeout)); err != nil {
+	if c.Client, err = client.Dial(context.WithoutCancel(ctx), c.AdminConfig, client.WithReadyTimeout(startTimeout)); err != nil {
 		return err
 	}
 	if err := c.Client.WaitUntilReady(ctx); err != nil {
 		return fmt.Errorf("the managers in %s did not form a quorum: %w", c.config.Directory, errors.Join(context.Cause(ctx), err))
 	}
-	if err := c.startWorkers(ctx, abort); err != nil {
+	if err := c.startWorkers(ctx); err != nil {
 		return err
 	}
 	if c.unregister, err = register(c.config.Directory); err != nil {
@@ -145,28 +137,6 @@ func (c *Cluster) openOrCreate() (err error) {
 	return err
 }
 
-// startChild starts process, and reports an exit that Stop did not cause before it calls onExit.
-func (c *Cluster) startChild(process *child, onExit func()) error {
-	return process.start(c.lifetime, c.config.Executable, func(state *os.ProcessState) {
-		c.config.Notify(fmt.Sprintf("%s exited (%v); its log is %s", process.name, state, process.getLogPath()))
-		onExit()
-	})
-}
-
-// RestartExited starts each manager and worker that has exited, and returns their names.
-func (c *Cluster) RestartExited() (names []string, err error) {
-	for _, process := range c.children {
-		if process.isRunning() {
-			continue
-		}
-		if err := c.startChild(process, func() {}); err != nil {
-			return names, err
-		}
-		names = append(names, process.name)
-	}
-	return names, nil
-}
-
 // Stop stops the managers, the workers and their tasks, and waits for them.
 func (c *Cluster) Stop() error {
 	if c.unregister != nil {
@@ -175,11 +145,6 @@ func (c *Cluster) Stop() error {
 	if c.Client != nil {
 		c.Client.Close()
 	}
-	c.stopChildren()
-	for _, process := range c.children {
-		if process.exited != nil {
-			<-process.exited
-		}
-	}
+	c.stopNodes()
 	return errors.Join(c.stopLeftoverTasks(), c.lock.Close())
 }

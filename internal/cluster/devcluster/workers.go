@@ -39,8 +39,8 @@ func pathExists(path string) bool {
 	return err == nil
 }
 
-// startWorkers enrols and starts the workers, and waits until they are connected. It calls abort if one exits.
-func (c *Cluster) startWorkers(ctx context.Context, abort context.CancelCauseFunc) error {
+// startWorkers enrols and starts the workers, and waits until they are connected.
+func (c *Cluster) startWorkers(ctx context.Context) error {
 	count := c.config.Workers
 	if count < 0 {
 		if count = c.countWorkerDirectories(); count == 0 {
@@ -65,12 +65,10 @@ func (c *Cluster) startWorkers(ctx context.Context, abort context.CancelCauseFun
 		if err := os.WriteFile(marker, nil, 0o600); err != nil {
 			return err
 		}
-		agent := &child{name: name, directory: directory, arguments: []string{
-			"worker", "--data-dir", directory, "--stop-tasks-on-exit", fmt.Sprintf("--allow-commands=%t", c.config.AllowCommands),
-			"--driver", bootstrap.SelectDriver(directory, c.config.Driver),
-		}}
-		c.children = append(c.children, agent)
-		if err := c.startChild(agent, func() { abort(fmt.Errorf("%s exited", name)) }); err != nil {
+		flags := []string{
+			"--stop-tasks-on-exit", fmt.Sprintf("--allow-commands=%t", c.config.AllowCommands), "--driver", bootstrap.SelectDriver(directory, c.config.Driver),
+		}
+		if err := c.startNode(name, func() error { return c.nodes.StartWorker(name, flags...) }); err != nil {
 			return err
 		}
 		c.Workers++

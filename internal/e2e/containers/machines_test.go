@@ -7,10 +7,8 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +18,8 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/cluster/child"
+	"github.com/quorate/quorate/internal/cluster/launcher"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
@@ -29,7 +29,7 @@ type machine struct {
 	*fixture
 	name, address, namespace string
 	engine                   *dockertest.Engine
-	agent                    *exec.Cmd
+	nodes                    *launcher.Launcher
 }
 
 // bridgeCount numbers the bridges, so that tests can run in parallel.
@@ -60,6 +60,7 @@ func startMachines(t testing.TB, workerCount int, options testcluster.Options) (
 			m.forwardPort(manager.Identity.Address)
 		}
 		m.engine = dockertest.StartEngine(t, dockertest.EngineOptions{NetworkNamespace: m.namespace})
+		m.nodes = launcher.New(launcher.Config{Directory: f.directory, Environment: []string{client.EnvOverrideHost + "=" + m.engine.Host}})
 		token := lo.Must(exec.Command(executablePath, "--config", f.configPath, "join-token", "create", m.name).Output())
 		m.startAgent("--join", strings.TrimSpace(string(token)))
 		t.Cleanup(func() {
@@ -108,24 +109,18 @@ func serveInNamespace(t testing.TB, namespace, address string, handle func(net.C
 	}()
 }
 
-func (m *machine) getLogPath() string { return filepath.Join(m.directory, m.name+".log") }
-func (m *machine) readLog() string    { return string(lo.Must(os.ReadFile(m.getLogPath()))) }
+func (m *machine) readLog() string {
+	return string(lo.Must(os.ReadFile(m.nodes.GetProcess(m.name).LogPath())))
+}
 
 func (m *machine) startAgent(arguments ...string) {
-	log := lo.Must(os.OpenFile(m.getLogPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
-	defer log.Close()
-	m.agent = exec.Command("nsenter", append([]string{
+	require.NoError(m.t, m.nodes.StartProgram(m.name, "nsenter", append([]string{
 		"--net=" + m.namespace, executablePath, "worker", "--driver", "docker", "--name", m.name, "--address", m.address,
-		"--data-dir", filepath.Join(m.directory, m.name),
-	}, arguments...)...)
-	m.agent.Env, m.agent.Stderr = append(os.Environ(), client.EnvOverrideHost+"="+m.engine.Host), log
-	require.NoError(m.t, m.agent.Start())
+		"--data-dir", m.nodes.GetPath(m.name),
+	}, arguments...)...))
 }
 
-func (m *machine) killAgent() {
-	_ = m.agent.Process.Signal(syscall.SIGKILL)
-	_ = m.agent.Wait()
-}
+func (m *machine) killAgent() { child.Kill(m.nodes.GetProcess(m.name)) }
 
 // containerNetwork is the network namespace and the address of a running container.
 type containerNetwork struct{ namespace, address string }

@@ -143,7 +143,7 @@ func checkFixture(t *testing.T, directory string) {
 	require.NoError(t, err)
 	defer admin.Close()
 	for _, instance := range managers {
-		waitUntil(t, instance.CheckReady)
+		testcluster.WaitUntil(t, instance.CheckReady)
 	}
 	content, err := os.ReadFile(filepath.Join(directory, expectedFile))
 	require.NoError(t, err)
@@ -157,7 +157,7 @@ func checkFixture(t *testing.T, directory string) {
 	recordedTasks, err := admin.ListTasks(t.Context(), "reader")
 	require.NoError(t, err)
 	startRecordedWorker(t, findPaths(t, directory, "workers", "*")[0], dial, logger)
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		err := errors.New("no new task has printed the secret")
 		readErr := admin.ReadLogs(t.Context(), "reader", client.LogOptions{}, func(line client.LogLine) error {
 			if line.TaskID != recordedTasks[0].Id && line.Text == secretValue {

@@ -88,7 +88,7 @@ scrape_configs:
 
 	waitForSeries := func(expression string, isExpected bool) {
 		t.Helper()
-		waitUntil(t, func() error {
+		testcluster.WaitUntil(t, func() error {
 			count, err := countSeries(address, expression)
 			if err == nil && (count > 0) != isExpected {
 				return fmt.Errorf("%s gives %d series", expression, count)

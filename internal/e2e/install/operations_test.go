@@ -61,7 +61,7 @@ func startLoad(t *testing.T, cluster *testcluster.Cluster) *load {
 func (l *load) waitForProgress(t *testing.T) {
 	t.Helper()
 	expectedCount := l.appliedCount.Load() + 20
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if count := l.appliedCount.Load(); count < expectedCount {
 			return fmt.Errorf("%d commands have applied, expected %d", count, expectedCount)
 		}
@@ -153,7 +153,7 @@ func TestBackupUnderLoadRestoresWhole(t *testing.T) {
 		member.Stop()
 		require.NoError(t, worker.SaveTrust(member.DataDirectory, config.Trust))
 		member.Start()
-		waitUntil(t, member.CheckReady)
+		testcluster.WaitUntil(t, member.CheckReady)
 	}
 	cluster.Client = restored
 	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "reader", Task: &api.TaskSpec{Image: "nginx", Secrets: []*api.SecretReference{{Name: "password"}}}}))

@@ -11,27 +11,17 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/frontend/cli"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 const repositoryRoot = "../../.."
-
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(testcluster.Timeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("condition not met in %v: %v", testcluster.Timeout, err)
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
-}
 
 // shell runs programs in directory, with environment added to the test's.
 type shell struct {
@@ -61,14 +51,13 @@ func (s shell) runProgram(name string, arguments ...string) string {
 func (s shell) startProgram(name string, arguments ...string) (log *logFile, stop func()) {
 	s.t.Helper()
 	log = createLog(s.t)
-	command := s.newCommand(name, arguments...)
-	command.Stdout, command.Stderr = log.File, log.File
-	require.NoError(s.t, command.Start())
+	process, err := child.Start(s.newCommand(name, arguments...), child.Config{
+		LogPath: log.Name(), StopTimeout: testcluster.Timeout, ParentDeathSignal: syscall.SIGTERM,
+	})
+	require.NoError(s.t, err)
 	stop = sync.OnceFunc(func() {
-		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit.
-		if err := command.Wait(); err != nil {
-			s.t.Errorf("%s: %v\n%s", name, err, log.readText())
-		}
+		_ = process.Stop() // Wait also reports an earlier exit.
+		assert.NoError(s.t, process.Wait())
 	})
 	s.t.Cleanup(stop)
 	return log, stop
@@ -97,7 +86,7 @@ func (l *logFile) waitForMatch(pattern string) string {
 	l.t.Helper()
 	expression := regexp.MustCompile(pattern)
 	var match []string
-	waitUntil(l.t, func() error {
+	testcluster.WaitUntil(l.t, func() error {
 		if match = expression.FindStringSubmatch(l.readText()); match == nil {
 			return fmt.Errorf("the log does not match %q:\n%s", pattern, l.readText())
 		}

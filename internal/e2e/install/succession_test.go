@@ -29,7 +29,7 @@ func TestRunningWorkerFollowsAnEndorsedRestore(t *testing.T) {
 		Key: identity.Key, Trust: identity.Trust, DataDirectory: member.DataDirectory, Driver: member.Driver, Network: transport.NewNetwork(nil), Metrics: registry,
 	}))
 	runInBackground(t, service.Run)
-	waitUntil(t, service.CheckReady)
+	testcluster.WaitUntil(t, service.CheckReady)
 	runningBefore := member.Driver.ListRunning()
 
 	cluster.Managers[2].Stop()
@@ -44,7 +44,7 @@ func TestRunningWorkerFollowsAnEndorsedRestore(t *testing.T) {
 			t.Fatalf("endorsement %d prints %q, expected %q", index+1, output, expected)
 		}
 	}
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if stored := lo.Must(worker.LoadIdentity(member.DataDirectory)).Trust.ClusterID(); stored != successorID {
 			return fmt.Errorf("the worker trusts cluster %s, expected %s", stored, successorID)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +20,8 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/cluster/child"
+	"github.com/quorate/quorate/internal/cluster/launcher"
 	"github.com/quorate/quorate/internal/verify/release"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
@@ -29,7 +30,7 @@ import (
 type processCluster struct {
 	shell
 	oldBinary, newBinary string
-	processes            map[string]*exec.Cmd
+	nodes                *launcher.Launcher
 	// admin is a client of this release.
 	admin *client.Client
 	// taskCount is the number of tasks that deployProbe has started.
@@ -37,10 +38,6 @@ type processCluster struct {
 }
 
 var managerNames, workerNames = []string{"m0", "m1", "m2", "m3"}, []string{"w0", "w1"}
-
-func listDirectoryFlags(managerName string) []string {
-	return []string{"--key-dir", managerName + "/keys", "--data-dir", managerName + "/data"}
-}
 
 // startPreviousRelease creates and starts a cluster with nothing but the previous release's binary.
 func startPreviousRelease(t *testing.T) *processCluster {
@@ -50,8 +47,8 @@ func startPreviousRelease(t *testing.T) *processCluster {
 		shell:     shell{t: t, directory: directory, environment: []string{"QUORATE_CONFIG=" + configPath}},
 		oldBinary: release.BuildProgram(t, release.ExtractSource(t), "./cmd/quorate"),
 		newBinary: release.BuildProgram(t, repositoryRoot, "./cmd/quorate"),
-		processes: map[string]*exec.Cmd{},
 	}
+	c.nodes = launcher.New(launcher.Config{Directory: directory, Executable: c.oldBinary, Environment: c.environment})
 	secretsDirectory := lo.Must(os.MkdirTemp("/dev/shm", "quorate-test-"))
 	t.Cleanup(func() {
 		c.stopAll()
@@ -59,8 +56,8 @@ func startPreviousRelease(t *testing.T) *processCluster {
 	})
 	c.runProgram(c.oldBinary, "init", "--manager", c.generateIdentities(c.oldBinary, managerNames))
 	for _, name := range managerNames {
-		c.runProgram(c.oldBinary, append([]string{"manager", "init", bootstrap.TrustFile}, listDirectoryFlags(name)...)...)
-		c.startProcess(name, c.oldBinary, append([]string{"manager"}, listDirectoryFlags(name)...)...)
+		c.runProgram(c.oldBinary, append([]string{"manager", "init", bootstrap.TrustFile}, c.nodes.ListDirectoryFlags(name)...)...)
+		require.NoError(t, c.nodes.StartManager(name))
 	}
 	c.admin = c.dialCluster(configPath)
 	c.waitUntilAllVote()
@@ -68,10 +65,10 @@ func startPreviousRelease(t *testing.T) *processCluster {
 	c.writeFile("password", []byte(secretValue))
 	c.runProgram(c.oldBinary, "secret", "create", "password", "password", "--receipt-dir", "receipts")
 	for _, name := range workerNames {
-		c.startProcess(name, c.oldBinary, "worker", "--name", name, "--data-dir", name, "--join-file", "token", "--address", "127.0.0.1",
-			"--driver", "process", "--allow-commands", "--secrets-dir", secretsDirectory)
+		require.NoError(t, c.nodes.StartWorker(name, "--name", name, "--join-file", c.nodes.GetPath("token"), "--address", "127.0.0.1",
+			"--driver", "process", "--allow-commands", "--secrets-dir", secretsDirectory))
 	}
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if count := len(readDesiredState(t, c.admin).Workers); count != len(workerNames) {
 			return fmt.Errorf("%d workers have joined", count)
 		}
@@ -107,40 +104,31 @@ func (c *processCluster) writeFile(name string, content []byte) {
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.directory, name), content, 0o600))
 }
 
-func (c *processCluster) startProcess(name, binary string, arguments ...string) {
-	log := lo.Must(os.OpenFile(filepath.Join(c.directory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
-	defer log.Close()
-	command := c.newCommand(binary, arguments...)
-	command.Stdout, command.Stderr = log, log
-	require.NoError(c.t, command.Start())
-	c.processes[name] = command
-}
-
+// stopProcess sends signal and waits for the exit, whatever its status. The process may have exited already.
 func (c *processCluster) stopProcess(name string, signal syscall.Signal) {
-	// The process may have ended already, and SIGKILL gives no success status.
-	_ = c.processes[name].Process.Signal(signal)
-	_ = c.processes[name].Wait()
+	process := c.nodes.GetProcess(name)
+	process.Signal(signal)
+	<-process.Exited()
 }
 
 // upgradeProcess restarts a process with this release and the same arguments.
 func (c *processCluster) upgradeProcess(name string, signal syscall.Signal) {
 	c.t.Log("upgrading", name)
 	c.stopProcess(name, signal)
-	c.startProcess(name, c.newBinary, c.processes[name].Args[1:]...)
+	require.NoError(c.t, c.nodes.RestartNode(name, c.newBinary))
 }
 
 func (c *processCluster) stopAll() {
-	for name := range c.processes {
-		c.stopProcess(name, syscall.SIGKILL)
-		if log, _ := os.ReadFile(filepath.Join(c.directory, name+".log")); c.t.Failed() {
-			c.t.Logf("the log of %s ends with:\n%s", name, log[max(0, len(log)-3000):])
+	for _, process := range c.nodes.ListProcesses() {
+		if child.Kill(process); c.t.Failed() {
+			c.t.Logf("the log of %s ends with:\n%s", process.Name(), process.ReadLogTail())
 		}
 	}
 }
 
 func (c *processCluster) waitUntilAllVote() {
 	c.t.Helper()
-	waitUntil(c.t, func() error {
+	testcluster.WaitUntil(c.t, func() error {
 		if output, err := c.newCommand(c.oldBinary, "status").CombinedOutput(); err != nil || bytes.Count(output, []byte("voting")) != len(managerNames) {
 			return fmt.Errorf("not all managers vote:\n%s", output)
 		}
@@ -156,7 +144,7 @@ func (c *processCluster) deployProbe(binary string) {
 	c.runProgram(binary, "service", "create", "--detach", "--name", fmt.Sprint("probe", c.taskCount), "--mode", "global", "--secret", "password",
 		"shell", "sh", "-c", script, filepath.Join(c.directory, "task-pids"))
 	c.taskCount += len(workerNames)
-	waitUntil(c.t, c.checkTasks)
+	testcluster.WaitUntil(c.t, c.checkTasks)
 }
 
 // checkTasks fails unless each task of deployProbe has started once, still runs, and is known to run.
@@ -220,7 +208,7 @@ func (l *mixedLoad) listAcknowledged() [2][]string {
 func (l *mixedLoad) waitForProgress() {
 	l.cluster.t.Helper()
 	before := l.listAcknowledged()
-	waitUntil(l.cluster.t, func() error {
+	testcluster.WaitUntil(l.cluster.t, func() error {
 		for clientIndex, names := range l.listAcknowledged() {
 			if count := len(names) - len(before[clientIndex]); count < 5 {
 				return fmt.Errorf("%d more commands of client %d have applied, expected 5", count, clientIndex)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
@@ -65,7 +66,7 @@ func (c *processCluster) raiseFeatureLevel() {
 		c.t.Errorf("the status of an upgraded cluster lacks %q:\n%s", advice, output)
 	}
 	// The command is rejected until a report of each upgraded manager has committed.
-	waitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", "2").Run() })
+	testcluster.WaitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", "2").Run() })
 	if output := c.runProgram(c.newBinary, "status"); strings.Contains(output, advice) {
 		c.t.Errorf("the status at level 2 has %q:\n%s", advice, output)
 	}
@@ -84,7 +85,8 @@ func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	c.runProgram(c.oldBinary, "backup", "create", backupFile)
 	load.waitForProgress()
 	for _, name := range managerNames {
-		require.NoError(t, c.processes[name].Process.Kill())
+		require.True(t, c.nodes.GetProcess(name).IsRunning(), "%s has exited", name)
+		c.nodes.GetProcess(name).Signal(syscall.SIGKILL)
 	}
 	for _, name := range slices.Concat(managerNames, workerNames) {
 		c.upgradeProcess(name, syscall.SIGKILL)
@@ -103,8 +105,8 @@ func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	}
 	c.runProgram(c.newBinary, append(restore, "--detach")...)
 	for _, name := range restoredNames {
-		c.runProgram(c.newBinary, append([]string{"manager", "init", "restored/" + bootstrap.TrustFile, "--backup", backupFile}, listDirectoryFlags(name)...)...)
-		c.startProcess(name, c.newBinary, append([]string{"manager"}, listDirectoryFlags(name)...)...)
+		c.runProgram(c.newBinary, append([]string{"manager", "init", "restored/" + bootstrap.TrustFile, "--backup", backupFile}, c.nodes.ListDirectoryFlags(name)...)...)
+		require.NoError(t, c.nodes.StartProgram(name, c.newBinary, append([]string{"manager"}, c.nodes.ListDirectoryFlags(name)...)...))
 	}
 	c.runProgram(c.newBinary, restore...)
 	requireServices(t, c.dialCluster(filepath.Join(c.directory, "restored", bootstrap.AdminConfigFile)), namesInBackup)
@@ -117,7 +119,7 @@ func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
 	c.waitUntilAllVote()
 	c.deployProbe(c.oldBinary)
 	c.stopProcess(name, syscall.SIGKILL)
-	arguments := append([]string{"manager"}, listDirectoryFlags(name)...)
+	arguments := append([]string{"manager"}, c.nodes.ListDirectoryFlags(name)...)
 	// The log is written lazily, so after SIGKILL it may hold no new record. The mark then causes the first refusal too.
 	const markRefusal = "high-water mark has format version 2"
 	for _, expected := range []string{"unknown kind|" + markRefusal, markRefusal} {
@@ -132,6 +134,6 @@ func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
 	// These commits pass the views that the manager may have skipped early.
 	c.deployProbe(c.oldBinary)
 	c.deployProbe(c.oldBinary)
-	c.startProcess(name, c.oldBinary, arguments...)
+	require.NoError(t, c.nodes.StartProgram(name, c.oldBinary, arguments...))
 	c.waitUntilAllVote()
 }

@@ -3,7 +3,6 @@ package invariants
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +15,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/cluster/devcluster"
+	"github.com/quorate/quorate/internal/cluster/launcher"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -31,12 +32,12 @@ type cluster struct {
 	*devcluster.Cluster
 	t                           *testing.T
 	directory, secretsDirectory string
-	// agents holds the newest agent process of each data directory.
-	agents map[string]*exec.Cmd
+	agents                      *launcher.Launcher
 }
 
 func startCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, directory: t.TempDir(), secretsDirectory: lo.Must(os.MkdirTemp("/dev/shm", "invariants")), agents: map[string]*exec.Cmd{}}
+	c := &cluster{t: t, directory: t.TempDir(), secretsDirectory: lo.Must(os.MkdirTemp("/dev/shm", "invariants"))}
+	c.agents = launcher.New(launcher.Config{Directory: c.directory, Executable: lo.Must(os.Executable())})
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(c.secretsDirectory)) })
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Config{
@@ -44,10 +45,9 @@ func startCluster(t *testing.T) *cluster {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		for name := range c.agents {
-			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.agents[name].Process.Pid))
-			if c.killAgent(name); t.Failed() {
-				t.Logf("log of %s (%.32s, then %v):\n%s", name, stat, c.agents[name].ProcessState, c.readFile(name+".log"))
+		for _, agent := range c.agents.ListProcesses() {
+			if child.Kill(agent); t.Failed() {
+				t.Logf("log of %s (%v):\n%s", agent.Name(), agent.WaitForState(), c.readFile(agent.Name()+".log"))
 			}
 		}
 		require.NoError(t, c.Stop())
@@ -71,28 +71,18 @@ func (c *cluster) readFile(name string) string {
 }
 
 func (c *cluster) startAgent(name string, flags ...string) {
-	c.startProgram(name, append([]string{
-		"worker", "--data-dir", c.getPath(name), "--join-file", c.getPath("token"),
-		"--driver", "process", "--allow-commands", "--secrets-dir", c.secretsDirectory,
-	}, flags...)...)
-}
-
-func (c *cluster) startProgram(name string, arguments ...string) {
-	output := lo.Must(os.OpenFile(c.getPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
-	defer output.Close()
-	command := exec.Command(lo.Must(os.Executable()), arguments...)
-	command.Stdout, command.Stderr, c.agents[name] = output, output, command
-	require.NoError(c.t, command.Start())
+	require.NoError(c.t, c.agents.StartWorker(name, append([]string{
+		"--join-file", c.getPath("token"), "--driver", "process", "--allow-commands", "--secrets-dir", c.secretsDirectory,
+	}, flags...)...))
 }
 
 // killAgent does nothing to an agent that has already exited.
-func (c *cluster) killAgent(name string) {
-	_ = c.agents[name].Process.Kill()
-	_ = c.agents[name].Wait()
-}
+func (c *cluster) killAgent(name string) { child.Kill(c.agents.GetProcess(name)) }
 
 func (c *cluster) signalAgent(name string, signal syscall.Signal) {
-	require.NoError(c.t, c.agents[name].Process.Signal(signal))
+	agent := c.agents.GetProcess(name)
+	require.True(c.t, agent.IsRunning(), "%s has exited", name)
+	agent.Signal(signal)
 }
 
 func (c *cluster) applyOperation(operation *api.Operation) {

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -70,7 +71,7 @@ var faults = []fault{
 	}},
 	{name: "loss of two managers", movesTasks: true, evicts: true, inject: func(c *cluster, target string) {
 		c.killAgent(target)
-		c.startProgram(target, "partitioned-worker", c.getPath(target))
+		require.NoError(c.t, c.agents.StartProgram(target, lo.Must(os.Executable()), "partitioned-worker", c.getPath(target)))
 		c.waitForWorker(target, (*api.WorkerInfo).GetDown)
 		time.Sleep(evictionWait)
 		c.killAgent(target)

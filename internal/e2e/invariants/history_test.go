@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -155,9 +156,9 @@ func (h *history) checkRemoval() {
 	}
 	h.startAgent(workerNames[0])
 	for _, name := range workerNames {
-		agent := h.agents[name]
-		timer := time.AfterFunc(testcluster.Timeout, func() { _ = agent.Process.Kill() })
-		if err := agent.Wait(); !timer.Stop() || agent.ProcessState.ExitCode() != 78 {
+		agent := h.agents.GetProcess(name)
+		timer := time.AfterFunc(testcluster.Timeout, func() { child.Kill(agent) })
+		if err := agent.Wait(); !timer.Stop() || agent.WaitForState().ExitCode() != 78 {
 			h.t.Fatalf("the removed agent of %s ended with %v, expected exit code 78", name, err)
 		}
 	}

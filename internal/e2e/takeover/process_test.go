@@ -14,8 +14,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -71,18 +73,15 @@ func moveToProcess(t *testing.T, member *testcluster.Manager, trafficPath string
 	member.Stop()
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	child := exec.Command(executable, member.KeyDirectory, member.DataDirectory, member.Identity.Address, trafficPath)
-	child.Env, child.Stderr = []string{managerProcessVariable + "=1", "GOGC=off"}, os.Stderr
-	input, err := child.StdinPipe()
+	command := exec.Command(executable, member.KeyDirectory, member.DataDirectory, member.Identity.Address, trafficPath)
+	command.Env, command.Stderr = []string{managerProcessVariable + "=1", "GOGC=off"}, os.Stderr
+	input, err := command.StdinPipe()
 	require.NoError(t, err)
-	require.NoError(t, child.Start())
-	stop = sync.OnceFunc(func() {
-		if err := errors.Join(input.Close(), child.Wait()); err != nil {
-			t.Errorf("the manager process failed: %v", err)
-		}
-	})
+	process, err := child.Start(command, child.Config{Name: member.Identity.Name})
+	require.NoError(t, err)
+	stop = sync.OnceFunc(func() { assert.NoError(t, errors.Join(input.Close(), process.Wait())) })
 	t.Cleanup(stop)
-	return child.Process.Pid, stop
+	return process.PID(), stop
 }
 
 // scanMemory calls visit with every writable mapping of the child process pid that has resident pages, in chunks

@@ -13,10 +13,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/cluster/child"
+	"github.com/quorate/quorate/internal/cluster/launcher"
 )
 
 const (
@@ -27,30 +28,19 @@ const (
 // binaries holds the paths of the programs under test.
 type binaries struct{ quorate, lab string }
 
-// node is a manager or a worker. process is nil while it is down.
-type node struct {
-	name      string
-	directory string
-	process   *child
-	// proxy is nil for a worker.
+// manager is a manager and the proxy through which the other nodes reach it.
+type manager struct {
+	name  string
 	proxy *proxy
-}
-
-func (n *node) stop(signal syscall.Signal) {
-	if n.process != nil {
-		n.process.stop(signal)
-		n.process = nil
-	}
 }
 
 // cluster runs honest managers and workers with the quorate binary, and a faulty manager with quorate-lab. The lab's prepare
 // command makes the genesis, because a faulty manager needs its plan.
 type cluster struct {
 	binaries
-	directory string
-	watcher   *watcher
-	managers  [certificate.ManagerCount]*node
-	workers   [workerCount]*node
+	*launcher.Launcher
+	watcher  *watcher
+	managers [certificate.ManagerCount]*manager
 	// proxies has one entry for each manager, and a last one for the manager that replaces another.
 	proxies      []*proxy
 	maxRoundTrip time.Duration
@@ -59,11 +49,20 @@ type cluster struct {
 	failures []string
 }
 
-func (c *cluster) getPath(elements ...string) string {
-	return filepath.Join(append([]string{c.directory}, elements...)...)
+func newCluster(options runOptions, watcher *watcher) *cluster {
+	c := &cluster{binaries: options.binaries, watcher: watcher, maxRoundTrip: options.maxRoundTrip}
+	c.Launcher = launcher.New(launcher.Config{
+		Directory: options.directory, Executable: c.quorate, StopTimeout: recoveryTimeout,
+		OnUnexpectedExit: func(process *child.Process) {
+			c.addFailure(fmt.Sprintf("%s exited unexpectedly (%v): see %s", process.Name(), process.WaitForState(), process.LogPath()))
+		},
+	})
+	return c
 }
 
-func (c *cluster) getAdminPath(name string) string { return c.getPath("plan", "cluster", name) }
+func getWorkerName(index int) string { return fmt.Sprintf("worker%d", index+1) }
+
+func (c *cluster) getAdminPath(name string) string { return c.GetPath("plan", "cluster", name) }
 
 func (c *cluster) runAsAdmin(ctx context.Context, arguments ...string) ([]byte, error) {
 	return runProgram(ctx, c.quorate, append(arguments, "--config", c.getAdminPath("admin.yaml"))...)
@@ -81,18 +80,18 @@ func (c *cluster) start(ctx context.Context) error {
 		}
 		c.proxies = append(c.proxies, started)
 	}
-	trace := c.getPath("trace.jsonl")
+	trace := c.GetPath("trace.jsonl")
 	if _, err := runProgram(ctx, c.lab, "generate", trace, "--preset", "small", "--duration", "1s"); err != nil {
 		return err
 	}
-	if _, err := runProgram(ctx, c.lab, "prepare", trace, "--plan", c.getPath("plan"),
+	if _, err := runProgram(ctx, c.lab, "prepare", trace, "--plan", c.GetPath("plan"),
 		"--managers", strings.Join(addresses[:certificate.ManagerCount], ","), "--clock", addresses[len(addresses)-1]); err != nil {
 		return err
 	}
 	for index := range c.managers {
 		name := fmt.Sprintf("manager%d", index+1)
-		c.managers[index] = &node{name: name, directory: c.getPath(name), proxy: c.proxies[index]}
-		if err := os.CopyFS(c.getPath(name), os.DirFS(c.getAdminPath(name))); err != nil {
+		c.managers[index] = &manager{name: name, proxy: c.proxies[index]}
+		if err := os.CopyFS(c.GetPath(name), os.DirFS(c.getAdminPath(name))); err != nil {
 			return err
 		}
 		if err := c.startManager(c.managers[index]); err != nil {
@@ -103,25 +102,15 @@ func (c *cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.getPath("token"), token, 0o600); err != nil {
+	if err := os.WriteFile(c.GetPath("token"), token, 0o600); err != nil {
 		return err
 	}
-	for index := range c.workers {
-		name := fmt.Sprintf("worker%d", index+1)
-		c.workers[index] = &node{name: name, directory: c.getPath(name)}
-		if err := c.startWorker(c.workers[index]); err != nil {
+	for index := range workerCount {
+		if err := c.startWorker(getWorkerName(index)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (c *cluster) startNode(n *node, program string, arguments ...string) (err error) {
-	logPath := c.getPath(n.name + ".log")
-	n.process, err = startChild(logPath, func(err error) {
-		c.addFailure(fmt.Sprintf("%s exited by itself (%v): see %s", n.name, err, logPath))
-	}, program, arguments...)
-	return err
 }
 
 func (c *cluster) addFailure(message string) {
@@ -136,18 +125,24 @@ func (c *cluster) listFailures() []string {
 	return slices.Clone(c.failures)
 }
 
-func listDirectoryFlags(manager *node) []string {
-	return []string{"--key-dir", filepath.Join(manager.directory, "keys"), "--data-dir", filepath.Join(manager.directory, "data")}
+func (c *cluster) startManager(target *manager) error {
+	return c.StartManager(target.name, "--listen", target.proxy.backend)
 }
 
-func (c *cluster) startManager(manager *node) error {
-	return c.startNode(manager, c.quorate, append([]string{"manager", "--listen", manager.proxy.backend}, listDirectoryFlags(manager)...)...)
+// stopManager ignores how the process ends: the checks judge the cluster by what clients and workers observe.
+func (c *cluster) stopManager(target *manager) { _ = c.GetProcess(target.name).Stop() }
+
+func (c *cluster) listManagerProcesses(indexes []int) (processes []*child.Process) {
+	for _, index := range indexes {
+		processes = append(processes, c.GetProcess(c.managers[index].name))
+	}
+	return processes
 }
 
 // startFaulty runs the lab's manager on the directories of manager index.
 func (c *cluster) startFaulty(index int, behavior string) error {
-	return c.startNode(c.managers[index], c.lab, "manager", "--plan", c.getPath("plan"), "--number", strconv.Itoa(index),
-		"--data-directory", c.managers[index].directory, "--output-directory", c.getPath("liar"), "--log-level", "info",
+	return c.StartProgram(c.managers[index].name, c.lab, "manager", "--plan", c.GetPath("plan"), "--number", strconv.Itoa(index),
+		"--data-directory", c.GetPath(c.managers[index].name), "--output-directory", c.GetPath("liar"), "--log-level", "info",
 		"--listen", c.managers[index].proxy.backend, "--fault", fmt.Sprintf("byzantine:manager:%d:%s", index, behavior))
 }
 
@@ -156,7 +151,7 @@ var liePattern = regexp.MustCompile(`lie,action=([a-z -]+)`)
 // listLies returns the names of the lie counters in the faulty manager's histories.
 func (c *cluster) listLies() ([]string, error) {
 	var lies []string
-	err := visitFiles(c.getPath("liar"), func(_ string, content []byte) {
+	err := visitFiles(c.GetPath("liar"), func(_ string, content []byte) {
 		for _, match := range liePattern.FindAllSubmatch(content, -1) {
 			lies = append(lies, string(match[1]))
 		}
@@ -165,20 +160,19 @@ func (c *cluster) listLies() ([]string, error) {
 	return slices.Compact(lies), err
 }
 
-func (c *cluster) startWorker(worker *node) error {
-	err := c.startNode(worker, c.quorate, "worker", "--name", worker.name, "--address", "127.0.0.1", "--data-dir", worker.directory,
-		"--join-file", c.getPath("token"), "--allow-commands", "--stop-tasks-on-exit")
+func (c *cluster) startWorker(name string) error {
+	err := c.StartWorker(name, "--name", name, "--address", "127.0.0.1", "--join-file", c.GetPath("token"), "--allow-commands", "--stop-tasks-on-exit")
 	if err == nil {
-		c.watcher.addWorker(worker.process.command.Process.Pid, worker.name)
+		c.watcher.addWorker(c.GetProcess(name).PID(), name)
 	}
 	return err
 }
 
 // startLearner follows docs/cli.md up to the administrator's command.
-func (c *cluster) startLearner(ctx context.Context, learner *node) error {
-	identityPath, trustPath := c.getPath(learner.name+".identity"), c.getPath("cluster.trust")
+func (c *cluster) startLearner(ctx context.Context, learner *manager) error {
+	identityPath, trustPath := c.GetPath(learner.name+".identity"), c.GetPath("cluster.trust")
 	identity, err := runProgram(ctx, c.quorate, "manager", "keygen", "--name", learner.name, "--address", learner.proxy.listener.Addr().String(),
-		"--key-dir", filepath.Join(learner.directory, "keys"))
+		"--key-dir", c.GetPath(learner.name, "keys"))
 	if err != nil {
 		return err
 	}
@@ -189,16 +183,16 @@ func (c *cluster) startLearner(ctx context.Context, learner *node) error {
 	if err := errors.Join(os.WriteFile(identityPath, identity, 0o600), os.WriteFile(trustPath, trust, 0o600)); err != nil {
 		return err
 	}
-	if _, err := runProgram(ctx, c.quorate, append([]string{"manager", "join", trustPath}, listDirectoryFlags(learner)...)...); err != nil {
+	if _, err := runProgram(ctx, c.quorate, append([]string{"manager", "join", trustPath}, c.ListDirectoryFlags(learner.name)...)...); err != nil {
 		return err
 	}
 	return c.startManager(learner)
 }
 
 // replaceManager repeats the administrator's command, which resumes after an error.
-func (c *cluster) replaceManager(ctx context.Context, old, learner *node) error {
+func (c *cluster) replaceManager(ctx context.Context, old, learner *manager) error {
 	return waitUntil(ctx, func() error {
-		_, err := c.runAsAdmin(ctx, "manager", "replace", old.name, c.getPath(learner.name+".identity"),
+		_, err := c.runAsAdmin(ctx, "manager", "replace", old.name, c.GetPath(learner.name+".identity"),
 			"--recovery-key", c.getAdminPath("recovery.key"), "--wait-timeout", recoveryTimeout.String())
 		return err
 	})
@@ -207,7 +201,7 @@ func (c *cluster) replaceManager(ctx context.Context, old, learner *node) error 
 // findSecretFiles lists the files that hold value, in the cluster's whole directory.
 func (c *cluster) findSecretFiles(value []byte) ([]string, error) {
 	var paths []string
-	err := visitFiles(c.directory, func(path string, content []byte) {
+	err := visitFiles(c.GetPath(), func(path string, content []byte) {
 		if bytes.Contains(content, value) {
 			paths = append(paths, path)
 		}
@@ -227,14 +221,7 @@ func visitFiles(directory string, visit func(path string, content []byte)) error
 }
 
 func (c *cluster) stop() {
-	var group sync.WaitGroup
-	for _, n := range slices.Concat(c.workers[:], c.managers[:]) {
-		if n != nil && n.process != nil {
-			n.process.sendSignal(syscall.SIGCONT)
-			group.Go(func() { n.stop(syscall.SIGTERM) })
-		}
-	}
-	group.Wait()
+	_ = c.StopAll() // See stopManager.
 	c.watcher.killTasks()
 	for _, started := range c.proxies {
 		_ = started.listener.Close()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/cluster/child"
 )
 
 const (
@@ -35,7 +35,7 @@ type injector struct {
 	// faultyIndex is the only manager that may lie in the current epoch, as the threat model requires.
 	faultyIndex int
 	// faulty manager is the node that lies in the current step, if it has a behavior.
-	faulty *node
+	faulty *manager
 	step   step
 }
 
@@ -52,16 +52,16 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 	faulty := i.cluster.managers[index]
 	i.faulty = faulty
 	lie := fault{Action: actionLie, Manager: index, StartAt: i.recorder.getTime()}
-	faulty.stop(syscall.SIGTERM)
+	i.cluster.stopManager(faulty)
 	err := i.runFaulty(ctx)
-	faulty.stop(syscall.SIGTERM)
+	i.cluster.stopManager(faulty)
 	if err == nil && faulty == i.cluster.managers[index] {
 		err = i.cluster.startManager(faulty)
 	}
 	var readErr error
 	lie.Lies, readErr = i.cluster.listLies()
 	i.endFault(lie)
-	if err := errors.Join(err, readErr, os.RemoveAll(i.cluster.getPath("liar"))); err != nil {
+	if err := errors.Join(err, readErr, os.RemoveAll(i.cluster.GetPath("liar"))); err != nil {
 		return err
 	}
 	return i.waitForRecovery(ctx)
@@ -210,14 +210,7 @@ func (i *injector) injectFault(ctx context.Context) error {
 
 // killManagers sends SIGKILL to the managers, calls whileDown, and starts them again.
 func (i *injector) killManagers(indexes []int, whileDown func() error) error {
-	for _, index := range indexes {
-		process := i.cluster.managers[index].process
-		process.isEnding.Store(true)
-		process.sendSignal(syscall.SIGKILL)
-	}
-	for _, index := range indexes {
-		i.cluster.managers[index].stop(syscall.SIGKILL)
-	}
+	child.Kill(i.cluster.listManagerProcesses(indexes)...)
 	startAt := i.recorder.getTime()
 	err := whileDown()
 	for _, index := range indexes {
@@ -240,14 +233,14 @@ func (i *injector) killRepeatedly(ctx context.Context, candidates []int, count i
 }
 
 func (i *injector) wipe(index int) error {
-	return i.killManagers([]int{index}, func() error { return os.RemoveAll(filepath.Join(i.cluster.managers[index].directory, "data")) })
+	return i.killManagers([]int{index}, func() error { return os.RemoveAll(i.cluster.GetPath(i.cluster.managers[index].name, "data")) })
 }
 
 // resetConnections records no fault: the 10 s of P5 run on.
 func (i *injector) resetConnections(ctx context.Context) error {
 	for range 10 {
-		for _, manager := range i.cluster.managers {
-			manager.proxy.closeConnections(0.3)
+		for _, member := range i.cluster.managers {
+			member.proxy.closeConnections(0.3)
 		}
 		sleepFor(ctx, outageDuration/10)
 	}
@@ -255,26 +248,21 @@ func (i *injector) resetConnections(ctx context.Context) error {
 }
 
 func (i *injector) pauseManagers(indexes []int, whilePaused func() error) error {
-	for _, index := range indexes {
-		i.cluster.managers[index].process.sendSignal(syscall.SIGSTOP)
-	}
-	for _, index := range indexes {
-		if err := i.cluster.managers[index].process.waitUntilPaused(); err != nil {
-			return err
-		}
+	if err := child.Pause(i.cluster.listManagerProcesses(indexes)...); err != nil {
+		return err
 	}
 	startAt := i.recorder.getTime()
 	err := whilePaused()
 	for _, index := range indexes {
 		i.endFault(fault{Action: actionStop, Manager: index, StartAt: startAt})
-		i.cluster.managers[index].process.sendSignal(syscall.SIGCONT)
+		i.cluster.GetProcess(i.cluster.managers[index].name).Signal(syscall.SIGCONT)
 	}
 	return err
 }
 
 // rollBack copies a subdirectory of a paused manager, lets the manager run, and restarts it on the copy.
 func (i *injector) rollBack(ctx context.Context, index int, subdirectory string) error {
-	directory, backup := filepath.Join(i.cluster.managers[index].directory, subdirectory), i.cluster.getPath("rollback")
+	directory, backup := i.cluster.GetPath(i.cluster.managers[index].name, subdirectory), i.cluster.GetPath("rollback")
 	if err := i.pauseManagers([]int{index}, func() error { return os.CopyFS(backup, os.DirFS(directory)) }); err != nil {
 		return err
 	}
@@ -287,12 +275,12 @@ func (i *injector) rollBack(ctx context.Context, index int, subdirectory string)
 func (i *injector) killWorkers(indexes []int, whileDown func() error) error {
 	startAt := i.recorder.getTime()
 	for _, index := range indexes {
-		i.cluster.workers[index].stop(syscall.SIGKILL)
+		child.Kill(i.cluster.GetProcess(getWorkerName(index)))
 	}
 	err := whileDown()
 	for _, index := range indexes {
-		err = errors.Join(err, i.cluster.startWorker(i.cluster.workers[index]))
-		i.endFault(fault{Action: actionStop, Worker: i.cluster.workers[index].name, StartAt: startAt})
+		err = errors.Join(err, i.cluster.startWorker(getWorkerName(index)))
+		i.endFault(fault{Action: actionStop, Worker: getWorkerName(index), StartAt: startAt})
 	}
 	return err
 }
@@ -300,12 +288,12 @@ func (i *injector) killWorkers(indexes []int, whileDown func() error) error {
 // replaceFaulty starts a new epoch, in which a survivor is the faulty manager. It kills managers during the replacement.
 func (i *injector) replaceFaulty(ctx context.Context) error {
 	c := i.cluster
-	old, learner := c.managers[i.faultyIndex], &node{name: "newcomer", directory: c.getPath("newcomer"), proxy: c.proxies[proxyCount-1]}
+	old, learner := c.managers[i.faultyIndex], &manager{name: "learner", proxy: c.proxies[proxyCount-1]}
 	if err := c.startLearner(ctx, learner); err != nil {
 		return err
 	}
 	c.managers[i.faultyIndex] = learner
-	defer old.stop(syscall.SIGTERM)
+	defer c.stopManager(old)
 	replacement := fault{Action: actionReplace, Manager: i.faultyIndex, StartAt: i.recorder.getTime()}
 	replaced := make(chan error)
 	go func() { replaced <- c.replaceManager(ctx, old, learner) }()

@@ -7,54 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
-
-// child is a long-running program that the audit started.
-type child struct {
-	command *exec.Cmd
-	// isEnding is set before the audit ends the process.
-	isEnding atomic.Bool
-	done     chan struct{}
-}
-
-// startChild appends the program's output to logPath. It calls onExit if the program exits without a call of stop.
-func startChild(logPath string, onExit func(error), program string, arguments ...string) (*child, error) {
-	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer logFile.Close()
-	c := &child{command: exec.Command(program, arguments...), done: make(chan struct{})}
-	c.command.Stdout, c.command.Stderr = logFile, logFile
-	c.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := c.command.Start(); err != nil {
-		return nil, err
-	}
-	go func() {
-		defer close(c.done)
-		if err := c.command.Wait(); !c.isEnding.Load() {
-			onExit(err)
-		}
-	}()
-	return c, nil
-}
-
-// sendSignal ignores the error for a process that has exited, which onExit reports.
-func (c *child) sendSignal(signal syscall.Signal) { _ = c.command.Process.Signal(signal) }
-
-// stop sends signal and waits for the exit. It sends SIGKILL after recoveryTimeout.
-func (c *child) stop(signal syscall.Signal) {
-	c.isEnding.Store(true)
-	c.sendSignal(signal)
-	timer := time.AfterFunc(recoveryTimeout, func() { c.sendSignal(syscall.SIGKILL) })
-	defer timer.Stop()
-	<-c.done
-}
 
 // runProgram returns the standard output of a short-lived program.
 func runProgram(ctx context.Context, program string, arguments ...string) ([]byte, error) {
@@ -110,9 +64,4 @@ func waitUntil(ctx context.Context, check func() error) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// waitUntilPaused returns when SIGSTOP has stopped every thread of the process.
-func (c *child) waitUntilPaused() error {
-	return unix.Waitid(unix.P_PID, c.command.Process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 }

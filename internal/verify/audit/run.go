@@ -64,7 +64,7 @@ func recordRun(ctx context.Context, options runOptions) (*record, error) {
 	}
 	r := &run{
 		runOptions: options,
-		cluster:    &cluster{binaries: options.binaries, directory: options.directory, watcher: watcher, maxRoundTrip: options.maxRoundTrip},
+		cluster:    newCluster(options, watcher),
 		recorder:   &recorder{record: result, versions: map[string]uint64{}, lastAcknowledged: map[string]time.Duration{}},
 	}
 	watchContext, stopWatching := context.WithCancel(ctx)

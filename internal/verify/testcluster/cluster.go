@@ -1,15 +1,13 @@
-// Package testcluster runs a cluster inside a test's process: four real managers and any number of workers, on
-// loopback sockets and temporary directories.
+// Package testcluster runs an inprocess cluster for the duration of a test: four real managers and any number of
+// workers, on loopback sockets and temporary directories.
 package testcluster
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,8 +16,10 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/verify/inprocess"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -47,6 +47,15 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+func (o Options) configureManager(index int, config *manager.Config) {
+	if o.WrapNetwork != nil {
+		config.Network = o.WrapNetwork(index, config.Network)
+	}
+	if o.ConfigureManager != nil {
+		o.ConfigureManager(index, config)
+	}
+}
+
 // Cluster is a running cluster, which stops when the test ends. Its methods fail the test on an error, so they must
 // be called from the test's goroutine.
 type Cluster struct {
@@ -60,6 +69,7 @@ type Cluster struct {
 	t         testing.TB
 	directory string
 	options   Options
+	nodes     *inprocess.Cluster
 }
 
 // Start returns once the four managers are ready and the workers are enrolled.
@@ -69,40 +79,25 @@ func Start(t testing.TB, options Options) *Cluster {
 	if options.Logger == nil {
 		c.options.Logger = c.openLog()
 	}
-	var listeners [certificate.ManagerCount]net.Listener
-	var addresses [certificate.ManagerCount]string
-	for index := range listeners {
-		listeners[index] = c.listen()
-		addresses[index] = listeners[index].Addr().String()
-	}
 	var err error
-	c.LocalCluster, err = bootstrap.CreateLocalCluster(c.directory, addresses)
-	require.NoError(c.t, err)
-	for index, listener := range listeners {
-		c.addManager(c.Trust.Current().Set().Managers[index], c.KeyDirectories[index], c.DataDirectories[index], listener)
+	c.nodes, err = inprocess.Create(inprocess.Config{
+		Directory: c.directory, Version: "test", Logger: c.options.Logger, ConfigureManager: options.configureManager,
+		OnFailure: func(err error) { t.Error(err) },
+	})
+	require.NoError(t, err)
+	t.Cleanup(c.nodes.Close)
+	c.LocalCluster = c.nodes.LocalCluster
+	for _, created := range c.nodes.Managers {
+		c.startManager(created)
 	}
 	for _, member := range c.Managers {
 		member.WaitUntilReady()
 	}
 	c.Client = c.Dial(c.AdminConfig)
 	for index := range options.Workers {
-		c.AddWorker(&api.WorkerSpec{
-			Name:      fmt.Sprintf("worker%d", index+1),
-			Region:    fmt.Sprintf("region%d", index%certificate.ManagerCount+1),
-			Address:   "127.0.0.1",
-			CpuMillis: 16_000,
-			MemoryMib: 65_536,
-		})
+		c.AddWorker(inprocess.NewWorkerSpec(index, fmt.Sprintf("region%d", index%certificate.ManagerCount+1)))
 	}
 	return c
-}
-
-func (c *Cluster) listen() net.Listener {
-	c.t.Helper()
-	listener, err := bootstrap.ListenOnLoopback()
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = listener.Close() })
-	return listener
 }
 
 func (c *Cluster) openLog() *slog.Logger {
@@ -140,17 +135,19 @@ func (c *Cluster) Apply(operations ...*api.Operation) client.Outcome {
 }
 
 // WaitUntil polls check until it returns nil, and fails the test with its last error after Timeout.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
+	require.NoError(t, wait.UntilNil(ctx, pollInterval, check), "condition not met in %v", Timeout)
+}
+
+// WaitUntil calls the function WaitUntil, and gives check a context that outlasts the last poll.
 func (c *Cluster) WaitUntil(check func(ctx context.Context) error) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*Timeout)
 	defer cancel()
-	deadline := time.Now().Add(Timeout)
-	for err := check(ctx); err != nil; err = check(ctx) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("condition not met in %v: %v", Timeout, err)
-		}
-		time.Sleep(pollInterval)
-	}
+	WaitUntil(c.t, func() error { return check(ctx) })
 }
 
 // WaitForService waits until service has exactly replicas running tasks, all of the current spec.
@@ -168,19 +165,4 @@ func (c *Cluster) WaitForService(service string, replicas uint32) {
 		}
 		return nil
 	})
-}
-
-// runInBackground starts run, and returns an idempotent function that cancels it and waits for it.
-func (c *Cluster) runInBackground(name string, run func(context.Context) error) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
-	group.Go(func() {
-		if err := run(ctx); err != nil && ctx.Err() == nil {
-			c.t.Errorf("%s failed: %v", name, err)
-		}
-	})
-	return func() {
-		cancel()
-		group.Wait()
-	}
 }

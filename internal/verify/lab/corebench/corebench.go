@@ -18,6 +18,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/verify/lab/pin"
 )
 
@@ -55,7 +56,7 @@ type Options struct {
 }
 
 type replicaProcess struct {
-	command *exec.Cmd
+	*child.Process
 	input   io.Closer
 	encoder *gob.Encoder
 	decoder *gob.Decoder
@@ -105,7 +106,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		}
 		defer func() {
 			processes[index].input.Close()
-			if exitError := processes[index].command.Wait(); err == nil && exitError != nil {
+			if exitError := processes[index].Wait(); err == nil && exitError != nil {
 				err = fmt.Errorf("replica %d: %w", index, exitError)
 			}
 		}()
@@ -129,7 +130,8 @@ func startReplica(ctx context.Context, arguments []string, listener *net.TCPList
 	if err := errors.Join(inputError, outputError); err != nil {
 		return nil, err
 	}
-	return &replicaProcess{command, input, gob.NewEncoder(input), gob.NewDecoder(output)}, pin.StartCommand(command, cores)
+	process, err := child.Start(command, child.Config{Cores: cores})
+	return &replicaProcess{process, input, gob.NewEncoder(input), gob.NewDecoder(output)}, err
 }
 
 func measureCluster(processes [certificate.ManagerCount]*replicaProcess, configs [certificate.ManagerCount]replicaConfig, load Load) (Report, error) {

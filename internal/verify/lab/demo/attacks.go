@@ -63,7 +63,7 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 		if err := d.client.ScaleService(ctx, scaledService, d.replicas).Err; err != nil {
 			return err
 		}
-		isLeader := peerpb.GetLeader(d.managers[faultyIndex].GetStatus().View) == faultyIndex
+		isLeader := peerpb.GetLeader(d.Managers[faultyIndex].GetStatus().View) == faultyIndex
 		if len(d.collectAccusations().suspectingManagers) == 0 && (isLeader || !byzantine.NeedsLeadership(current.behavior)) {
 			return nil
 		}

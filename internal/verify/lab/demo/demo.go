@@ -58,11 +58,11 @@ func Run(ctx context.Context, options Options) error {
 	defer os.RemoveAll(directory)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	d := &demonstration{cluster: &cluster{directory: directory, fail: cancel}, options: options, shownEvidence: map[string]bool{}}
+	d := &demonstration{cluster: &cluster{}, options: options, shownEvidence: map[string]bool{}}
 	defer d.stop()
 
 	startedAt := time.Now()
-	if err := d.start(ctx); err != nil {
+	if err := d.start(ctx, directory, cancel); err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	if err := runWithTimeout(ctx, d.deployServices); err != nil {

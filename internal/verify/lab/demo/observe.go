@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 )
 
@@ -72,8 +73,8 @@ func (d *demonstration) observeWhile(ctx context.Context, isRunning func() bool)
 	}
 	assignedIDs, err := d.listAssignedTasks(ctx, "")
 	var runningIDs []uint64
-	for _, running := range d.workers {
-		runningIDs = append(runningIDs, running.driver.ListRunning()...)
+	for _, running := range d.Workers {
+		runningIDs = append(runningIDs, running.Driver.ListRunning()...)
 	}
 	seen.movedTaskCount, seen.rogueTaskCount = countMissing(d.stableTaskIDs, runningIDs), countMissing(runningIDs, assignedIDs)
 	return seen, err
@@ -85,7 +86,7 @@ func countMissing(taskIDs, otherIDs []uint64) int {
 }
 
 func (d *demonstration) waitUntilSettled(ctx context.Context) (info *api.ClusterInfo, err error) {
-	err = waitUntil(ctx, func() error {
+	err = wait.UntilNil(ctx, commandInterval, func() error {
 		if info, err = d.client.GetCluster(ctx); err != nil {
 			return err
 		}
@@ -118,7 +119,7 @@ type accusations struct {
 
 func (d *demonstration) collectAccusations() accusations {
 	var found accusations
-	for index, honest := range d.managers {
+	for index, honest := range d.Managers {
 		if index == faultyIndex {
 			continue
 		}

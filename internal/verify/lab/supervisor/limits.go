@@ -22,6 +22,4 @@ const (
 	stopTimeout = 45 * time.Second
 	// maxQueuedConditions bounds the messages to a part that is paused.
 	maxQueuedConditions = 4096
-	// logTailBytes is how much of the log of a part that failed is quoted.
-	logTailBytes = 1500
 )

@@ -10,9 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/packetnet"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
@@ -25,8 +24,8 @@ type managerHost struct {
 	directory     string
 	// packetHost is nil without a packet network.
 	packetHost *packetnet.Host
-	// child is nil while the manager is down.
-	child     *child
+	// process is nil while the manager is down.
+	process   *componentProcess
 	isRetired bool
 }
 
@@ -38,9 +37,9 @@ type managerStatus struct {
 func (h *managerHost) getCopyDirectory() string { return filepath.Join(h.directory, "data-copy") }
 
 func (h *managerHost) kill() {
-	if h.child != nil {
-		h.child.kill()
-		h.child = nil
+	if h.process != nil {
+		child.Kill(h.process.Process)
+		h.process = nil
 	}
 }
 
@@ -66,8 +65,8 @@ func (s *supervisor) reconcileManager(host *managerHost) (err error) {
 		host.kill()
 		return nil
 	}
-	if host.child == nil {
-		host.child, err = s.startPart(childConfig{
+	if host.process == nil {
+		host.process, err = s.startComponent(componentConfig{
 			name: plan.GetManagerName(host.number), cores: s.cores[host.index], host: host.packetHost,
 			arguments: []string{"manager", "--number", strconv.Itoa(host.number), "--index", strconv.Itoa(host.index), "--data-directory", host.directory},
 			onNotification: func(notification component.Notification) {
@@ -87,7 +86,7 @@ func (s *supervisor) reconcileManager(host *managerHost) (err error) {
 			return err
 		}
 	}
-	host.child.setPaused(s.hasFault(host, trace.ActionPause))
+	host.process.setPaused(s.hasFault(host, trace.ActionPause))
 	return nil
 }
 
@@ -104,11 +103,9 @@ func (h *managerHost) damageData(action string) error {
 
 // copyData saves the data directory for a rollback. The manager is stopped meanwhile; update resumes it.
 func (h *managerHost) copyData() error {
-	if h.child != nil {
-		h.child.setPaused(true)
-		var info unix.Siginfo
-		if err := unix.Waitid(unix.P_PID, h.child.process.Pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); err != nil {
-			return fmt.Errorf("waiting for %s to stop: %w", h.child.name, err)
+	if h.process != nil {
+		if err := child.Pause(h.process.Process); err != nil {
+			return err
 		}
 	}
 	source := component.GetDataDirectory(h.directory)
@@ -128,7 +125,7 @@ func (s *supervisor) collectStatuses() (statuses []managerStatus, askedCount int
 		s.conditions.StatusRequest++
 		request = s.conditions.StatusRequest
 		for _, host := range s.members {
-			if host.child != nil && !s.hasFault(host, trace.ActionPause, trace.ActionPartition, trace.ActionByzantine) {
+			if host.process != nil && !s.hasFault(host, trace.ActionPause, trace.ActionPartition, trace.ActionByzantine) {
 				asked = append(asked, host)
 			}
 		}

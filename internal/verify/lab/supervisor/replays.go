@@ -17,7 +17,7 @@ func (s *supervisor) startReplays() error {
 		regions = s.plan.Fleet.Regions
 	}
 	for position, region := range regions {
-		config := childConfig{
+		config := componentConfig{
 			name: "replay", cores: s.cores[certificate.ManagerCount], host: s.packets.clients[region],
 			arguments: []string{
 				"replay", "--region=" + region, "--closed-loop", strconv.Itoa((s.ClosedLoopClients + len(regions) - 1) / len(regions)),
@@ -41,7 +41,7 @@ func (s *supervisor) startReplays() error {
 		if position > 0 {
 			config.name += "-" + strconv.Itoa(position)
 		}
-		started, err := s.startPart(config)
+		started, err := s.startComponent(config)
 		if err != nil {
 			return err
 		}
@@ -58,7 +58,7 @@ func (s *supervisor) announceEndOfFaults(ctx context.Context) error {
 	})
 	for _, secondary := range s.replays[1:] {
 		select {
-		case <-secondary.exited:
+		case <-secondary.Exited():
 		case <-ctx.Done():
 		}
 	}
@@ -70,13 +70,13 @@ func (s *supervisor) announceEndOfFaults(ctx context.Context) error {
 
 // runReplacement hands index over to the spare manager number, in a part of its own.
 func (s *supervisor) runReplacement(ctx context.Context, index, number int) error {
-	var started *child
+	var started *componentProcess
 	err := s.update(func() error {
 		host, err := s.packets.addRegionalHost("")
 		if err != nil {
 			return err
 		}
-		started, err = s.startPart(childConfig{
+		started, err = s.startComponent(componentConfig{
 			name: "replace-manager", cores: s.cores[certificate.ManagerCount], host: host,
 			arguments:      []string{"replace-manager", "--index", strconv.Itoa(index), "--number", strconv.Itoa(number)},
 			onNotification: func(component.Notification) {}, onExit: func(error) {},
@@ -88,8 +88,8 @@ func (s *supervisor) runReplacement(ctx context.Context, index, number int) erro
 		return err
 	}
 	select {
-	case <-started.exited:
-		return started.exitError
+	case <-started.Exited():
+		return started.Wait()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

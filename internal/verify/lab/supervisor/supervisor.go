@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strconv"
@@ -60,16 +59,16 @@ type supervisor struct {
 	members  [certificate.ManagerCount]*managerHost
 	managers []*managerHost
 	fleets   []fleetProcess
-	replays  []*child
+	replays  []*componentProcess
 	// replacement is the part of the latest manager replacement, or nil.
-	replacement *child
+	replacement *componentProcess
 	packets     packetNetwork
 	// isPrimaryHeld keeps new conditions from the primary replay.
 	isPrimaryHeld bool
 }
 
 type fleetProcess struct {
-	*child
+	*componentProcess
 	region string
 }
 
@@ -107,7 +106,7 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 	ctx, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)
 	s.recordFailure(s.run(ctx))
-	s.stopChildren()
+	s.stopComponents()
 	return s.plan, s.history.Close()
 }
 
@@ -171,7 +170,7 @@ func (s *supervisor) update(change func() error) error {
 	for _, fleet := range s.fleets {
 		fleet.setPaused(s.conditions.HasFault(trace.ActionPause, trace.Endpoint{Region: fleet.region}))
 	}
-	for _, running := range s.listChildren() {
+	for _, running := range s.listComponents() {
 		if !s.isPrimaryHeld || running != s.replays[0] {
 			running.sendConditions(line)
 		}
@@ -179,30 +178,20 @@ func (s *supervisor) update(change func() error) error {
 	return errors.Join(err, encodeError)
 }
 
-func (s *supervisor) listChildren() []*child {
-	var children []*child
+func (s *supervisor) listComponents() []*componentProcess {
+	var components []*componentProcess
 	for _, host := range s.managers {
-		if host.child != nil {
-			children = append(children, host.child)
+		if host.process != nil {
+			components = append(components, host.process)
 		}
 	}
 	for _, fleet := range s.fleets {
-		children = append(children, fleet.child)
+		components = append(components, fleet.componentProcess)
 	}
 	if s.replacement != nil {
-		children = append(children, s.replacement)
+		components = append(components, s.replacement)
 	}
-	return append(children, s.replays...)
-}
-
-// startPart starts a part with the flags that all parts share. By default, its exit aborts the run.
-func (s *supervisor) startPart(config childConfig) (*child, error) {
-	config.arguments = append(config.arguments, "--supervised", "--plan", s.plan.Directory, "--output-directory", s.OutputDirectory,
-		"--log-level", s.LogLevel.String(), "--profile="+strconv.FormatBool(s.Profile))
-	if config.onExit == nil {
-		config.onExit = func(err error) { s.abort(cmp.Or(err, fmt.Errorf("%s exited before the end of the run", config.name))) }
-	}
-	return startChild(cmp.Or(s.OtherExecutable, s.Executable), s.OutputDirectory, config)
+	return append(components, s.replays...)
 }
 
 func (s *supervisor) startManagersAndReplay() error {
@@ -225,7 +214,7 @@ func (s *supervisor) startFleets() error {
 			if err != nil {
 				return err
 			}
-			started, err := s.startPart(childConfig{
+			started, err := s.startComponent(componentConfig{
 				name: options.Name(), host: host, cores: s.cores[certificate.ManagerCount], onNotification: func(component.Notification) {},
 				arguments: []string{
 					"fleet", "--region=" + region, "--slice", strconv.Itoa(options.Slice), "--slice-count", strconv.Itoa(options.SliceCount),
@@ -235,18 +224,18 @@ func (s *supervisor) startFleets() error {
 			if err != nil {
 				return err
 			}
-			s.fleets = append(s.fleets, fleetProcess{child: started, region: region})
+			s.fleets = append(s.fleets, fleetProcess{componentProcess: started, region: region})
 		}
 	}
 	return nil
 }
 
-func (s *supervisor) stopChildren() {
+func (s *supervisor) stopComponents() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var stopping sync.WaitGroup
-	for _, running := range s.listChildren() {
-		stopping.Go(func() { s.recordFailure(running.stop()) })
+	for _, running := range s.listComponents() {
+		stopping.Go(func() { s.recordFailure(running.Stop()) })
 	}
 	stopping.Wait()
 }
