@@ -9,7 +9,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 )
 
@@ -49,7 +50,7 @@ func (s *State) checkKeyUnused(encoded []byte) error {
 		return err
 	}
 	if holder := s.describeKeyHolder(key); holder != "" {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "key %s already belongs to %s", key, holder)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "key %s already belongs to %s", key, holder)
 	}
 	return nil
 }
@@ -61,10 +62,10 @@ func (s *State) describeKeyHolder(key certificate.PublicKey) string {
 	if token, found := s.joinTokens.byKey.Get(string(key[:])); found {
 		return stable.Sprintf("join token %q", token.Name)
 	}
-	if index, found := s.fleet.FindWorkerByKey(key); found {
-		return stable.Sprintf("worker %q", s.fleet.GetWorkerSpec(index).GetName())
+	if index, found := s.Fleet().FindWorkerByKey(key); found {
+		return stable.Sprintf("worker %q", s.Fleet().GetWorkerSpec(index).GetName())
 	}
-	if s.fleet.IsRemovedWorker(key) {
+	if s.Fleet().IsRemovedWorker(key) {
 		return "a worker that has been removed"
 	}
 	if retired, found := s.retiredKeys.Get(string(key[:])); found {
@@ -83,7 +84,7 @@ func (s *State) describeKeyHolder(key certificate.PublicKey) string {
 
 // normalizeLabels validates labels, and returns sorted copies without unknown fields.
 func normalizeLabels(labels []*api.Label) ([]*api.Label, error) {
-	sorted, err := fleet.NormalizeLabels(labels)
+	sorted, err := spec.NormalizeLabels(labels)
 	var copies []*api.Label
 	for _, label := range sorted {
 		copies = append(copies, &api.Label{Key: label.GetKey(), Value: label.GetValue()})
@@ -92,11 +93,11 @@ func normalizeLabels(labels []*api.Label) ([]*api.Label, error) {
 }
 
 func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
-	if err := fleet.ValidateName("join token", token.GetName()); err != nil {
+	if err := spec.ValidateName("join token", token.GetName()); err != nil {
 		return err
 	}
 	if token.Region != "" {
-		if err := fleet.ValidateName("region", token.Region); err != nil {
+		if err := spec.ValidateName("region", token.Region); err != nil {
 			return err
 		}
 	}
@@ -115,11 +116,11 @@ func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
 	case token.RemainingUses == 0:
 		return stable.Errorf("join token %q has 0 uses, expected at least 1", token.Name)
 	case exists && !slices.Contains(displaced, existing):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "join token %q already exists", token.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "join token %q already exists", token.Name)
 	case s.operators.byName.Has(token.Name):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to an operator, and events name both as signers", token.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to an operator, and events name both as signers", token.Name)
 	case s.joinTokens.byName.Len()-len(displaced) >= MaxJoinTokens:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d join tokens, which is the limit", MaxJoinTokens)
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d join tokens, which is the limit", MaxJoinTokens)
 	}
 	if err := cmp.Or(s.checkKeyUnused(token.Key), s.checkNotProposed(token.Name, token.Key)); err != nil {
 		return err
@@ -137,7 +138,7 @@ func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
 func (s *State) revokeJoinToken(name string) error {
 	token, found := s.joinTokens.byName.Get(name)
 	if !found {
-		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "join token %.64q does not exist", name)
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "join token %.64q does not exist", name)
 	}
 	s.joinTokens.delete(token)
 	return nil
@@ -148,13 +149,13 @@ func (s *State) joinWorker(request *request, spec *api.WorkerSpec) error {
 	token, _ := s.joinTokens.byName.Get(request.signer.name)
 	switch {
 	case token.ExpiresAtMs <= s.header.TimeMs:
-		return reject(denied, "join token %q has expired", token.Name)
+		return rejection.New(denied, "join token %q has expired", token.Name)
 	case token.RemainingUses == 0:
-		return reject(denied, "join token %q has no uses left", token.Name)
+		return rejection.New(denied, "join token %q has no uses left", token.Name)
 	case spec == nil:
 		return fmt.Errorf("worker.join has no worker spec")
 	case len(spec.Labels) > 0:
-		return reject(denied, "a joining worker cannot choose labels: it gets those of join token %q", token.Name)
+		return rejection.New(denied, "a joining worker cannot choose labels: it gets those of join token %q", token.Name)
 	}
 	spec = spec.CloneVT()
 	spec.Labels = token.Labels
@@ -174,12 +175,12 @@ func (s *State) addWorker(commandID certificate.Hash, spec *api.WorkerSpec) erro
 	if err := cmp.Or(s.checkKeyUnused(spec.GetKey()), s.checkNotProposed("", spec.GetKey())); err != nil {
 		return stable.Errorf("worker %.64q: %w", spec.GetName(), err)
 	}
-	_, err := s.fleet.AddWorker(commandID, spec)
+	_, err := s.orchestrator.AddWorker(commandID, spec)
 	return err
 }
 
 func (s *State) removeWorker(commandID certificate.Hash, operation *api.RemoveWorker) error {
-	index, err := s.fleet.RemoveWorker(commandID, operation)
+	index, err := s.orchestrator.RemoveWorker(commandID, operation)
 	if err == nil {
 		// The next worker with this index can be evicted only by claims that are signed after this block.
 		s.witnesses.suspects.Delete(index)
@@ -191,8 +192,8 @@ func (s *State) grantLogAccess(request *request, operation *api.GrantLogAccess) 
 	if request.logGrant != nil {
 		return fmt.Errorf("a command may hold only one service.logs operation")
 	}
-	if !s.fleet.HasService(operation.GetService()) {
-		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %.64q does not exist", operation.GetService())
+	if !s.Fleet().HasService(operation.GetService()) {
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %.64q does not exist", operation.GetService())
 	}
 	if secret.ValidatePublicKey(operation.ReaderKey) != nil {
 		return fmt.Errorf("reader_key %.32x is not a valid X25519 key", operation.ReaderKey)

@@ -6,9 +6,10 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/store"
 )
 
 // A command of a scaler or a deployer runs on a fork, and its bounds are checked on the outcome. So they hold for every
@@ -60,12 +61,12 @@ func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleServ
 	if scale == nil || checkReplicaRange(operator, scale) != nil {
 		return false
 	}
-	growth := s.fleet.MeasureGrowth(scale.Name, scale.Replicas)
-	if growth[fleet.ResourceReplicas] == 0 {
+	growth := s.getStore().MeasureGrowth(scale.Name, scale.Replicas)
+	if growth[store.ResourceReplicas] == 0 {
 		return true
 	}
 	fitsQuota := func(prefix string, quota usage) bool {
-		for resource, amount := range s.fleet.GetUsage(prefix) {
+		for resource, amount := range s.getStore().GetUsage(prefix) {
 			if quota[resource] != 0 && amount+growth[resource] > quota[resource] {
 				return false
 			}
@@ -79,9 +80,9 @@ func checkReplicaRange(operator *api.Operator, scale *api.ScaleService) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	switch minimum, maximum := operator.Bounds.GetMinReplicas(), operator.Bounds.GetMaxReplicas(); {
 	case scale != nil && scale.Replicas < minimum:
-		return reject(denied, "operator %q may scale a service to no fewer than %d replicas, not to %d", operator.Name, minimum, scale.Replicas)
+		return rejection.New(denied, "operator %q may scale a service to no fewer than %d replicas, not to %d", operator.Name, minimum, scale.Replicas)
 	case scale != nil && maximum != 0 && scale.Replicas > maximum:
-		return reject(denied, "operator %q may scale a service to no more than %d replicas, not to %d", operator.Name, maximum, scale.Replicas)
+		return rejection.New(denied, "operator %q may scale a service to no more than %d replicas, not to %d", operator.Name, maximum, scale.Replicas)
 	}
 	return nil
 }
@@ -97,7 +98,7 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 	}
 	placement, _ := spec.ParsePlacement(&api.Placement{Constraints: bounds.Constraints})
 	target := describeOperation(operation).target
-	previousReplicas := s.fleet.GetReplicaCount(target)
+	previousReplicas := s.Fleet().GetReplicaCount(target)
 	if len(bounds.Constraints) > 0 && operation.GetDeployService().GetSpec() != nil {
 		operation = operation.CloneVT()
 		spec.AddConstraints(operation.GetDeployService().Spec, bounds.Constraints)
@@ -109,16 +110,16 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 		return err
 	}
 	// A new replica may get the spec from before an unfinished update.
-	addsReplicas := s.fleet.GetReplicaCount(target) > previousReplicas
+	addsReplicas := s.Fleet().GetReplicaCount(target) > previousReplicas
 	var services []string
 	if operation.GetPutSecret() != nil {
-		services = s.fleet.ListSecretConsumers(target)
+		services = s.getStore().ListSecretConsumers(target)
 	} else if addsReplicas || scale == nil && startsTasks(operation) {
 		services = []string{target}
 	}
 	for _, name := range services {
-		if expression, found := s.fleet.FindMissingConstraint(name, placement.Constraints, addsReplicas); found {
-			return reject(denied, "operator %q may start tasks only where %q holds, and service %q would run a spec without that constraint: "+
+		if expression, found := s.Fleet().FindMissingConstraint(name, placement.Constraints, addsReplicas); found {
+			return rejection.New(denied, "operator %q may start tasks only where %q holds, and service %q would run a spec without that constraint: "+
 				"first deploy the service with it, and let the update finish", operator.Name, expression, name)
 		}
 	}
@@ -136,7 +137,7 @@ func startsTasks(operation *api.Operation) bool {
 
 // The resources of secrets follow those of the fleet.
 const (
-	resourceSecrets = fleet.ResourceCount + iota
+	resourceSecrets = store.ResourceCount + iota
 	resourceSecretBytes
 	resourceCount
 )
@@ -145,15 +146,15 @@ const (
 type usage [resourceCount]int64
 
 var resourceNames = [resourceCount]string{
-	fleet.ResourceReplicas: "replicas", fleet.ResourceCPUMillis: "reserved CPU millis", fleet.ResourceMemoryMiB: "MiB of reserved memory",
-	fleet.ResourceServices: "services", fleet.ResourceGlobalServices: "global services", fleet.ResourceSpecBytes: "bytes of specs and revisions",
-	fleet.ResourceIngressPorts: "ingress ports", fleet.ResourceStoppingTasks: "stopping tasks",
+	store.ResourceReplicas: "replicas", store.ResourceCPUMillis: "reserved CPU millis", store.ResourceMemoryMiB: "MiB of reserved memory",
+	store.ResourceServices: "services", store.ResourceGlobalServices: "global services", store.ResourceSpecBytes: "bytes of specs and revisions",
+	store.ResourceIngressPorts: "ingress ports", store.ResourceStoppingTasks: "stopping tasks",
 	resourceSecrets: "secrets", resourceSecretBytes: "bytes of secrets",
 }
 
 // measureUsage returns the usage of the names with prefix. That of secrets takes a scan, and is 0 without includeSecrets.
 func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) {
-	services := s.fleet.GetUsage(prefix)
+	services := s.getStore().GetUsage(prefix)
 	copy(result[:], services[:])
 	if prefix == "" {
 		result[resourceSecrets], result[resourceSecretBytes] = int64(s.secrets.Len()), int64(s.header.SecretBytes)
@@ -171,7 +172,7 @@ func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) 
 
 // scaleClusterQuota returns numerator/denominator of each quota of the cluster.
 func scaleClusterQuota(numerator, denominator int64) (quota usage) {
-	copy(quota[:], fleet.ClusterQuota[:])
+	copy(quota[:], store.ClusterQuota[:])
 	quota[resourceSecrets], quota[resourceSecretBytes] = MaxSecrets, MaxTotalSecretBytes
 	for resource := range quota {
 		quota[resource] = quota[resource] * numerator / denominator
@@ -184,18 +185,18 @@ var unreservedQuota, prefixShareQuota = scaleClusterQuota(reserveDivisor-1, rese
 // listQuotaFields returns the fields of bounds by the resource that each limits.
 func listQuotaFields(bounds *api.OperatorBounds) [resourceCount]*uint64 {
 	return [resourceCount]*uint64{
-		fleet.ResourceReplicas: &bounds.ReplicaQuota, fleet.ResourceServices: &bounds.ServiceQuota, resourceSecrets: &bounds.SecretQuota,
-		fleet.ResourceCPUMillis: &bounds.CpuMillisQuota, fleet.ResourceMemoryMiB: &bounds.MemoryMibQuota,
+		store.ResourceReplicas: &bounds.ReplicaQuota, store.ResourceServices: &bounds.ServiceQuota, resourceSecrets: &bounds.SecretQuota,
+		store.ResourceCPUMillis: &bounds.CpuMillisQuota, store.ResourceMemoryMiB: &bounds.MemoryMibQuota,
 	}
 }
 
 // getQuota returns the quota of operator for the names with its prefix.
 func (s *State) getQuota(operator *api.Operator) (quota usage) {
 	if operator.ServicePrefix != "" {
-		cpuMillis, memoryMiB := s.fleet.GetCapacity()
+		cpuMillis, memoryMiB := s.getStore().WorkerSets.GetCapacity()
 		quota = prefixShareQuota
-		quota[fleet.ResourceReplicas], quota[fleet.ResourceServices], quota[resourceSecrets] = defaultReplicaQuota, defaultServiceQuota, defaultSecretQuota
-		quota[fleet.ResourceCPUMillis], quota[fleet.ResourceMemoryMiB] = cpuMillis/defaultCapacityDivisor, memoryMiB/defaultCapacityDivisor
+		quota[store.ResourceReplicas], quota[store.ResourceServices], quota[resourceSecrets] = defaultReplicaQuota, defaultServiceQuota, defaultSecretQuota
+		quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB] = cpuMillis/defaultCapacityDivisor, memoryMiB/defaultCapacityDivisor
 	}
 	if operator.Bounds != nil {
 		for resource, field := range listQuotaFields(operator.Bounds) {
@@ -204,7 +205,7 @@ func (s *State) getQuota(operator *api.Operator) (quota usage) {
 			}
 		}
 	}
-	quota[fleet.ResourceStoppingTasks] = quota[fleet.ResourceReplicas]
+	quota[store.ResourceStoppingTasks] = quota[store.ResourceReplicas]
 	return quota
 }
 
@@ -218,9 +219,9 @@ func checkQuotas(before, after *State, operator *api.Operator, operations []*api
 	})
 	findExcess := func(prefix string, quota *usage) (resource int, amount int64) {
 		previous, next := before.measureUsage(prefix, writesSecrets), after.measureUsage(prefix, writesSecrets)
-		if replacesTasks || next[fleet.ResourceReplicas] > previous[fleet.ResourceReplicas] {
+		if replacesTasks || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
 			// Tasks that are slow to stop must not accumulate, so above their quota no further ones start.
-			previous[fleet.ResourceStoppingTasks] = 0
+			previous[store.ResourceStoppingTasks] = 0
 		}
 		for resource, amount := range next {
 			if quota[resource] != 0 && amount > max(quota[resource], previous[resource]) {
@@ -231,11 +232,11 @@ func checkQuotas(before, after *State, operator *api.Operator, operations []*api
 	}
 	quota := after.getQuota(operator)
 	if resource, amount := findExcess(operator.ServicePrefix, &quota); amount > 0 {
-		return reject(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d",
+		return rejection.New(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d",
 			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, quota[resource])
 	}
 	if resource, amount := findExcess("", &unreservedQuota); amount > 0 {
-		return reject(code, "the cluster would have %d %s, and only an administrator may exceed %d", amount, resourceNames[resource], unreservedQuota[resource])
+		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d", amount, resourceNames[resource], unreservedQuota[resource])
 	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -46,7 +46,7 @@ func setCPUMillis(millis uint32) func(*api.ServiceSpec) {
 func TestDefaultQuotasLeaveRoomForOthers(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddOperator("shop", roleScaler, "shop-"), buildAddOperator("any", roleDeployer, ""), buildDeploy("shop-a", 1), buildDeploy("shop-b", 1))
-	c.expectResult("shop", codeQuota, `250001 replicas, and the quota of operator "shop" is 1000`, buildScale("shop-a", fleet.MaxServiceReplicas))
+	c.expectResult("shop", codeQuota, `250001 replicas, and the quota of operator "shop" is 1000`, buildScale("shop-a", store.MaxServiceReplicas))
 	c.expectResult("shop", codeApplied, "", buildScale("shop-a", 999))
 	c.expectResult("shop", codeQuota, "1001 replicas", buildScale("shop-b", 2))
 	// Only the outcome of a command counts.
@@ -270,8 +270,8 @@ func TestQuotaHoldsInGeneratedHistories(t *testing.T) {
 				cpuMillis += int64(service.DesiredTasks * service.Spec.Task.CpuMillis)
 			}
 			used := g.state.measureUsage("web", true)
-			if replicas > used[fleet.ResourceReplicas] || used[fleet.ResourceReplicas] > replicaQuota ||
-				cpuMillis > used[fleet.ResourceCPUMillis] || used[fleet.ResourceCPUMillis] > cpuMillisQuota {
+			if replicas > used[store.ResourceReplicas] || used[store.ResourceReplicas] > replicaQuota ||
+				cpuMillis > used[store.ResourceCPUMillis] || used[store.ResourceCPUMillis] > cpuMillisQuota {
 				t.Fatalf("seed %d, height %d: the services have %d replicas and %d CPU millis, and the usage is %v", seed, g.state.Height(), replicas, cpuMillis, used)
 			}
 			reloaded := reloadState(t, g.state)

@@ -17,7 +17,7 @@ func (c *Command) GetChargedBytes() int {
 
 // getByteRate returns how many bytes a key's budget gains in a second.
 func (s *State) getByteRate() int64 {
-	return max(MinByteRate, byteRatePerWorker*int64(s.fleet.CountWorkers()))
+	return max(MinByteRate, byteRatePerWorker*int64(s.Fleet().CountWorkers()))
 }
 
 // getUsedBytes returns the part of usage, which may be nil, that has not been refilled yet.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -31,16 +32,16 @@ func (s *State) cancelCommand(request *request, commandID []byte) error {
 	}
 	if result, signer, found := s.sessions.findResultInBlock(commandID); found {
 		if scope != anySigner && scope != signer {
-			return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "another key signed command %x, so only an administrator may cancel it", commandID)
+			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "another key signed command %x, so only an administrator may cancel it", commandID)
 		}
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 			return nil
 		}
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "command %x has already applied, at height %d", commandID, result.Height)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "command %x has already applied, at height %d", commandID, result.Height)
 	}
 	keys, _ := listKeysFrom(&s.cancellations, string(scope[:]), maxSignerCancellations)
 	if len(keys) == maxSignerCancellations && strings.HasPrefix(keys[len(keys)-1], string(scope[:])) {
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has reached the limit of %d unexpired cancellations",
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has reached the limit of %d unexpired cancellations",
 			request.signer.name, maxSignerCancellations)
 	}
 	// Cluster time may lag after an outage. The canceled command was signed before this one's session expires.

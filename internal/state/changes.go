@@ -25,13 +25,13 @@ func (s *State) captureFields(operation *api.Operation) func() []field {
 	}
 	switch target := describeOperation(operation).target; operation.GetKind().(type) {
 	case *api.Operation_ScaleService:
-		_, _, replicas := s.fleet.GetServiceValues(target)
+		_, _, replicas := s.Fleet().GetServiceValues(target)
 		return func() []field { return []field{{"replicas", formatNumber(replicas)}} }
 	case *api.Operation_DeployService, *api.Operation_RollbackService, *api.Operation_RemoveService:
-		spec, revision, replicas := s.fleet.GetServiceValues(target)
+		spec, revision, replicas := s.Fleet().GetServiceValues(target)
 		return func() []field { return listServiceFields(spec, revision, replicas) }
 	case *api.Operation_AddWorker, *api.Operation_JoinWorker, *api.Operation_UpdateWorker, *api.Operation_RemoveWorker:
-		spec, availability := s.fleet.GetWorkerValues(target)
+		spec, availability := s.Fleet().GetWorkerValues(target)
 		return func() []field { return listWorkerFields(spec, availability) }
 	case *api.Operation_PutSecret, *api.Operation_RemoveSecret:
 		version, _, _ := s.resolveSecret(target)

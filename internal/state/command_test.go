@@ -6,14 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"github.com/stretchr/testify/require"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/schema"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {

@@ -28,7 +28,7 @@ func (s *State) applyConditions(reporters [certificate.ManagerCount]*statepb.Rep
 			if slices.ContainsFunc(reporters[index+1:], func(second *statepb.Reporter) bool {
 				return slices.ContainsFunc(second.GetWorkerConditions(), condition.EqualVT)
 			}) {
-				s.fleet.SetWorkerCondition(condition)
+				s.orchestrator.SetWorkerCondition(condition)
 			}
 		}
 	}

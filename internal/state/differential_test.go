@@ -16,11 +16,10 @@ import (
 	"testing"
 	"unicode"
 
-	"github.com/samber/lo"
-	"github.com/stretchr/testify/require"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/release"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 )
 
 const replayPackage = "./testdata/replay"

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 )
 
@@ -90,7 +91,7 @@ func (s *State) storeEvents() {
 // so a key that writes faster than its budget cannot displace events: it has to wait.
 func (s *State) checkEventBudget(request *request, stream api.EventStream) error {
 	if delayMs := s.history.GetBudgetDelayMs(request.command.Signer, stream, s.header.TimeMs); delayMs > 0 {
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"%q has exhausted its budget in the event stream %s, which limits the rate of its commands: retry in %d ms",
 			request.signer.name, formatStream(stream), delayMs)
 	}

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,10 +13,10 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/parallel"
-	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -46,7 +45,7 @@ type Effects struct {
 	ResultsTree *certificate.MerkleTree
 	// ChangedWorkers lists the indexes of the workers whose assignment changed.
 	ChangedWorkers []uint32
-	TaskChanges    []fleet.TaskChange
+	TaskChanges    []orchestrator.TaskChange
 	// NextManagers is set if the block ends the epoch.
 	NextManagers *api.ManagerSet
 	// AccessRevoked is set if the key of an operator, a join token or a worker lost its rights.
@@ -72,7 +71,7 @@ func (s *State) Execute(block Block) (*State, *Effects) {
 	next := s.fork()
 	next.header.Height = block.Height
 	reports := next.acceptReports(block.Reports, s.header.Height)
-	next.fleet.BeginBlock(block.Height, next.header.TimeMs)
+	next.orchestrator.BeginBlock(block.Height, next.header.TimeMs)
 	timeAdvanced := next.header.TimeMs > s.header.TimeMs
 	if len(reports) > 0 {
 		next.applyStatusUpdates(reports, timeAdvanced)
@@ -126,13 +125,13 @@ func (s *State) executeCommand(command *Command, effects *Effects) {
 	}
 	s.sessions.acknowledgeResults(admitted.sessionKey, admitted.session, command.Body.AcknowledgedSequence)
 	request := &request{command: command, signer: admitted.signer}
-	s.fleet.BeginCommand(admitted.signer.name)
+	s.orchestrator.BeginCommand(admitted.signer.name)
 	result := &api.Result{
 		CommandId: command.ID[:], Code: api.ResultCode_RESULT_CODE_APPLIED,
 		Height: s.header.Height, Index: uint32(len(effects.Results)),
 	}
 	if err := s.applyCommand(request); err != nil {
-		result.Code, result.Message = getRejectionCode(err), truncateText(err.Error(), maxMessageBytes)
+		result.Code, result.Message = rejection.GetCode(err), truncateText(err.Error(), maxMessageBytes)
 	} else {
 		result.ServiceVersions, result.LogGrant, result.ProposalApplied = request.serviceVersions, request.logGrant, request.isApproved
 		effects.AccessRevoked = effects.AccessRevoked || request.accessRevoked
@@ -150,18 +149,18 @@ func (s *State) applyCommand(request *request) error {
 	body := request.command.Body
 	switch count := len(body.Operations); {
 	case body.DeadlineAtMs != 0 && body.DeadlineAtMs < s.header.TimeMs:
-		return reject(api.ResultCode_RESULT_CODE_EXPIRED, "deadline_at_ms %d is before the cluster time %d", body.DeadlineAtMs, s.header.TimeMs)
+		return rejection.New(api.ResultCode_RESULT_CODE_EXPIRED, "deadline_at_ms %d is before the cluster time %d", body.DeadlineAtMs, s.header.TimeMs)
 	case s.isCanceled(request.command):
-		return reject(api.ResultCode_RESULT_CODE_CANCELED, "an operator canceled the command before it executed")
+		return rejection.New(api.ResultCode_RESULT_CODE_CANCELED, "an operator canceled the command before it executed")
 	case s.sessions.exceedsUsage(request.command.Signer, signerQuotaBytes, clusterQuotaBytes):
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the open sessions and unacknowledged results of %q exceed the quota of %d MiB per key or %d MiB per cluster: "+
 				"send more commands per session, or wait until sessions expire", request.signer.name, signerQuotaBytes>>20, clusterQuotaBytes>>20)
 	case request.command.fieldError != nil:
 		// Ignoring the field would drop part of the signer's intent, and storing it would let a later release give it a meaning.
-		return reject(api.ResultCode_RESULT_CODE_INVALID, "%v at feature level %d", request.command.fieldError, s.membership.FeatureLevel)
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "%v at feature level %d", request.command.fieldError, s.membership.FeatureLevel)
 	case count == 0 || count > MaxOperations:
-		return reject(api.ResultCode_RESULT_CODE_INVALID, "command has %d operations, expected 1 to %d", count, MaxOperations)
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "command has %d operations, expected 1 to %d", count, MaxOperations)
 	case s.isBounded(request.signer):
 		return s.applyBoundedCommand(request)
 	case count == 1:
@@ -217,7 +216,7 @@ var hashBuffers = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
 // finishBlock runs the fleet's reconciliation, and sets the state hash: SHA-256 of a tag, the parent's hash, the
 // fleet's writes, the header, the membership if it changed, and the writes to each table. From feature level 2,
 // certificate.HashState combines that with the heads of the event streams.
-func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool) (effects fleet.Effects, sealed []*history.Segment) {
+func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool) (effects orchestrator.Effects, sealed []*history.Segment) {
 	hasher, buffered := sha256.New(), hashBuffers.Get().(*bufio.Writer)
 	defer hashBuffers.Put(buffered)
 	buffered.Reset(hasher)
@@ -234,7 +233,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 			rows.Flush(&earlyWrites)
 		}
 	})
-	effects = s.fleet.EndBlock(buffered)
+	effects = s.orchestrator.EndBlock(buffered)
 	finishEarlyTables()
 	for _, event := range effects.Events {
 		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
@@ -263,18 +262,6 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged bool)
 		s.hash = certificate.HashState(s.describeHistory())
 	}
 	return effects, sealed
-}
-
-func reject(code api.ResultCode, format string, arguments ...any) error {
-	return &fleet.Rejection{Code: code, Message: stable.Sprintf(format, arguments...)}
-}
-
-// getRejectionCode returns the code of a *fleet.Rejection, and RESULT_CODE_INVALID for any other error.
-func getRejectionCode(err error) api.ResultCode {
-	if rejection, ok := errors.AsType[*fleet.Rejection](err); ok {
-		return rejection.Code
-	}
-	return api.ResultCode_RESULT_CODE_INVALID
 }
 
 // truncateText returns at most maxBytes of text as valid UTF-8, without retaining the memory of a longer text.

@@ -8,10 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 func encodeResources(t testing.TB, state *State) []byte {

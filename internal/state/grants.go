@@ -7,7 +7,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/query"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
@@ -18,7 +19,7 @@ const MaxGrants = 1024
 
 func (s *State) updateGrant(operation *api.UpdateGrant) error {
 	name := operation.GetService()
-	if err := fleet.ValidateName("service", name); err != nil {
+	if err := spec.ValidateName("service", name); err != nil {
 		return err
 	}
 	grant, exists := s.grants.Get(name)
@@ -30,25 +31,25 @@ func (s *State) updateGrant(operation *api.UpdateGrant) error {
 	permissions = slices.DeleteFunc(permissions, func(permission string) bool { return slices.Contains(removed, permission) })
 	for _, permission := range removed {
 		if !slices.Contains(grant.GetPermissions(), permission) {
-			return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no permission %q", name, permission)
+			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no permission %q", name, permission)
 		}
 	}
-	if missing := listMissingPermissions(s.fleet, name, permissions); len(missing) > 0 {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT,
+	if missing := listMissingPermissions(s.Fleet(), name, permissions); len(missing) > 0 {
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"service %q still uses %s; update or remove the service first", name, strings.Join(missing, " "))
 	}
 	switch {
 	case len(permissions) == 0:
 		s.grants.Delete(name)
 	case !exists && s.grants.Len() >= MaxGrants:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d grants, which is the limit", MaxGrants)
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d grants, which is the limit", MaxGrants)
 	default:
 		s.grants.Set(name, &api.Grant{Service: name, Permissions: permissions})
 	}
 	return nil
 }
 
-func listMissingPermissions(services *fleet.Fleet, name string, granted []string) (missing []string) {
+func listMissingPermissions(services *query.Reader, name string, granted []string) (missing []string) {
 	for _, task := range services.ListActiveTaskSpecs(name) {
 		if task.IsContainer() {
 			missing = append(missing, spec.ListMissingPermissions(task.GetContainer(), granted)...)
@@ -72,20 +73,20 @@ func (s *State) checkGrant(commandID certificate.Hash, operation *api.Operation)
 	}
 	candidates := []*api.Revision{{Spec: deploy.GetSpec()}}
 	if rollback != nil {
-		candidates = s.fleet.ListRevisions(name)
+		candidates = s.Fleet().ListRevisions(name)
 	}
 	if !slices.ContainsFunc(candidates, exceedsGrant) {
 		return nil
 	}
 	var err error
-	trial := s.fleet.Fork()
+	trial := s.orchestrator.Fork()
 	if rollback != nil {
 		_, err = trial.RollbackService(commandID, rollback, s.resolveSecret)
 	} else {
 		_, err = trial.DeployService(commandID, deploy, s.resolveSecret)
 	}
-	if missing := listMissingPermissions(trial, name, grant.GetPermissions()); err == nil && len(missing) > 0 {
-		return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
+	if missing := listMissingPermissions(query.NewReader(trial.Store()), name, grant.GetPermissions()); err == nil && len(missing) > 0 {
+		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
 			"service %q needs an administrator's grant: quorate grant add %s %s", name, name, strings.Join(missing, " "))
 	}
 	return err

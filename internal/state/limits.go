@@ -36,7 +36,7 @@ const (
 	maxProposalBytes   = 32 << 10
 	proposalLifetimeMs = 24 * 3_600_000
 
-	// maxRevisionCost is the cost, in the units of fleet.GetRevisionCost, after which a command may hold no further
+	// maxRevisionCost is the cost, in the units of orchestrator.GetRevisionCost, after which a command may hold no further
 	// secret write or rollback, and a block postpones further commands that hold one.
 	maxRevisionCost = 8192
 

@@ -9,7 +9,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -49,7 +50,7 @@ func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) erro
 		isReused = isReused || bytes.Equal(other.SealingKey, manager.SealingKey) || bytes.Equal(other.SigningKey, manager.SigningKey)
 	}
 	if isReused {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q needs fresh keys: one of them is or was another key of the cluster", manager.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q needs fresh keys: one of them is or was another key of the cluster", manager.Name)
 	}
 	return nil
 }
@@ -59,7 +60,7 @@ func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) erro
 func (s *State) checkSurvivorsReport(replacedIndex uint32) error {
 	for index, manager := range s.membership.Managers.Managers {
 		if uint32(index) != replacedIndex && s.witnesses.findRecentReporter(index) == nil {
-			return reject(api.ResultCode_RESULT_CODE_CONFLICT,
+			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 				"replacing manager %q is unsafe: manager %q has not reported in the last %d s; bring it back, or replace it first",
 				s.membership.Managers.Managers[replacedIndex].Name, manager.Name, reportLifetimeMs/1000)
 		}
@@ -76,10 +77,10 @@ func (s *State) beginReplacement(operation *api.BeginReplacement) error {
 		if current.Index == index && current.Newcomer.EqualVT(learner) {
 			return nil
 		}
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q is being replaced by %q: complete or cancel that replacement first",
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q is being replaced by %q: complete or cancel that replacement first",
 			s.membership.Managers.Managers[current.Index].Name, current.Newcomer.Name)
 	}
-	if err := fleet.ValidateName("manager", learner.Name); err != nil {
+	if err := spec.ValidateName("manager", learner.Name); err != nil {
 		return err
 	}
 	if err := validateAddress(learner.Address); err != nil {
@@ -87,7 +88,7 @@ func (s *State) beginReplacement(operation *api.BeginReplacement) error {
 	}
 	for otherIndex, other := range s.membership.Managers.Managers {
 		if uint32(otherIndex) != index && (other.Name == learner.Name || other.Address == learner.Address) {
-			return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the newcomer %q at %s has the name or the address of manager %q, which stays",
+			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the newcomer %q at %s has the name or the address of manager %q, which stays",
 				learner.Name, learner.Address, other.Name)
 		}
 	}
@@ -101,7 +102,7 @@ func (s *State) beginReplacement(operation *api.BeginReplacement) error {
 	return nil
 }
 
-var errNoReplacement = reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "no manager replacement is in progress")
+var errNoReplacement = rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "no manager replacement is in progress")
 
 func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 	replacement := s.membership.Replacement
@@ -118,7 +119,7 @@ func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 			continue
 		}
 		if err := s.managers.VerifyKeyOffer(index, offers[0]); err != nil {
-			return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "%v", err)
+			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "%v", err)
 		}
 		offered := copyManager(offers[0].Manager)
 		offers = offers[1:]
@@ -132,7 +133,7 @@ func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 		if replacement.StagedManagers.EqualVT(staged) {
 			return nil
 		}
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "another manager set is already staged: complete or cancel the replacement")
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "another manager set is already staged: complete or cancel the replacement")
 	}
 	accepted := []*api.Manager{replacement.Newcomer}
 	for _, manager := range staged.Managers {
@@ -155,7 +156,7 @@ func (s *State) completeReplacement(setHash []byte) error {
 	}
 	stagedHash := certificate.HashManagerSet(replacement.StagedManagers)
 	if replacement.StagedManagers == nil || !equalsHash(setHash, stagedHash) {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager set %.32x is not staged", setHash)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "manager set %.32x is not staged", setHash)
 	}
 	if err := s.checkSurvivorsReport(replacement.Index); err != nil {
 		return err
@@ -203,14 +204,14 @@ func (s *State) setFeatureLevel(level uint32) error {
 	}
 	for index, manager := range s.membership.Managers.Managers {
 		if level > max(s.membership.FeatureLevel, s.witnesses.findRecentReporter(index).GetFeatureLevel()) {
-			return reject(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q has not reported support for feature level %d in the last %d s",
+			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "manager %q has not reported support for feature level %d in the last %d s",
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
 	wasLevel1 := s.IsLevel1()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
-	s.fleet.RaiseFeatureLevel(level)
+	s.orchestrator.RaiseFeatureLevel(level)
 	if wasLevel1 && !s.IsLevel1() {
 		s.fitQuotasToUsage()
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
 )
 
 // request is a command in execution, with the outputs that count only if all its operations apply.
@@ -110,11 +111,11 @@ func authorizeOperation(signer signer, operation *api.Operation) error {
 	case operator == nil && described.role == api.Role_ROLE_UNSPECIFIED:
 		return nil
 	case operator == nil:
-		return reject(denied, "join token %q may only enrol workers, not run %s", signer.name, described.action)
+		return rejection.New(denied, "join token %q may only enrol workers, not run %s", signer.name, described.action)
 	case described.role == api.Role_ROLE_UNSPECIFIED:
-		return reject(denied, "%s must be signed by a join token, not by operator %q", described.action, signer.name)
+		return rejection.New(denied, "%s must be signed by a join token, not by operator %q", described.action, signer.name)
 	case operator.Role < described.role:
-		return reject(denied, "%s needs the role %s, and operator %q has the role %s",
+		return rejection.New(denied, "%s needs the role %s, and operator %q has the role %s",
 			described.action, described.role.FormatName(), signer.name, api.FormatRole(operator))
 	case operation.GetCancelCommand() != nil:
 		return nil
@@ -133,7 +134,7 @@ func authorizeOperation(signer signer, operation *api.Operation) error {
 
 func checkPrefix(operator *api.Operator, name string) error {
 	if !strings.HasPrefix(name, operator.ServicePrefix) {
-		return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
+		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
 			"operator %q is limited to names that start with %q, and %.64q does not", operator.Name, operator.ServicePrefix, name)
 	}
 	return nil
@@ -160,7 +161,7 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 
 func (s *State) runOperation(request *request, operation *api.Operation) error {
 	if s.membership.EpochEnded {
-		return reject(api.ResultCode_RESULT_CODE_INVALID, "no operation may follow replacement.complete")
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "no operation may follow replacement.complete")
 	}
 	if err := authorizeOperation(request.signer, operation); err != nil {
 		return err
@@ -172,7 +173,7 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 		return err
 	}
 	if request.revisionCost > maxRevisionCost && revisesStoredSpecs(operation) {
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
 	}
 	commandID := request.command.ID
@@ -181,17 +182,17 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 	}
 	switch kind := operation.GetKind().(type) {
 	case *api.Operation_ScaleService:
-		return request.recordVersion(s.fleet.ScaleService(commandID, kind.ScaleService))
+		return request.recordVersion(s.orchestrator.ScaleService(commandID, kind.ScaleService))
 	case *api.Operation_DeployService:
-		return request.recordVersion(s.fleet.DeployService(commandID, kind.DeployService, s.resolveSecret))
+		return request.recordVersion(s.orchestrator.DeployService(commandID, kind.DeployService, s.resolveSecret))
 	case *api.Operation_RollbackService:
-		version, err := s.fleet.RollbackService(commandID, kind.RollbackService, s.resolveSecret)
-		request.revisionCost += s.fleet.GetRevisionCost(kind.RollbackService.GetName())
+		version, err := s.orchestrator.RollbackService(commandID, kind.RollbackService, s.resolveSecret)
+		request.revisionCost += s.orchestrator.GetRevisionCost(kind.RollbackService.GetName())
 		return request.recordVersion(version, err)
 	case *api.Operation_RemoveService:
-		return s.fleet.RemoveService(commandID, kind.RemoveService)
+		return s.orchestrator.RemoveService(commandID, kind.RemoveService)
 	case *api.Operation_RebalanceService:
-		return s.fleet.RebalanceService(commandID, kind.RebalanceService)
+		return s.orchestrator.RebalanceService(commandID, kind.RebalanceService)
 	case *api.Operation_GrantLogAccess:
 		return s.grantLogAccess(request, kind.GrantLogAccess)
 	case *api.Operation_PutSecret:
@@ -205,7 +206,7 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 	case *api.Operation_AddWorker:
 		return s.addWorker(commandID, kind.AddWorker.GetSpec())
 	case *api.Operation_UpdateWorker:
-		return s.fleet.UpdateWorker(commandID, kind.UpdateWorker)
+		return s.orchestrator.UpdateWorker(commandID, kind.UpdateWorker)
 	case *api.Operation_RemoveWorker:
 		request.accessRevoked = true
 		return s.removeWorker(commandID, kind.RemoveWorker)
@@ -247,7 +248,7 @@ func (s *State) runOperation(request *request, operation *api.Operation) error {
 	case *api.Operation_WithdrawProposal:
 		return s.withdrawProposal(request, kind.WithdrawProposal.GetId())
 	default:
-		return reject(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
 	}
 }
 

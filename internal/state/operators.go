@@ -7,7 +7,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 )
 
@@ -48,17 +49,17 @@ func isPermanentAdministrator(operator *api.Operator) bool {
 func (s *State) findOperatorByName(name string) (*api.Operator, error) {
 	operator, found := s.operators.byName.Get(name)
 	if !found {
-		return nil, reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "operator %.64q does not exist", name)
+		return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "operator %.64q does not exist", name)
 	}
 	return operator, nil
 }
 
 func (s *State) addOperator(operator *api.Operator) error {
-	if err := fleet.ValidateName("operator", operator.GetName()); err != nil {
+	if err := spec.ValidateName("operator", operator.GetName()); err != nil {
 		return err
 	}
 	if operator.ServicePrefix != "" {
-		if err := fleet.ValidateName("service prefix", operator.ServicePrefix); err != nil {
+		if err := spec.ValidateName("service prefix", operator.ServicePrefix); err != nil {
 			return err
 		}
 	}
@@ -70,18 +71,18 @@ func (s *State) addOperator(operator *api.Operator) error {
 	case isAdministrator(operator) && operator.ServicePrefix != "":
 		return stable.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
 	case s.operators.byName.Has(operator.Name):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
 	case s.joinTokens.byName.Has(operator.Name):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to a join token, and events name both as signers", operator.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to a join token, and events name both as signers", operator.Name)
 	case s.operators.byName.Len() >= MaxOperators:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
 	}
 	if err := cmp.Or(s.checkKeyUnused(operator.Key), s.validateExpiry(operator.ExpiresAtMs), validateBounds(operator)); err != nil {
 		return err
 	}
 	// A command with an unknown field is rejected before it gets here.
 	s.setOperator(operator.CloneVT())
-	s.fleet.TrackPrefix(operator.ServicePrefix, 1)
+	s.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	return nil
 }
 
@@ -105,7 +106,7 @@ func (s *State) setOperator(operator *api.Operator) {
 
 func (s *State) deleteOperator(operator *api.Operator) {
 	s.operators.delete(operator)
-	s.fleet.TrackPrefix(operator.ServicePrefix, -1)
+	s.getStore().TrackPrefix(operator.ServicePrefix, -1)
 }
 
 // checkDispensable rejects the removal, suspension or expiry of an administrator that the threshold needs.
@@ -115,9 +116,9 @@ func (s *State) checkDispensable(operator *api.Operator) error {
 	case !isPermanentAdministrator(operator) || len(s.operators.listMatching(isPermanentAdministrator)) > threshold:
 		return nil
 	case len(s.operators.listMatching(isAdministrator)) == 1:
-		return reject(conflict, "operator %q is the last admin: add another admin first", operator.Name)
+		return rejection.New(conflict, "operator %q is the last admin: add another admin first", operator.Name)
 	default:
-		return reject(conflict, "without operator %q, fewer admins than the approval threshold of %d would be active and have no expiry: add another admin first",
+		return rejection.New(conflict, "without operator %q, fewer admins than the approval threshold of %d would be active and have no expiry: add another admin first",
 			operator.Name, threshold)
 	}
 }
@@ -155,7 +156,7 @@ func (s *State) updateOperator(update *api.UpdateOperator) error {
 		return stable.Errorf("the update of operator %q sets nothing", operator.Name)
 	case update.Resume && !operator.Suspended:
 		// A proposal made in advance must not undo a later suspension.
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q is not suspended", operator.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q is not suspended", operator.Name)
 	case update.GetExpiresAtMs() != 0:
 		if err := cmp.Or(s.validateExpiry(update.GetExpiresAtMs()), s.checkDispensable(operator)); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 )
 
@@ -26,7 +27,7 @@ func (s *State) checkApproved(request *request, operation *api.Operation) error 
 			return nil
 		}
 	}
-	return reject(api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED, "%s needs the approval of %d administrators",
+	return rejection.New(api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED, "%s needs the approval of %d administrators",
 		describeOperation(operation).action, s.getApprovalThreshold())
 }
 
@@ -35,7 +36,7 @@ func (s *State) setApprovalThreshold(request *request, threshold uint32) error {
 		return errors.New("the approval threshold is 0, expected at least 1")
 	}
 	if count := len(s.operators.listMatching(isPermanentAdministrator)); uint64(threshold) > uint64(count) {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT,
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"an approval threshold of %d needs as many active admins without an expiry, and the cluster has %d", threshold, count)
 	}
 	s.membership = s.membership.CloneVT()
@@ -63,7 +64,7 @@ func (s *State) findProposal(id []byte) (*api.Proposal, error) {
 	if proposal, _ := s.proposals.Get(string(id)); s.isOpen(proposal) {
 		return proposal, nil
 	}
-	return nil, reject(api.ResultCode_RESULT_CODE_NOT_FOUND,
+	return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND,
 		"proposal %.32x is not open: it has applied, expired or been withdrawn, or a later change has discarded it", id)
 }
 
@@ -81,7 +82,7 @@ func (s *State) checkNotProposed(signerName string, key []byte) error {
 		for _, change := range proposal.Changes {
 			operator, learner := change.GetAddOperator(), change.GetBeginReplacement().GetNewcomer()
 			if operator != nil && (operator.Name == signerName || bytes.Equal(operator.Key, key)) || learner != nil && bytes.Equal(learner.SigningKey, key) {
-				return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the key or the name belongs to the open proposal %x", proposal.Id)
+				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the key or the name belongs to the open proposal %x", proposal.Id)
 			}
 		}
 	}
@@ -108,9 +109,9 @@ func (s *State) createProposal(parent *request, changes []*api.AccessChange) err
 		return fmt.Errorf("the proposal has %d changes in %d bytes, expected 1 to %d in at most %d",
 			len(changes), proposal.SizeVT(), maxProposalChanges, maxProposalBytes)
 	case s.getApprovalThreshold() == 1:
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "the approval threshold is 1, so the changes need no proposal")
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the approval threshold is 1, so the changes need no proposal")
 	case len(own) >= maxOpenProposals:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has %d open proposals, which is the limit", parent.signer.name, len(own))
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has %d open proposals, which is the limit", parent.signer.name, len(own))
 	}
 	// Nobody is asked to approve changes that cannot apply.
 	if err := s.fork().applyProposal(&request{command: parent.command, signer: parent.signer}, proposal); err != nil {
@@ -133,7 +134,7 @@ func (s *State) approveProposal(request *request, id []byte) error {
 		return err
 	}
 	if slices.Contains(proposal.Approvers, request.signer.name) {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has already approved proposal %x: another administrator must", request.signer.name, id)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has already approved proposal %x: another administrator must", request.signer.name, id)
 	}
 	proposal = proposal.CloneVT()
 	proposal.Approvers = append(proposal.Approvers, request.signer.name)
@@ -206,7 +207,7 @@ func (s *State) withdrawProposal(request *request, id []byte) error {
 	}
 	switch index := slices.Index(proposal.Approvers, request.signer.name); index {
 	case -1:
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has not approved proposal %x, so it has nothing to withdraw", request.signer.name, id)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has not approved proposal %x, so it has nothing to withdraw", request.signer.name, id)
 	case 0:
 		s.proposals.Delete(string(id))
 	default:
@@ -219,7 +220,7 @@ func (s *State) withdrawProposal(request *request, id []byte) error {
 
 func (s *State) queryProposals(reader *api.Operator, query *api.Query, result *api.QueryResult) error {
 	if !isAdministrator(reader) {
-		return reject(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "listing proposals needs the role admin, and operator %q has the role %s",
+		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "listing proposals needs the role admin, and operator %q has the role %s",
 			reader.Name, api.FormatRole(reader))
 	}
 	if len(query.CommandId) > 0 {

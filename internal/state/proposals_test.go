@@ -7,9 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/api"
+	"github.com/samber/lo"
 )
 
 const codeApprovalRequired = api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED

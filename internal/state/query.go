@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/rejection"
 )
 
 // Query is QueryArchive without an archive. A query that needs a sealed segment is rejected.
@@ -50,12 +51,12 @@ func ReadsArchive(query *api.Query) bool {
 // rows that every block replaces, so holding it for the later pages of a read costs almost no memory.
 func (s *State) ReduceToHistory() *State {
 	reduced := *s
-	reduced.fleet, reduced.sessions, reduced.witnesses = nil, sessionStore{}, witnessStore{}
+	reduced.orchestrator, reduced.sessions, reduced.witnesses = nil, sessionStore{}, witnessStore{}
 	return &reduced
 }
 
 func newQueryRejection(err error) *api.QueryResult {
-	return &api.QueryResult{Code: getRejectionCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
+	return &api.QueryResult{Code: rejection.GetCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
 }
 
 func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
@@ -64,13 +65,13 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 	operator, kind := signer.operator, query.GetKind()
 	switch {
 	case !found:
-		return nil, reject(denied, "key %s %sis not an operator of this cluster", reader, s.ExplainInactiveKey(reader))
+		return nil, rejection.New(denied, "key %s %sis not an operator of this cluster", reader, s.ExplainInactiveKey(reader))
 	case operator.GetBackupOnly() && kind != api.QueryKind_QUERY_KIND_CLUSTER:
-		return nil, reject(denied, "operator %q may only take backups", operator.Name)
+		return nil, rejection.New(denied, "operator %q may only take backups", operator.Name)
 	case operator == nil && kind != api.QueryKind_QUERY_KIND_COMMAND:
-		return nil, reject(denied, "join token %q may read only the results of its own commands", signer.name)
+		return nil, rejection.New(denied, "join token %q may read only the results of its own commands", signer.name)
 	case (kind == api.QueryKind_QUERY_KIND_OPERATORS || kind == api.QueryKind_QUERY_KIND_JOIN_TOKENS) && !isAdministrator(operator):
-		return nil, reject(denied, "listing operators and join tokens needs the role admin, and operator %q has the role %s",
+		return nil, rejection.New(denied, "listing operators and join tokens needs the role admin, and operator %q has the role %s",
 			operator.Name, api.FormatRole(operator))
 	case s.IsLevel1() && !level1QueryKind.Defines(int32(kind)):
 		return nil, fmt.Errorf("query kind %d is unknown", kind)
@@ -79,7 +80,7 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 	switch kind {
 	case api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_SERVICE, api.QueryKind_QUERY_KIND_TASKS,
 		api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_ENDPOINTS:
-		return s.fleet.Query(query, operator.ServicePrefix), nil
+		return s.Fleet().Query(query, operator.ServicePrefix), nil
 	case api.QueryKind_QUERY_KIND_CLUSTER:
 		result.Cluster = s.describeCluster()
 		result.Cluster.Reader = operator
@@ -105,7 +106,7 @@ func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKe
 	case api.QueryKind_QUERY_KIND_COMMAND:
 		stored, commandSigner, found := s.sessions.findResult(query.CommandId)
 		if !found || commandSigner != reader && (operator == nil || operator.ServicePrefix != "") {
-			return nil, reject(api.ResultCode_RESULT_CODE_NOT_FOUND,
+			return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND,
 				"command %.32x has no stored result: it has not executed, or its client acknowledged the result, or its session expired", query.CommandId)
 		}
 		result.CommandResult = stored
@@ -133,7 +134,7 @@ func (s *State) describeCluster() *api.ClusterInfo {
 	info := &api.ClusterInfo{
 		Managers: s.membership.Managers, TimeMs: s.header.TimeMs, RecoveryKey: s.membership.RecoveryKey,
 		Replacement: s.membership.Replacement, FeatureLevel: s.membership.FeatureLevel,
-		Fleet: s.fleet.Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
+		Fleet: s.Fleet().Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
 	}
 	for index := range uint32(certificate.ManagerCount) {
 		reporter, _ := s.witnesses.reporters.Get(index)
@@ -151,7 +152,7 @@ func (s *State) querySecrets(reader *api.Operator, query *api.Query, result *api
 		}
 		stored, found := s.secrets.Get(query.Secret)
 		if !found {
-			return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", query.Secret)
+			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", query.Secret)
 		}
 		result.Secrets = []*api.SecretInfo{s.describeSecret(query.Secret, stored)}
 		return nil

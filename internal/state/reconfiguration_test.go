@@ -14,7 +14,7 @@ func TestQueuedReconciliationWaitsForTheNextEpoch(t *testing.T) {
 	staged := c.stageReplacement(1, "m4")
 	c.applyOperations(buildDeploy("web", replicas), c.buildComplete())
 	reconfiguration := c.state
-	if !reconfiguration.Fleet().HasWork() {
+	if !reconfiguration.orchestrator.HasWork() {
 		t.Fatalf("the handover block placed all %d replicas, so nothing is queued", replicas)
 	}
 	expectEqual(t, "work in the ended epoch", reconfiguration.HasWork(), false)

@@ -9,7 +9,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -40,7 +41,7 @@ func findShares(version *statepb.SecretVersion, setHash certificate.Hash) *api.S
 	return nil
 }
 
-// resolveSecret is the fleet.SecretResolver of s.
+// resolveSecret is the orchestrator.SecretResolver of s.
 func (s *State) resolveSecret(name string) (version uint64, digest []byte, found bool) {
 	stored, found := s.secrets.Get(name)
 	newest := getNewestVersion(stored)
@@ -52,7 +53,7 @@ func (s *State) resolveSecret(name string) (version uint64, digest []byte, found
 func (s *State) GetSecretForWorker(workerIndex uint32, name string, version uint64, managerIndex int) (*api.SecretPayload, []byte, error) {
 	stored, _ := s.secrets.Get(name)
 	index := findVersionIndex(stored, version)
-	if index < 0 || !s.fleet.WorkerUsesSecret(workerIndex, name, version) {
+	if index < 0 || !s.Fleet().WorkerUsesSecret(workerIndex, name, version) {
 		return nil, nil, stable.Errorf("no task of the worker uses version %d of secret %.64q", version, name)
 	}
 	sealedShares := findShares(stored.Versions[index], s.managers.Hash()).GetSealedShares()
@@ -84,7 +85,7 @@ func normalizePayload(payload *api.SecretPayload) (*api.SecretPayload, error) {
 // normalizeShares checks that shares are addressed to set, and returns a copy without unknown fields.
 func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.SecretShares, error) {
 	if hash := certificate.HashManagerSet(set); shares.GetEpoch() != set.Epoch || !equalsHash(shares.ManagerSetHash, hash) {
-		return nil, reject(api.ResultCode_RESULT_CODE_WRONG_EPOCH, "the shares are sealed to manager set %.32x of epoch %d, expected %s of epoch %d",
+		return nil, rejection.New(api.ResultCode_RESULT_CODE_WRONG_EPOCH, "the shares are sealed to manager set %.32x of epoch %d, expected %s of epoch %d",
 			shares.GetManagerSetHash(), shares.GetEpoch(), hash, set.Epoch)
 	}
 	if len(shares.SealedShares) != certificate.ManagerCount {
@@ -101,7 +102,7 @@ func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.Secret
 // partitionVersions splits versions into those that a task spec still uses and the others.
 func (s *State) partitionVersions(name string, versions []*statepb.SecretVersion) (used, unused []*statepb.SecretVersion) {
 	for _, version := range versions {
-		if s.fleet.IsSecretVersionUsed(name, version.Version) {
+		if s.getStore().IsSecretVersionUsed(name, version.Version) {
 			used = append(used, version)
 		} else {
 			unused = append(unused, version)
@@ -134,16 +135,16 @@ func (s *State) checkSecretsWritable(signer signer, operation *api.Operation) er
 	switch operation.GetKind().(type) {
 	case *api.Operation_PutSecret:
 		// This code makes a client wait for the reconfiguration, and seal the secret for the next set.
-		return reject(api.ResultCode_RESULT_CODE_WRONG_EPOCH, message)
+		return rejection.New(api.ResultCode_RESULT_CODE_WRONG_EPOCH, message)
 	case *api.Operation_RemoveSecret:
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, message)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, message)
 	}
 	return nil
 }
 
 func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 	name := operation.GetName()
-	if err := fleet.ValidateName("secret", name); err != nil {
+	if err := spec.ValidateName("secret", name); err != nil {
 		return err
 	}
 	labels, err := normalizeLabels(operation.Labels)
@@ -165,16 +166,16 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 	case operation.Mode < api.WriteMode_WRITE_MODE_UPSERT || operation.Mode > api.WriteMode_WRITE_MODE_UPDATE:
 		return fmt.Errorf("write mode %d is unknown", operation.Mode)
 	case exists && operation.Mode == api.WriteMode_WRITE_MODE_CREATE:
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q already exists", name)
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q already exists", name)
 	case !exists && operation.Mode == api.WriteMode_WRITE_MODE_UPDATE:
-		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %q does not exist", name)
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %q does not exist", name)
 	case !exists && s.secrets.Len() >= MaxSecrets:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d secrets, which is the limit", MaxSecrets)
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d secrets, which is the limit", MaxSecrets)
 	case len(used) >= MaxSecretVersions:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"secret %q has %d versions in use, which is the limit: let the rollouts of its services finish", name, len(used))
 	case totalBytes > MaxTotalSecretBytes:
-		return reject(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "secrets would take %d bytes, limit %d", totalBytes, MaxTotalSecretBytes)
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "secrets would take %d bytes, limit %d", totalBytes, MaxTotalSecretBytes)
 	}
 
 	digest := secret.Digest(payload)
@@ -193,17 +194,17 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 	s.payloads.Set(encodePayloadKey(name, version.Version), payload)
 	s.header.SecretBytes = totalBytes
 	s.secrets.Set(name, stored)
-	request.revisionCost += s.fleet.RollSecret(request.command.ID, name, version.Version, version.Digest)
+	request.revisionCost += s.orchestrator.RollSecret(request.command.ID, name, version.Version, version.Digest)
 	return nil
 }
 
 func (s *State) removeSecret(name string) error {
 	stored, found := s.secrets.Get(name)
 	if !found {
-		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
 	}
-	if service, found := s.fleet.FindSecretConsumer(name); found {
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q is in use by service %q", name, service)
+	if service, found := s.getStore().FindSecretConsumer(name); found {
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q is in use by service %q", name, service)
 	}
 	s.deletePayloads(name, stored.Versions)
 	s.secrets.Delete(name)
@@ -226,9 +227,9 @@ func (s *State) reshareSecret(operation *api.ReshareSecret) error {
 		// The sweep deleted the version after the client had listed it. It needs no shares.
 		return nil
 	case index < 0:
-		return reject(api.ResultCode_RESULT_CODE_NOT_FOUND, "version %d of secret %.64q does not exist", operation.Version, operation.Name)
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "version %d of secret %.64q does not exist", operation.Version, operation.Name)
 	case !bytes.Equal(stored.Versions[index].Digest, operation.Digest):
-		return reject(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has digest %x, and the shares are for %.32x",
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has digest %x, and the shares are for %.32x",
 			operation.Version, operation.Name, stored.Versions[index].Digest, operation.Digest)
 	}
 	stored = stored.CloneVT()
@@ -263,7 +264,7 @@ func (s *State) checkAllShared(setHash certificate.Hash) error {
 	for name, stored := range s.secrets.All() {
 		for _, version := range stored.Versions {
 			if findShares(version, setHash) == nil {
-				return reject(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has no shares for the staged manager set", version.Version, name)
+				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has no shares for the staged manager set", version.Version, name)
 			}
 		}
 	}

@@ -7,10 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"pgregory.net/rapid"
 )
 
 func TestLeaderCannotReorderOrRepeatCommands(t *testing.T) {

@@ -10,8 +10,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
+	"github.com/quorate/quorate/internal/state/snapshot"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -40,7 +41,7 @@ func (s *State) WriteSnapshot(output io.Writer) error {
 		writer.WriteBytes(s.writesHash[:])
 		s.history.WriteSnapshot(writer)
 	}
-	s.fleet.WriteSnapshot(writer)
+	snapshot.Write(s.getStore(), writer)
 	return writer.Flush()
 }
 
@@ -88,9 +89,11 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		return nil, err
 	}
 	var err error
-	if s.fleet, err = fleet.ReadSnapshot(reader, s.membership.FeatureLevel); err != nil {
+	fleet, err := snapshot.Read(reader, s.membership.FeatureLevel)
+	if err != nil {
 		return nil, err
 	}
+	s.orchestrator = orchestrator.New(fleet)
 	reader.Fail(s.rebuildIndexes())
 	if err := reader.Finish(); err != nil {
 		return nil, err
@@ -125,7 +128,7 @@ func (s *State) rebuildIndexes() (err error) {
 		}
 	}
 	for _, operator := range s.operators.byName.All() {
-		s.fleet.TrackPrefix(operator.ServicePrefix, 1)
+		s.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	}
 	s.operators.rebuildIndex()
 	s.joinTokens.rebuildIndex()

@@ -1,5 +1,9 @@
 // Package state is the replicated state machine: sessions, operators, join tokens, secrets, the manager set,
-// witness reports and the event trail, around the services, tasks and workers of package fleet.
+// witness reports and the event trail, around the fleet of services, tasks and workers.
+//
+// Execute (execute.go) runs a block, and operations.go defines each operation of a command. The fleet has five
+// packages: store holds its records, scheduler chooses workers, orchestrator starts and stops tasks, query reads, and
+// snapshot saves and loads. The last three do not import each other.
 //
 // A State is immutable. Execute returns a new version that shares all unchanged rows with its parent, so a
 // block costs only what it changes, and speculative and committed versions coexist. Execution is total and
@@ -12,9 +16,11 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
+	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -56,7 +62,8 @@ type State struct {
 	writesHash certificate.Hash
 	// newEvents is empty between blocks.
 	newEvents []queuedEvent
-	fleet     *fleet.Fleet
+	// orchestrator holds the services, tasks and workers.
+	orchestrator *orchestrator.Orchestrator
 }
 
 // New returns the state of a new cluster at height 0.
@@ -68,7 +75,7 @@ func New(trust *certificate.Trust) (*State, error) {
 	if err := checkLevelSupported(level); err != nil {
 		return nil, err
 	}
-	return (&State{header: &statepb.StateHeader{}, history: history.New(), fleet: fleet.New(level)}).applyGenesis(trust, level)
+	return (&State{header: &statepb.StateHeader{}, history: history.New(), orchestrator: orchestrator.New(store.New(level))}).applyGenesis(trust, level)
 }
 
 func checkLevelSupported(level uint32) error {
@@ -100,9 +107,9 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 			return nil, stable.Errorf("genesis: administrator %q: %w", administrator.Name, err)
 		}
 	}
-	s.fleet.BeginBlock(0, s.header.TimeMs)
+	s.orchestrator.BeginBlock(0, s.header.TimeMs)
 	if len(genesis.RestoredSnapshotDigest) > 0 {
-		s.fleet.PrepareRestore()
+		s.orchestrator.PrepareRestore()
 	}
 	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.
 	s.finishBlock(clusterID, true)
@@ -114,21 +121,21 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 // fork returns a writable version of s in O(1). s must not be written while the fork is in use.
 func (s *State) fork() *State {
 	fork := &State{
-		hash:        s.hash,
-		header:      s.header.CloneVT(),
-		membership:  s.membership,
-		managers:    s.managers,
-		retiredKeys: s.retiredKeys.Fork(),
-		operators:   s.operators.fork(),
-		joinTokens:  s.joinTokens.fork(),
-		grants:      s.grants.Fork(),
-		sessions:    s.sessions.fork(),
-		secrets:     s.secrets.Fork(),
-		payloads:    s.payloads.Fork(),
-		witnesses:   s.witnesses.fork(),
-		newEvents:   s.newEvents,
-		history:     s.history.Fork(),
-		fleet:       s.fleet.Fork(),
+		hash:         s.hash,
+		header:       s.header.CloneVT(),
+		membership:   s.membership,
+		managers:     s.managers,
+		retiredKeys:  s.retiredKeys.Fork(),
+		operators:    s.operators.fork(),
+		joinTokens:   s.joinTokens.fork(),
+		grants:       s.grants.Fork(),
+		sessions:     s.sessions.fork(),
+		secrets:      s.secrets.Fork(),
+		payloads:     s.payloads.Fork(),
+		witnesses:    s.witnesses.fork(),
+		newEvents:    s.newEvents,
+		history:      s.history.Fork(),
+		orchestrator: s.orchestrator.Fork(),
 	}
 	fork.cancellations, fork.proposals, fork.nextExpiryMs = s.cancellations.Fork(), s.proposals.Fork(), s.nextExpiryMs
 	fork.byteUsages = s.byteUsages.Fork()
@@ -142,7 +149,7 @@ func (s *State) fork() *State {
 func (s *State) Hash() certificate.Hash { return s.hash }
 
 // AssignmentsRoot returns the root of the Merkle tree of all assignments.
-func (s *State) AssignmentsRoot() certificate.Hash { return s.fleet.AssignmentsRoot() }
+func (s *State) AssignmentsRoot() certificate.Hash { return s.getStore().Trees.AssignmentsRoot() }
 
 // Height returns the height of the last executed block.
 func (s *State) Height() uint64 { return s.header.Height }
@@ -177,11 +184,18 @@ func (s *State) NextManagers() *api.ManagerSet {
 // further blocks.
 func (s *State) ActiveFeatureLevel() uint32 { return s.membership.FeatureLevel }
 
-// Fleet returns the services, tasks and workers, for reading.
-func (s *State) Fleet() *fleet.Fleet { return s.fleet }
+// Fleet returns the services, tasks and workers, for reading. It is nil after ReduceToHistory.
+func (s *State) Fleet() *query.Reader {
+	if s.orchestrator == nil {
+		return nil
+	}
+	return query.NewReader(s.getStore())
+}
+
+func (s *State) getStore() *store.Store { return s.orchestrator.Store() }
 
 // HasWork reports whether an empty block would make progress.
-func (s *State) HasWork() bool { return !s.membership.EpochEnded && s.fleet.HasWork() }
+func (s *State) HasWork() bool { return !s.membership.EpochEnded && s.orchestrator.HasWork() }
 
 // EnterEpoch returns the state that the epoch of set starts from. It has the same hashes as s, whose hash already
 // covers the next set. If set is not s.NextManagers(), EnterEpoch returns s.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -37,7 +37,7 @@ func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 }
 
 // omitConfirmed returns c without what the state already knows.
-func (c claim) omitConfirmed(progress fleet.TaskProgress) claim {
+func (c claim) omitConfirmed(progress query.TaskProgress) claim {
 	c.started, c.healthy = c.started && !progress.Started, c.healthy && !progress.Healthy
 	c.prepared = c.prepared && progress.Held
 	return c
@@ -97,7 +97,7 @@ var noClaim = &statepb.TaskStatusUpdate{}
 // NeedsStatusUpdate reports whether manager signer should put status update, which it has from worker workerIndex, into its next
 // report: the task is that worker's, and the state has neither confirmed the status update nor stored the manager's claim.
 func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *statepb.TaskStatusUpdate) bool {
-	progress, found := s.fleet.GetTaskProgress(statusUpdate.GetTaskId())
+	progress, found := s.Fleet().GetTaskProgress(statusUpdate.GetTaskId())
 	if !found || progress.WorkerIndex != workerIndex || signer < 0 || signer >= certificate.ManagerCount {
 		return false
 	}
@@ -158,7 +158,7 @@ func (s *State) applyStatusUpdates(reports []Report, timeAdvanced bool) {
 // settleClaims applies what claims confirm, and stores the rest. Claims about an unknown task are dropped, so a
 // manager holds at most one claim for each task.
 func (s *State) settleClaims(taskID uint64, claims taskClaims) {
-	progress, found := s.fleet.GetTaskProgress(taskID)
+	progress, found := s.Fleet().GetTaskProgress(taskID)
 	if !found {
 		s.witnesses.claims.Delete(taskID)
 		return
@@ -181,7 +181,7 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 	confirmed.Healthy = progress.Healthy || healthyCount >= certificate.Witnesses
 	exit := confirmExit(&claims, progress.Stopping)
 	if confirmed != progress || exit.exited {
-		s.fleet.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
+		s.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
 			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
 			Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
 		})

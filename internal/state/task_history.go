@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/fleet"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
 )
 
 // The task history is in taskStreams. Each end of a task is an event. A replacement that starts after
@@ -16,7 +16,7 @@ import (
 
 var taskStreams = []api.EventStream{api.EventStream_EVENT_STREAM_TASKS, api.EventStream_EVENT_STREAM_SCALE_DOWNS}
 
-func (s *State) writeTaskEvents(changes []fleet.TaskChange) {
+func (s *State) writeTaskEvents(changes []orchestrator.TaskChange) {
 	if len(changes) == 0 {
 		return
 	}

@@ -86,7 +86,7 @@ func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 // sortWorkerList returns a sorted copy of indexes. It ignores entries beyond the size of the fleet, which an honest
 // list has only just after workers were removed.
 func (s *State) sortWorkerList(indexes []uint32) []uint32 {
-	sorted := slices.Clone(indexes[:min(len(indexes), s.fleet.CountWorkers())])
+	sorted := slices.Clone(indexes[:min(len(indexes), s.Fleet().CountWorkers())])
 	slices.Sort(sorted)
 	return slices.Compact(sorted)
 }
@@ -144,13 +144,13 @@ func (s *State) applyLivenessClaims() {
 	}
 	s.applyConditions(reporters)
 	for _, worker := range listClaimedWorkers(heardLists, certificate.Witnesses) {
-		if s.fleet.GetWorkerSpec(worker) != nil && s.fleet.IsWorkerDown(worker) {
-			s.fleet.SetWorkerUp(worker)
+		if s.Fleet().GetWorkerSpec(worker) != nil && s.Fleet().IsWorkerDown(worker) {
+			s.orchestrator.SetWorkerUp(worker)
 		}
 	}
 
 	silent := slices.DeleteFunc(listClaimedWorkers(silentLists, certificate.Quorum), func(worker uint32) bool {
-		return s.fleet.GetWorkerSpec(worker) == nil || s.fleet.IsWorkerDown(worker)
+		return s.Fleet().GetWorkerSpec(worker) == nil || s.Fleet().IsWorkerDown(worker)
 	})
 	suspects := &s.witnesses.suspects
 	earlierSuspects, _ := listKeysFrom(suspects, 0, suspects.Len())
@@ -175,7 +175,7 @@ func (s *State) applyLivenessClaims() {
 		}
 		if renewalCount >= certificate.Quorum {
 			suspects.Delete(worker)
-			s.fleet.SetWorkerDown(worker)
+			s.orchestrator.SetWorkerDown(worker)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -96,7 +96,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 }
 
 // findNewCondition returns the condition of the worker with index if a report should carry it, and otherwise nil.
-func (o *agentObservation) findNewCondition(workers *fleet.Fleet, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
+func (o *agentObservation) findNewCondition(workers *query.Reader, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
 	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {

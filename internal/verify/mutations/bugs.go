@@ -228,7 +228,7 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "a share is opened without a task", file: "internal/state/secrets.go",
-		original:    " || !s.fleet.WorkerUsesSecret(workerIndex, name, version)",
+		original:    " || !s.Fleet().WorkerUsesSecret(workerIndex, name, version)",
 		replacement: "",
 		test:        "internal/manager TestShareIsRefusedOnceTheTaskIsRemoved",
 	},

@@ -8,15 +8,16 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/orchestrator"
+	"github.com/quorate/quorate/internal/state/query"
+	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"pgregory.net/rapid"
 )
 
 // orchestratorRun feeds the checker with the blocks of the real orchestrator. Its workers report with any delay, as on
@@ -24,7 +25,7 @@ import (
 type orchestratorRun struct {
 	*checker
 	t            *rapid.T
-	orchestrator *fleet.Fleet
+	orchestrator *orchestrator.Orchestrator
 	indexes      trace.WorkerIndexes
 	current      *block
 	timeMs       int64
@@ -43,7 +44,7 @@ func newOrchestratorRun(t *rapid.T) *orchestratorRun {
 			workers: workerFleet.ListWorkers(), timeline: &timeline{fleet: workerFleet}, report: &Report{ViolationCounts: map[Rule]int{}},
 			byID: map[history.ID]*command{}, tasks: map[uint64]*task{},
 		},
-		t: t, orchestrator: fleet.New(drawOne[uint32](t, "feature level", 2, 1)), indexes: workerFleet.IndexWorkers(), pendingStatusUpdates: map[uint64]*statepb.TaskStatusUpdate{},
+		t: t, orchestrator: orchestrator.New(store.New(drawOne[uint32](t, "feature level", 2, 1))), indexes: workerFleet.IndexWorkers(), pendingStatusUpdates: map[uint64]*statepb.TaskStatusUpdate{},
 	}
 	r.runBlock(func() {
 		for _, worker := range r.workers {
@@ -128,9 +129,9 @@ func (r *orchestratorRun) executeStep(kinds []string) {
 		r.addFault(trace.ActionPartition, worker)
 		fallthrough
 	case "lease regained":
-		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: o.GetWorkerSpec(uint32(worker.Index)).Key, LacksLease: kind == "lease lost"})
+		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: query.NewReader(o.Store()).GetWorkerSpec(uint32(worker.Index)).Key, LacksLease: kind == "lease lost"})
 	case "crash":
-		if ids := o.ListStartedTasks(uint32(worker.Index), 0); len(ids) > 0 {
+		if ids := query.NewReader(o.Store()).ListStartedTasks(uint32(worker.Index), 0); len(ids) > 0 {
 			r.addFault(trace.ActionCrashTasks, worker)
 			o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: drawOne(t, "task", ids...), Exited: true, ExitCode: 1})
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/fleet"
+	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
@@ -260,7 +260,7 @@ type Change struct {
 }
 
 // NewChange converts a change of the state machine.
-func NewChange(change fleet.TaskChange, workers trace.WorkerIndexes) Change {
+func NewChange(change orchestrator.TaskChange, workers trace.WorkerIndexes) Change {
 	converted := Change{
 		Task:    Task{ID: change.TaskID, Service: change.Service, Worker: workers.Find(change.Worker)},
 		IsStart: change.Start, Cause: change.Cause.GetKind(), Command: NewID(change.Cause.GetCommandId()),

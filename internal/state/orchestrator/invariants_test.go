@@ -1,0 +1,264 @@
+package orchestrator
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// The checks and the naive scheduler in this file read specs and task lists only, and none of the indexes.
+
+func getAttribute(worker *api.WorkerSpec, attribute string) (value string, found bool) {
+	switch attribute {
+	case "node.hostname":
+		return worker.GetName(), true
+	case "node.region":
+		return worker.GetRegion(), worker.GetRegion() != ""
+	}
+	for _, label := range worker.GetLabels() {
+		if "node.labels."+label.GetKey() == attribute {
+			return label.GetValue(), true
+		}
+	}
+	return "", false
+}
+
+func satisfiesConstraints(worker *api.WorkerSpec, service *api.ServiceSpec) bool {
+	for _, expression := range service.GetPlacement().GetConstraints() {
+		expression = strings.ReplaceAll(expression, " ", "")
+		attribute, expected, isEquality := strings.Cut(expression, "==")
+		if !isEquality {
+			attribute, expected, _ = strings.Cut(expression, "!=")
+		}
+		if value, found := getAttribute(worker, attribute); attribute != "node.role" && (found && strings.EqualFold(value, expected)) != isEquality {
+			return false
+		}
+	}
+	return true
+}
+
+// fitsNaively reports whether one more task of a service fits on a worker.
+func fitsNaively(w *store.Worker, s *store.Service, r *store.ParsedRevision) bool {
+	requested := r.Spec.GetTask()
+	cpu, memory, replicas := requested.GetCpuMillis(), requested.GetMemoryMib(), uint32(0)
+	isSlotStopping := map[uint32]bool{}
+	for _, t := range w.Tasks {
+		for _, port := range spec.ListPortTerms(t.Template.Spec) {
+			if slices.Contains(spec.ListPortTerms(requested), port) {
+				return false
+			}
+		}
+		if !t.IsStopping() {
+			cpu, memory = cpu+t.Template.Spec.GetCpuMillis(), memory+t.Template.Spec.GetMemoryMib()
+		}
+		// A stopping task and the task that waits for its exit count once.
+		if t.Template.ServiceID == s.ID {
+			replicas += uint32(store.CountIf(!isSlotStopping[t.Slot] || t.Started || t.IsStopping()))
+			isSlotStopping[t.Slot] = t.IsStopping()
+		}
+	}
+	limit := r.Spec.GetPlacement().GetMaxReplicasPerWorker()
+	return !w.Down && !w.LacksLease && !w.LacksEngine && w.Availability == active && satisfiesConstraints(w.Spec, r.Spec) && len(w.Tasks) < store.MaxWorkerTasks &&
+		(cpu <= w.Spec.GetCpuMillis() || requested.GetCpuMillis() == 0) && (memory <= w.Spec.GetMemoryMib() || requested.GetMemoryMib() == 0) &&
+		(limit == 0 || replicas < limit)
+}
+
+// selectNaively returns the worker on which a service starts or stops its next task, or nil.
+func selectNaively(o *Orchestrator, s *store.Service, r *store.ParsedRevision, removing bool) *store.Worker {
+	counts, sign := map[uint32]int{}, 1-2*store.CountIf(removing)
+	for _, sl := range s.Slots.Ascend(0) {
+		counts[store.GetWorkerIndex(sl.TaskID)] += store.CountIf(sl.TaskID != 0)
+	}
+	getRank := func(w *store.Worker) []int {
+		assigned := 0
+		for _, t := range w.Tasks {
+			assigned += store.CountIf(!t.IsStopping())
+		}
+		return []int{sign * counts[w.Index], sign * assigned, int(w.Index)}
+	}
+	var selectIn func(workers []*store.Worker, attributes []string) *store.Worker
+	selectIn = func(workers []*store.Worker, attributes []string) (best *store.Worker) {
+		var bestRank []int
+		offer := func(w *store.Worker, groupCount int) {
+			if candidate := append([]int{sign * groupCount}, getRank(w)...); best == nil || slices.Compare(candidate, bestRank) < 0 {
+				best, bestRank = w, candidate
+			}
+		}
+		groups, groupCounts := map[string][]*store.Worker{}, map[string]int{}
+		for _, w := range workers {
+			if len(attributes) > 0 {
+				value, _ := getAttribute(w.Spec, attributes[0])
+				groups[value], groupCounts[value] = append(groups[value], w), groupCounts[value]+counts[w.Index]
+			} else if removing && counts[w.Index] > 0 || !removing && fitsNaively(w, s, r) {
+				offer(w, 0)
+			}
+		}
+		for value, members := range groups {
+			if w := selectIn(members, attributes[1:]); w != nil {
+				offer(w, groupCounts[value])
+			}
+		}
+		return best
+	}
+	attributes := r.Spec.GetPlacement().GetSpread()
+	if len(attributes) == 0 {
+		attributes = []string{"node.region"}
+	}
+	var workers []*store.Worker
+	for _, w := range o.store.Workers.Ascend(0) {
+		workers = append(workers, w)
+	}
+	return selectIn(workers, attributes)
+}
+
+func listAssignedIDs(o *Orchestrator) map[uint64]bool {
+	ids := map[uint64]bool{}
+	for index := range newReader(o).ListWorkers() {
+		assignment, _, _ := newReader(o).GetAssignment(index)
+		for _, assigned := range assignment.GetTasks() {
+			ids[assigned.GetId()] = true
+		}
+	}
+	return ids
+}
+
+// checkInvariants checks the block that led from parent to s.fleet.
+func (s *simulation) checkInvariants(parent *Orchestrator, effects Effects) {
+	s.t.Helper()
+	expected := listAssignedIDs(parent)
+	for _, change := range effects.TaskChanges {
+		s.require(expected[change.TaskID] != change.Start && change.Cause != nil, "change %+v is repeated or has no cause", change)
+		if delete(expected, change.TaskID); change.Start {
+			expected[change.TaskID] = true
+			s.checkStart(change.TaskID)
+		}
+	}
+	s.require(maps.Equal(expected, listAssignedIDs(s.fleet)), "the task changes do not explain the assignments")
+	for _, w := range s.fleet.store.Workers.Ascend(0) {
+		s.checkWorker(parent, w, slices.Contains(effects.ChangedWorkers, w.Index))
+	}
+	for _, current := range s.fleet.store.Services.Ascend(0) {
+		s.checkService(parent.store.FindService(current.ID), current)
+	}
+}
+
+func (s *simulation) checkStart(id uint64) {
+	t, w := s.fleet.store.FindTask(id), s.fleet.store.Workers.Get(store.GetWorkerIndex(id))
+	owner := s.fleet.store.FindService(t.Template.ServiceID)
+	if owner == nil {
+		return
+	}
+	hasReplicatedTask := slices.ContainsFunc(w.Tasks, func(other *store.Task) bool { return !other.Template.Global })
+	s.require(!w.Down && (w.Availability == active || owner.IsGlobal() && (w.Availability == pause || hasReplicatedTask)), "task %d started on unavailable %s", id, w.Spec.GetName())
+	s.require(!w.LacksLease && !w.LacksEngine, "task %d started on %s, which cannot act", id, w.Spec.GetName())
+	ownSpec := owner.Config.ResolveRevision(t.Revision).Spec
+	if t.IsStopping() {
+		// A rollback in the same block may have replaced the task, and then no slot retains its revision.
+		for _, stored := range owner.Config.Revisions {
+			if stored.GetRevision() == t.Revision {
+				ownSpec = stored.GetSpec()
+			}
+		}
+	}
+	s.require(satisfiesConstraints(w.Spec, ownSpec), "task %d started on %s against its constraints", id, w.Spec.GetName())
+	limit := ownSpec.GetPlacement().GetMaxReplicasPerWorker()
+	// A later task of the block may have an earlier revision, with another limit.
+	count := w.CountTasks(func(other *store.Task) bool {
+		return other.Template.ServiceID == owner.ID && !other.IsStopping() && !other.Held && other.ID <= id
+	})
+	s.require(limit == 0 || count <= limit, "task %d exceeds %d replicas on %s", id, limit, w.Spec.GetName())
+}
+
+func (s *simulation) checkWorker(parent *Orchestrator, w *store.Worker, changed bool) {
+	name := w.Spec.GetName()
+	assignment, encoded, path := newReader(s.fleet).GetAssignment(w.Index)
+	s.requireNoError(certificate.VerifyMerkleProof(s.fleet.store.Trees.AssignmentsRoot(), encoded, path))
+	_, previous, _ := newReader(parent).GetAssignment(w.Index)
+	s.require(changed != bytes.Equal(encoded, previous), "%s is listed as changed: %t, which its assignment contradicts", name, changed)
+	s.require(!changed || assignment.GetChangeCounter() > newReader(parent).GetChangeCounter(w.Index), "the change counter of %s did not rise", name)
+
+	var cpu, memory uint32
+	var ports []string
+	for _, assigned := range assignment.GetTasks() {
+		var taskSpec api.TaskSpec
+		stored := s.fleet.store.GetTaskSpec(assigned.GetSpecHash())
+		s.requireNoError(taskSpec.UnmarshalVT(stored))
+		s.require(certificate.HashTaskSpec(stored) == certificate.Hash(assigned.GetSpecHash()), "task %d has no spec", assigned.GetId())
+		if assigned.GetHeld() {
+			// It never runs beside its predecessor. These checks apply to it from its release.
+			taskSpec.CpuMillis, taskSpec.MemoryMib, taskSpec.Ports = 0, 0, nil
+		}
+		cpu, memory = cpu+taskSpec.GetCpuMillis(), memory+taskSpec.GetMemoryMib()
+		for _, port := range spec.ListPortTerms(&taskSpec) {
+			s.require(!slices.Contains(ports, port), "port %s is assigned twice on %s", port, name)
+			ports = append(ports, port)
+		}
+		for _, secret := range taskSpec.GetSecrets() {
+			s.require(s.fleet.store.IsSecretVersionUsed(secret.GetName(), secret.GetVersion()), "secret %v of an assigned task is not retained", secret)
+		}
+		t := s.fleet.store.FindTask(assigned.GetId())
+		holder := s.fleet.store.FindService(t.Template.ServiceID).GetSlot(t.Slot)
+		s.require(holder != nil && (holder.TaskID == t.ID || holder.PredecessorID == t.ID), "no slot holds task %d", t.ID)
+	}
+	// A worker's capacity can fall below what its tasks have already reserved.
+	var earlier store.Resources
+	if before := parent.store.Workers.Get(w.Index); before != nil {
+		earlier = before.Reserved
+	}
+	s.require(cpu <= max(w.Spec.GetCpuMillis(), earlier.CPUMillis) && memory <= max(w.Spec.GetMemoryMib(), earlier.MemoryMiB),
+		"%s is overcommitted: %d CPU, %d memory", name, cpu, memory)
+}
+
+func (s *simulation) checkService(previous, current *store.Service) {
+	var moving, updating, movedBefore uint32
+	for _, sl := range current.Slots.Ascend(0) {
+		moving += uint32(store.CountIf(sl.Moving))
+		updating += uint32(store.CountIf(current.Rollout.WaitsFor(sl)))
+	}
+	if previous != nil {
+		movedBefore = previous.MovingCount
+	}
+	name, limit := current.GetName(), spec.GetDisruptionBudget(current.Config.Spec, current.Replicas)
+	s.require(moving == current.MovingCount && updating == current.Rollout.Batch.Total, "service %s miscounts its moving or updating slots", name)
+	s.require(moving <= max(limit, movedBefore), "service %s moves %d slots, its budget is %d", name, moving, limit)
+	for index := range current.Slots.Ascend(0) {
+		if current.IsGlobal() && (previous == nil || previous.GetSlot(index+1) == nil) {
+			s.require(s.fleet.store.Workers.Get(index).Availability == active, "global service %s got a slot on the unavailable worker %d", name, index)
+		}
+	}
+	if s.fleet.HasWork() {
+		return
+	}
+	s.require(current.IsGlobal() && !current.Removed || current.Slots.Len() <= int(current.Replicas)+countCanaries(current), "service %s has surplus slots", name)
+	requirePending := func(r *store.ParsedRevision) {
+		s.require(selectNaively(s.fleet, current, r, false) == nil && current.GetPendingCount() > 0, "service %s waits although a task fits", name)
+	}
+	if current.GetMissingCount() > 0 {
+		requirePending(current.GetNewSlotRevision())
+	}
+	for _, sl := range current.Slots.Ascend(0) {
+		if sl.Phase == store.PhaseVacant {
+			requirePending(current.GetSlotRevision(sl))
+		}
+	}
+	for index, w := range s.fleet.store.Workers.Ascend(0) {
+		if sl := current.GetSlot(index + 1); current.IsGlobal() && !current.Removed && (sl == nil || sl.Phase == store.PhaseUnplaced) {
+			r := current.Config.ParsedRevision
+			if sl != nil {
+				r = current.GetGlobalSlotRevision(sl, w)
+			}
+			s.require(!fitsNaively(w, current, r), "global service %s has no task on %s", name, w.Spec.GetName())
+		}
+	}
+}
+
+// countCanaries returns 1 if a service may have a slot beyond its replica count, and otherwise 0.
+func countCanaries(s *store.Service) int {
+	return store.CountIf(s.Rollout.IsActive() && !s.Rollout.HasReadyTask && s.Rollout.Batch.Total == 1 && s.Replicas > 0 && s.Slots.Len() > int(s.Replicas))
+}

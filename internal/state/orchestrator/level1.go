@@ -1,0 +1,90 @@
+package orchestrator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+const (
+	// level1BusyBlockCount is the number of blocks, from one with a command on, in which the backlog gets the smaller budget.
+	level1BusyBlockCount = 8
+	// level1MaxVersion stands for the versions of the services that were removed at feature level 1, which kept no record.
+	level1MaxVersion = 1_000_000_000
+)
+
+// RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and EndBlock.
+func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
+	wasLevel1 := o.store.IsLevel1()
+	if o.store.FeatureLevel = level; !wasLevel1 || o.store.IsLevel1() {
+		return
+	}
+	o.store.Level1BusyBlocks = 0
+	if o.store.ServiceSequence > uint64(o.store.ServicesByName.Len()) {
+		o.store.RemovedServiceVersion = level1MaxVersion
+	}
+	for index := range o.store.WorkerSets.All.All() {
+		if w := o.store.Workers.Get(index); slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return t.Lost != w.Down }) {
+			next := w.WorkerStatus
+			next.ReconcileCause = cmp.Or(w.ReconcileCause, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()})
+			o.store.SetWorkerStatus(o.store.EditWorker(index), next)
+		}
+	}
+	for _, index := range o.store.ServicesByName.All() {
+		if s := o.store.Services.Get(index); s.PhaseCounts[store.PhaseFinished] > 0 || s.Rollout.IsActive() || s.Rollout.IsPaused() {
+			o.migrateLevel1Service(o.store.EditService(index))
+		}
+	}
+}
+
+// migrateLevel1Service derives what feature level 1 did not record: the revision of each slot during an unfinished
+// rollout, and whether each finished task has failed.
+func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
+	if r := &s.Rollout; r.IsActive() {
+		r.Replicas, r.HasReadyTask = s.Replicas, s.GetUpdatedCount() > 0
+		switch r.Stage {
+		case store.StageRepairing:
+			r.Cursor = 0
+		case store.StageMonitoring:
+			r.BatchRemaining = 0
+		}
+		o.store.Queues.Enqueue(s)
+	}
+	if fallback := s.Config.Fallback; fallback != nil {
+		next := *s.Config
+		next.Retained = []*store.ParsedRevision{store.ParseRevision(s.ID, fallback)}
+		s.Rollout.PlacementChanged = s.Rollout.PlacementChanged || !store.RestrictsEqually(fallback.GetSpec(), next.Spec)
+		o.store.SetConfig(s, &next)
+		o.store.Queues.Enqueue(s)
+	}
+	for index, sl := s.Slots.Seek(0); sl != nil; index, sl = s.Slots.Seek(index + 1) {
+		next := *sl
+		if s.Rollout.WaitsFor(sl) || sl.TaskID != 0 && !o.isOutdated(s, sl.TaskID) || sl.TaskID == 0 && sl.Restart != nil && sl.Restart.ExitRollout == s.Rollout.Number {
+			next.Revision = s.Config.Number
+		}
+		if sl.Phase == store.PhaseFinished {
+			next.Restart = new(*sl.Restart)
+			next.Restart.Failed = s.LastFailure != ""
+			for _, exit := range s.Exits {
+				if exit.GetSlot() == index+1 {
+					next.Restart.Failed = exit.GetExitCode() != 0
+				}
+			}
+		}
+		o.store.WriteSlot(s, index+1, &next)
+	}
+}
+
+// countLevel1BusyBlock is updateBusyPeriod at feature level 1, which counts blocks instead of time.
+func (o *Orchestrator) countLevel1BusyBlock() bool {
+	if o.block.commandCount > 0 {
+		o.store.Level1BusyBlocks = level1BusyBlockCount
+	}
+	if o.store.Level1BusyBlocks == 0 {
+		return false
+	}
+	o.store.Level1BusyBlocks--
+	return true
+}

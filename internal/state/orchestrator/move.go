@@ -1,0 +1,78 @@
+package orchestrator
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// Drains and rebalances move a task by starting its replacement first. A move counts against the service's
+// disruption budget until the replacement is ready.
+
+func canMove(s *store.Service) bool {
+	return s.MovingCount < spec.GetDisruptionBudget(s.Config.Spec, s.Replicas)
+}
+
+// moveDisplacedTasks begins as many moves off draining workers as the disruption budget allows.
+func (o *Orchestrator) moveDisplacedTasks(s *store.Service) {
+	for canMove(s) && o.hasBudget() {
+		number, displaced := s.FindFirstSlot(store.PhaseDisplaced)
+		if displaced == nil {
+			return
+		}
+		next := displaced.Demote(displaced.Cause)
+		next.Moving = true
+		o.store.WriteSlot(s, number, next)
+	}
+	o.deferSlots(s, store.PhaseDisplaced)
+}
+
+// advanceRebalance visits the slots in order, and moves each task for which a strictly better worker exists.
+// It pauses after a turn that moved tasks, and ends after a pass that moved none.
+func (o *Orchestrator) advanceRebalance(s *store.Service) {
+	if s.Scan.Cause == nil || s.Rollout.IsActive() || o.store.ClockMs < s.Scan.ResumeClockMs {
+		return
+	}
+	for canMove(s) && o.hasBudget() {
+		index, current := s.Slots.Seek(s.Scan.Cursor)
+		switch {
+		case current != nil:
+			s.Scan.Cursor = index + 1
+			o.rebalanceSlot(s, index+1, current)
+		case s.Scan.Moved && s.MovingCount > 0:
+			// The next pass must not see the load of this pass's predecessors.
+			return
+		case s.Scan.Moved && s.Scan.RemainingPasses > 1:
+			s.Scan.Cursor, s.Scan.Moved = 0, false
+			s.Scan.RemainingPasses--
+		default:
+			s.Scan = store.Scan{ResumeClockMs: s.Scan.ResumeClockMs}
+			return
+		}
+	}
+}
+
+func (o *Orchestrator) rebalanceSlot(s *store.Service, number uint32, current *store.Slot) {
+	o.store.Block.Cost += store.SlotWriteCost
+	// The replacement of a task that cannot become ready would hold the disruption budget for good.
+	r, t := s.GetSlotRevision(current), o.store.FindTask(current.TaskID)
+	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || !t.IsReady() && !o.store.IsLevel1() {
+		return
+	}
+	source := o.store.Workers.Get(store.GetWorkerIndex(current.TaskID))
+	s.TaskCounts.Add(source.Index, -1)
+	targets := o.scheduler.NewTargetSelector(s, r)
+	target, found := targets.Peek()
+	improves := found && slices.Compare(
+		append(targets.ListCountsAround(target), o.store.Workers.Get(target).AssignedCount),
+		append(targets.ListCountsAround(source.Index), source.AssignedCount-1)) < 0
+	s.TaskCounts.Add(source.Index, 1)
+	o.store.Block.Cost, o.store.Block.SearchCost = o.store.Block.Cost+o.store.Block.SearchCost, 0
+	if improves && !source.Down {
+		next := current.Demote(s.Scan.Cause)
+		next.Moving = true
+		o.startTask(s, number, *next, target)
+		s.Scan.Moved, s.Scan.ResumeClockMs = true, o.store.ClockMs+rebalanceIntervalMs
+	}
+}

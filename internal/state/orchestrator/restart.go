@@ -1,0 +1,89 @@
+package orchestrator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// planRestart applies the restart policy to the exit of t, and returns the slot's next restart state and phase.
+func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *store.RestartState, exitCode int32) (*store.RestartState, store.Phase) {
+	policy, next := s.Config.Spec.GetRestart(), store.RestartState{WindowClockMs: o.store.ClockMs}
+	isCurrent := t.Template.RunsLike(s.Config.Template)
+	if previous != nil && (isCurrent || !o.store.IsLevel1()) {
+		next = *previous
+	}
+	next.ExitRollout = s.Rollout.Number * uint32(store.CountIf(isCurrent))
+	if windowMs := int64(policy.GetWindowMs()); windowMs != 0 && o.store.ClockMs-next.WindowClockMs >= windowMs {
+		next.WindowClockMs, next.WindowAttempts = o.store.ClockMs, 0
+	}
+	if t.IsReady() && o.store.ClockMs-t.RunningClockMs >= backoffResetMs {
+		next.ConsecutiveExits = 0
+	}
+	if !o.store.IsLevel1() {
+		recordOutcome(&next, store.GetWorkerIndex(t.ID), exitCode)
+	}
+	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
+		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
+		policy.GetMaxAttempts() != 0 && next.WindowAttempts >= policy.GetMaxAttempts() {
+		return &next, store.PhaseFinished
+	}
+	next.DueClockMs = o.store.ClockMs + computeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)
+	next.WindowAttempts++
+	next.ConsecutiveExits++
+	return &next, store.PhaseDelayed
+}
+
+func recordOutcome(r *store.RestartState, workerIndex uint32, exitCode int32) {
+	if r.Failed = exitCode != 0; !r.Failed || r.ConsecutiveExits == 0 {
+		r.FailedWorkers = nil
+	} else if slices.Contains(r.FailedWorkers, workerIndex) {
+		// No other worker was left, so all but this one get another attempt.
+		r.FailedWorkers = []uint32{workerIndex}
+	} else {
+		r.FailedWorkers = append(slices.Clip(r.FailedWorkers[max(0, len(r.FailedWorkers)+1-maxFailedWorkers):]), workerIndex)
+	}
+}
+
+// computeBackoffMs returns the restart delay of a slot whose tasks have exited earlierExits times in a row before.
+func computeBackoffMs(delayMs int64, earlierExits uint32) int64 {
+	const maxDoublings = 16
+	if earlierExits == 0 {
+		return delayMs
+	}
+	return max(delayMs, min(max(delayMs, minBackoffMs)<<min(earlierExits, maxDoublings), maxBackoffMs))
+}
+
+// releaseDueRestarts makes the slots vacant whose restart timer has expired.
+func (o *Orchestrator) releaseDueRestarts(s *store.Service) {
+	for o.hasBudget() {
+		number, first := s.FindFirstSlot(store.PhaseDelayed)
+		if first == nil || first.Restart.DueClockMs > o.store.ClockMs {
+			return
+		}
+		o.store.WriteSlot(s, number, first.Vacate(first.Cause))
+	}
+}
+
+// emitFailureEvent reports the first of a slot's consecutive failures, the start of its crash loop, and its last failure.
+func (o *Orchestrator) emitFailureEvent(s *store.Service, exited *store.Slot, description string) {
+	emit := func(severity store.FailureSeverity, action, message string) {
+		if severity > s.FailureEvent.Severity || o.store.ClockMs >= s.FailureEvent.ExpiryClockMs {
+			s.FailureEvent = store.FailureEvent{ExpiryClockMs: o.store.ClockMs + failureEventIntervalMs, Severity: severity}
+			o.emitEvent(action, s.GetName(), message)
+		}
+	}
+	switch restart := exited.Restart; {
+	case exited.Phase == store.PhaseFinished:
+		if restart.Failed {
+			emit(store.SeverityGaveUp, "task.gave-up", "the restart policy starts no other task: "+description)
+		}
+	case restart.ConsecutiveExits == crashLoopExits:
+		emit(store.SeverityCrashLoop, "task.crash-loop", fmt.Sprintf("%d consecutive exits: %s", crashLoopExits, description))
+	case restart.ConsecutiveExits == 1 && restart.Failed:
+		emit(store.SeverityFailed, "task.failed", description)
+	}
+}

@@ -1,0 +1,62 @@
+package orchestrator
+
+import (
+	"cmp"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// RollbackService makes an earlier spec the current one, as a new revision, and returns the spec version.
+func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *api.RollbackService, secrets SecretResolver) (version uint64, err error) {
+	s, err := o.store.FindServiceByName(operation.GetName())
+	if err != nil {
+		return 0, err
+	}
+	number := operation.GetRevision()
+	if o.store.IsLevel1() {
+		number = cmp.Or(number, s.Config.Number-1)
+	} else {
+		secrets = preferWorkingSecrets(s.Config, secrets)
+	}
+	target, err := s.FindRollbackTarget(number)
+	if err != nil {
+		return 0, err
+	}
+	next := target.GetSpec().CloneVT()
+	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckDirectoryNames(s, next)); err != nil {
+		return 0, err
+	}
+	s = o.store.EditService(s.GetIndex())
+	o.rollBack(s, next, o.acceptCommand(commandID))
+	o.incrementVersion(s)
+	o.store.Trees.PublishService(s)
+	return s.Version, nil
+}
+
+// preferWorkingSecrets returns a resolver that selects the secret versions of the newest revision that succeeded, so
+// that a rollback also undoes a secret update that failed. Other secrets resolve to their newest versions.
+func preferWorkingSecrets(c *store.ServiceConfig, newest SecretResolver) SecretResolver {
+	return func(name string) (version uint64, digest []byte, found bool) {
+		for _, reference := range cmp.Or(c.Fallback.GetSpec(), c.Spec).GetTask().GetSecrets() {
+			if reference.GetName() == name {
+				return reference.GetVersion(), reference.GetDigest(), true
+			}
+		}
+		return newest(name)
+	}
+}
+
+// rollBack makes target the current spec, and rolls it out under its rollback policy. It also undoes the change of the
+// replica count that came with an unfinished update, as far as the quota allows.
+func (o *Orchestrator) rollBack(s *store.Service, target *api.ServiceSpec, cause *api.Cause) {
+	previous := s.Config.Spec
+	o.addRevision(s, target, true, cause)
+	if replicas := s.FallbackReplicas; replicas != nil {
+		s.FallbackReplicas = nil
+		o.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, store.MaxTotalReplicas-o.countReplicas()))), cause)
+	}
+	o.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
+	o.scheduleService(s, cause)
+}

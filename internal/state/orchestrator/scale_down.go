@@ -1,0 +1,83 @@
+package orchestrator
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/scheduler"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// removeExcessSlots scales a service down. It removes, in order, the slots that serve nothing, those of a revision
+// that has failed, those that are being replaced, and those on the most crowded workers.
+func (o *Orchestrator) removeExcessSlots(s *store.Service) {
+	var crowded *scheduler.Selector
+	for s.Slots.Len() > int(s.Replicas) && o.hasBudget() {
+		number, canary := o.findUnavailableSlot(s)
+		if canary != nil && number == 0 && s.Slots.Len() == int(s.Replicas)+1 {
+			// The batch must not take ready slots in place of the unready ones that were removed.
+			s.Rollout.BatchRemaining = 0
+			deferResizes(s)
+			return
+		}
+		if number == 0 {
+			number = findPreferredRemoval(s, canary)
+		}
+		if number == 0 {
+			if crowded == nil {
+				if canary != nil && canary.TaskID != 0 {
+					s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), -1)
+					defer s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), 1)
+				}
+				crowded = o.scheduler.NewRemovalSelector(s)
+			}
+			workerIndex, _ := crowded.Peek()
+			crowded.Advance()
+			number = o.scheduler.SelectSlotOnWorker(s, o.store.Workers.Get(workerIndex), canary)
+		}
+		o.removeSlot(s, number, s.Resizes[0].Cause, getScaleDownReason(s))
+		finishResizeStep(s)
+	}
+}
+
+// findUnavailableSlot returns the number of a slot that has no serving task, or 0.
+//
+// It passes over the canary: the last slot of a batch whose revision has not had a ready task yet. Without that slot
+// the rollout would stop a ready task to try the same revision again. The canary stays, in addition to the replica
+// count, until its task is ready or has failed.
+func (o *Orchestrator) findUnavailableSlot(s *store.Service) (number uint32, canary *store.Slot) {
+	if o.store.IsLevel1() {
+		return 0, nil
+	}
+	r := &s.Rollout
+	needsCanary := r.IsActive() && !r.HasReadyTask && r.Stage != store.StageMonitoring && r.Batch.Total == 1 && s.Replicas > 0
+	for number := range s.ListUnavailableSlots() {
+		sl := s.GetSlot(number)
+		if !needsCanary || !r.WaitsFor(sl) || sl.Exempt {
+			return number, canary
+		}
+		canary = sl
+	}
+	return 0, canary
+}
+
+// findPreferredRemoval returns the number of a slot that a scale-down removes regardless of its worker, or 0. It passes
+// over excluded, which may be nil.
+func findPreferredRemoval(s *store.Service, excluded *store.Slot) uint32 {
+	if s.Rollout.State == api.RolloutState_ROLLOUT_STATE_PAUSED {
+		if key, _, found := s.RevisedSlots.Seek(store.MakeIndexKey(store.ReadinessReady, s.Config.GetLowestNumber(s.Config.ParsedRevision), 0)); found {
+			return store.GetSlotNumber(key)
+		}
+	}
+	if key, _, found := s.RevisedSlots.Min(); found && (s.Rollout.IsPaused() || s.Rollout.IsRollingBack() && !s.Config.IsCurrent(store.GetKeyRevision(key))) {
+		return store.GetSlotNumber(key)
+	}
+	for key := range s.UnsteadySlots.All() {
+		if s.GetSlot(store.GetSlotNumber(key)) != excluded {
+			return store.GetSlotNumber(key)
+		}
+	}
+	if s.Replicas == 0 {
+		index, _ := s.Slots.Seek(0)
+		return index + 1
+	}
+	return 0
+}

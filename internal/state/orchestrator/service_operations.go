@@ -1,0 +1,231 @@
+package orchestrator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// SecretResolver returns the newest version of a secret.
+type SecretResolver func(name string) (version uint64, digest []byte, found bool)
+
+// DeployService creates a service or replaces its spec, and returns its spec version.
+func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.DeployService, secrets SecretResolver) (version uint64, err error) {
+	normalize := spec.NormalizeService
+	if o.store.IsLevel1() {
+		normalize = spec.NormalizeServiceAtLevel1
+	}
+	next, err := normalize(operation.GetSpec())
+	if err != nil {
+		return 0, rejection.WrapInvalid(err)
+	}
+	existing, _ := o.store.FindServiceByName(next.GetName())
+	replicas := next.GetReplicas()
+	if next.Replicas == nil && !next.GetGlobal() {
+		if replicas = spec.DefaultReplicas; existing != nil {
+			replicas = existing.Replicas
+		}
+	}
+	next.Replicas = nil
+	if err := cmp.Or(checkWriteMode(operation, existing), o.selectRuntime(existing, next), resolveSecrets(next, secrets),
+		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckDirectoryNames(existing, next)); err != nil {
+		return 0, err
+	}
+
+	cause := o.acceptCommand(commandID)
+	if existing == nil {
+		created := o.createService(next, replicas, cause)
+		o.store.Trees.PublishService(created)
+		return created.Version, nil
+	}
+	s := o.store.EditService(existing.GetIndex())
+	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1()
+	revised, resized := o.updateSpec(s, next, cause), o.setReplicas(s, replicas, cause)
+	if resized && beginsUpdate {
+		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
+	} else if resized {
+		s.FallbackReplicas = nil
+	}
+	if revised || resized {
+		o.incrementVersion(s)
+	}
+	o.scheduleService(s, cause)
+	// A later deploy in this block must see the ingress ports.
+	o.store.Trees.PublishService(s)
+	return s.Version, nil
+}
+
+func checkWriteMode(operation *api.DeployService, existing *store.Service) error {
+	name, mode, expected := operation.GetSpec().GetName(), operation.GetMode(), operation.GetExpectedVersion()
+	_, known := api.WriteMode_name[int32(mode)]
+	switch {
+	case !known:
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "unknown write mode %d", int32(mode))
+	case existing == nil && (mode == api.WriteMode_WRITE_MODE_UPDATE || expected != 0):
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q does not exist", name)
+	case existing == nil:
+		return nil
+	case mode == api.WriteMode_WRITE_MODE_CREATE:
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "service %q already exists", name)
+	case expected != 0 && expected != existing.Version:
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "service %q has version %d, expected %d", name, existing.Version, expected)
+	case existing.IsGlobal() != operation.GetSpec().GetGlobal():
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+			"service %q cannot change between replicated and global mode; remove it and create it again", name)
+	}
+	return nil
+}
+
+// resolveSecrets sets the secret references of next to the newest versions.
+func resolveSecrets(next *api.ServiceSpec, secrets SecretResolver) error {
+	for _, secret := range next.GetTask().GetSecrets() {
+		var found bool
+		if secret.Version, secret.Digest, found = secrets(secret.GetName()); !found {
+			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q: secret %q does not exist", next.GetName(), secret.GetName())
+		}
+	}
+	return nil
+}
+
+func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cause *api.Cause) *store.Service {
+	o.store.ServiceSequence++
+	s := o.store.InsertService(o.store.ServiceSequence<<store.ServiceIndexBits | uint64(o.store.Services.FindFreeIndex()))
+	// A compare-and-set with the version of an earlier service of the same name must fail.
+	s.CreatedAtMs, s.Version = o.store.TimeMs, o.store.RemovedServiceVersion
+	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs}
+	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
+	o.store.IndexName(s, true)
+	o.setReplicas(s, replicas, cause)
+	if s.IsGlobal() {
+		s.Scan = store.Scan{Cause: cause}
+	}
+	o.incrementVersion(s)
+	o.scheduleService(s, cause)
+	return s
+}
+
+// incrementVersion follows every change of the spec or the replica count.
+func (o *Orchestrator) incrementVersion(s *store.Service) {
+	s.Version, s.UpdatedAtMs = s.Version+1, o.store.TimeMs
+	o.store.UpdateFootprint(s, false)
+}
+
+// updateSpec makes next the current spec, and starts a rollout if tasks may be outdated. It reports whether the
+// spec changed. A deploy also retries a paused rollout, and clears the outcome of a finished one.
+func (o *Orchestrator) updateSpec(s *store.Service, next *api.ServiceSpec, cause *api.Cause) (changed bool) {
+	previous := s.Config.Spec
+	if changed = !next.EqualVT(previous); changed {
+		o.addRevision(s, next, false, cause)
+	}
+	if r := &s.Rollout; store.ReplacesTasks(previous, next) || r.IsPaused() {
+		o.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
+	} else if !r.IsActive() {
+		r.State, r.Message = api.RolloutState_ROLLOUT_STATE_NONE, ""
+	}
+	return changed
+}
+
+// ScaleService sets the replica count, and returns the spec version.
+func (o *Orchestrator) ScaleService(commandID certificate.Hash, operation *api.ScaleService) (version uint64, err error) {
+	s, err := o.findReplicatedService(operation.GetName(), "scaled")
+	if err != nil {
+		return 0, err
+	}
+	if err := o.checkReplicaQuota(operation.GetName(), s, operation.GetReplicas()); err != nil {
+		return 0, err
+	}
+	if s.Replicas != operation.GetReplicas() {
+		cause := o.acceptCommand(commandID)
+		s = o.store.EditService(s.GetIndex())
+		s.FallbackReplicas = nil
+		o.setReplicas(s, operation.GetReplicas(), cause)
+		o.incrementVersion(s)
+		o.scheduleService(s, cause)
+	}
+	return s.Version, nil
+}
+
+func (o *Orchestrator) findReplicatedService(name, action string) (*store.Service, error) {
+	s, err := o.store.FindServiceByName(name)
+	if err == nil && s.IsGlobal() {
+		return nil, rejection.New(api.ResultCode_RESULT_CODE_INVALID, "service %q is global, so it runs one task per worker and cannot be %s", name, action)
+	}
+	return s, err
+}
+
+// RemoveService frees the name of a service at once, and stops its tasks.
+func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.RemoveService) error {
+	s, err := o.store.FindServiceByName(operation.GetName())
+	if err != nil {
+		return err
+	}
+	cause := o.acceptCommand(commandID)
+	s = o.store.EditService(s.GetIndex())
+	o.store.IndexName(s, false)
+	o.store.SetBlocked(s, false)
+	o.setReplicas(s, 0, cause)
+	if s.IsGlobal() {
+		s.Resizes = []store.Resize{{Cause: cause}}
+	}
+	s.Removed, s.Rollout, s.Scan = true, store.Rollout{Number: s.Rollout.Number + 1}, store.Scan{}
+	if !o.store.IsLevel1() {
+		o.store.RemovedServiceVersion = max(o.store.RemovedServiceVersion, s.Version)
+	}
+	o.store.IndexName(s, true)
+	o.store.UpdateFootprint(s, false)
+	o.scheduleService(s, cause)
+	return nil
+}
+
+// RebalanceService starts to move tasks, at a limited rate, to the workers that the scheduler would choose now.
+func (o *Orchestrator) RebalanceService(commandID certificate.Hash, operation *api.RebalanceService) error {
+	s, err := o.findReplicatedService(operation.GetName(), "rebalanced")
+	if err != nil {
+		return err
+	}
+	cause := store.DeferCause(o.acceptCommand(commandID))
+	s = o.store.EditService(s.GetIndex())
+	s.Scan = store.Scan{Cause: cause, RemainingPasses: rebalancePasses, ResumeClockMs: s.Scan.ResumeClockMs}
+	o.scheduleService(s, cause)
+	return nil
+}
+
+func measureRevisionCost(stored *api.ServiceSpec) int { return 1 + stored.SizeVT()>>10 }
+
+// RollSecret starts a rollout, to the given version, of every service whose current spec uses the secret.
+// It returns the sum of their GetRevisionCost.
+func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, version uint64, digest []byte) (cost int) {
+	cause := o.acceptCommand(commandID)
+	for _, consumer := range slices.Collect(o.store.IterateSecretConsumers(name)) {
+		current := o.store.FindService(consumer.ID).Config.Spec
+		next := current.CloneVT()
+		for _, secret := range next.GetTask().GetSecrets() {
+			if secret.GetName() == name {
+				secret.Version, secret.Digest = version, digest
+			}
+		}
+		if !next.EqualVT(current) {
+			cost += measureRevisionCost(next)
+			s := o.store.EditService(consumer.GetIndex())
+			o.updateSpec(s, next, cause)
+			o.incrementVersion(s)
+			o.scheduleService(s, cause)
+		}
+	}
+	return cost
+}
+
+// GetRevisionCost returns the cost of having stored the current spec of a service: one, and one for each whole KiB.
+// It is 0 for an unknown service.
+func (o *Orchestrator) GetRevisionCost(name string) int {
+	s, err := o.store.FindServiceByName(name)
+	if err != nil {
+		return 0
+	}
+	return measureRevisionCost(s.Config.Spec)
+}

@@ -1,0 +1,150 @@
+package orchestrator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// ApplyStatusUpdate applies a confirmed status update. It ignores an unknown task, and forgets one that has exited.
+func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
+	t := o.store.FindTask(statusUpdate.GetTaskId())
+	switch {
+	case t == nil:
+	case statusUpdate.GetExited() && t.IsStopping():
+		o.recordStoppedTask(t)
+		o.deleteStoppedTask(t.ID)
+	case statusUpdate.GetExited():
+		o.applyExit(t, statusUpdate)
+	case t.Held:
+		if statusUpdate.GetPrepared() {
+			o.block.preparedTasks = append(o.block.preparedTasks, t.ID)
+		}
+	case statusUpdate.GetStarted() && !t.Started || statusUpdate.GetHealthy() && !t.Healthy:
+		next := *t
+		next.Started, next.Healthy, next.UpdatedAtMs = true, t.Healthy || statusUpdate.GetHealthy(), o.store.TimeMs
+		becameReady := next.IsReady() && !t.IsReady()
+		if becameReady {
+			next.RunningClockMs = o.store.ClockMs
+		}
+		o.store.WriteTask(t, &next)
+		if becameReady && !t.IsStopping() {
+			o.completeSlot(o.store.EditServiceOf(t), &next)
+		}
+	}
+}
+
+// completeSlot stops the predecessor of a task that has become ready, and lets the next move or batch begin.
+func (o *Orchestrator) completeSlot(s *store.Service, t *store.Task) {
+	if !o.store.IsLevel1() {
+		if o.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
+			// The review that follows the worker's return calls completeSlot again.
+			return
+		}
+		o.wakeRollout(s)
+	}
+	next := *s.GetSlot(t.Slot)
+	if next.TaskID != t.ID || next.PredecessorID == 0 && next.Rollout == 0 {
+		return
+	}
+	o.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))
+	o.recordProgress(s, &next, true)
+	next.PredecessorID, next.Moving, next.Rollout = 0, false, 0
+	if next.Phase == store.PhaseStarting {
+		next.Phase = store.PhaseSteady
+	}
+	o.store.WriteSlot(s, t.Slot, &next)
+	o.store.Queues.Enqueue(s)
+}
+
+// applyExit handles the exit of a task that was not told to stop.
+func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) {
+	s := o.store.EditServiceOf(t)
+	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.Workers.Get(store.GetWorkerIndex(t.ID)).Spec.GetName()}
+	description := o.recordExit(s, t, statusUpdate)
+	o.store.WriteTask(t, nil)
+	o.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
+	o.store.Queues.Enqueue(s)
+
+	// A task that is meant to run to completion has not failed by doing so.
+	completed := statusUpdate.GetExitCode() == 0 && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
+	previous := *s.GetSlot(t.Slot)
+	if previous.PredecessorID == t.ID {
+		if !completed || !spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(&previous).Template.Spec) || o.store.IsLevel1() {
+			o.dropPredecessor(s, t.Slot)
+			return
+		}
+		// The task has done its work during a move, so its replacement is the one that must stop.
+		previous.PredecessorID = previous.TaskID
+	}
+	next := previous.Vacate(cause)
+	next.Rollout, next.Exempt = 0, false
+	next.Restart, next.Phase = o.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
+	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
+	if !o.store.IsLevel1() {
+		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || o.store.Workers.Get(store.GetWorkerIndex(next.PredecessorID)).Evicted) {
+			o.stopTask(next.PredecessorID, cause, reasonOfWorker)
+			next.PredecessorID = 0
+		}
+		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.provesRevision(s, t)
+		o.emitFailureEvent(s, next, description)
+	}
+	o.store.WriteSlot(s, t.Slot, next)
+
+	o.recordProgress(s, &previous, completed)
+	if !completed && o.isMonitored(s, t, &previous) {
+		o.countRolloutFailure(s, description)
+	}
+	if next.PredecessorID != 0 && s.Rollout.IsPaused() && !o.store.IsLevel1() {
+		o.revertSlot(s, t.Slot, cause)
+	}
+}
+
+// revertSlot returns a slot whose start-first update has failed to the revision of its predecessor.
+func (o *Orchestrator) revertSlot(s *store.Service, number uint32, cause *api.Cause) {
+	sl := s.GetSlot(number)
+	switch revision := o.store.FindTask(sl.PredecessorID).Revision; {
+	case s.Config.ResolveRevision(revision) == s.GetSlotRevision(sl):
+	case o.canReinstate(sl):
+		o.store.WriteSlot(s, number, o.reinstate(sl))
+	default:
+		o.store.WriteSlot(s, number, store.Slot{PredecessorID: sl.PredecessorID, Revision: revision}.Vacate(cause))
+	}
+}
+
+// recordExit adds a task to the service's bounded history, and returns a description of its exit.
+func (o *Orchestrator) recordExit(s *store.Service, t *store.Task, statusUpdate *statepb.TaskStatusUpdate) string {
+	info := o.store.DescribeTask(t)
+	message := statusUpdate.GetMessage()
+	info.Message = strings.ToValidUTF8(message[:min(len(message), statepb.MaxStatusUpdateMessageBytes)], "?")
+	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), o.store.TimeMs
+	description := fmt.Sprintf("task %d on worker %s exited with code %d", t.ID, info.GetWorker(), info.GetExitCode())
+	if !strings.HasSuffix(description, info.GetMessage()) {
+		description += ": " + info.GetMessage()
+	}
+	if info.GetExitCode() != 0 {
+		info.State = api.TaskState_TASK_STATE_FAILED
+		if t.Template.RunsLike(s.Config.Template) {
+			s.LastFailure = description
+		}
+	}
+	s.Exits = append(slices.Clip(s.Exits[max(0, len(s.Exits)+1-maxExits):]), info)
+	o.store.Log.LogExit(info)
+	return description
+}
+
+func appendBounded[T any](items []T, item T) []T {
+	return slices.Concat(items[max(0, len(items)+1-maxStoppedTasks):], []T{item})
+}
+
+func (o *Orchestrator) recordStoppedTask(t *store.Task) {
+	if !o.store.IsLevel1() {
+		stopped := &o.store.EditServiceOf(t).Stopped
+		stopped.IDs, stopped.Slots = appendBounded(stopped.IDs, t.ID), appendBounded(stopped.Slots, t.GetPublicSlot())
+	}
+}

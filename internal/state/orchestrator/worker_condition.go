@@ -1,0 +1,39 @@
+package orchestrator
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// SetWorkerCondition applies a confirmed condition. It ignores an unknown worker. Tasks keep running on a worker whose
+// capacity has fallen below their reservations.
+func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
+	index, found := o.store.WorkersByKey.Get(string(condition.GetWorkerKey()))
+	if !found || !o.store.NeedsCondition(index, condition) {
+		return
+	}
+	w := o.store.EditWorker(index)
+	next, name := w.ApplyCondition(condition), w.Spec.GetName()
+	if next.Spec != w.Spec {
+		next.Relabeled = true
+		o.emitEvent("worker.reconfigured", name, stable.Sprintf("cpu_millis %d, memory_mib %d, address %q",
+			next.Spec.GetCpuMillis(), next.Spec.GetMemoryMib(), next.Spec.GetAddress()))
+	}
+	if next.LacksLease && !w.LacksLease {
+		o.emitEvent("worker.lease-lost", name, store.MissingLeaseMessage)
+	}
+	if next.LacksEngine && !w.LacksEngine {
+		o.emitEvent("worker.engine-lost", name, store.MissingEngineMessage)
+	}
+	if next.HasDuplicateAgent && !w.HasDuplicateAgent {
+		o.emitEvent("worker.duplicate-agent", name, store.DuplicateAgentMessage)
+	}
+	if next.ReconcileCause == nil {
+		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: name}
+	}
+	o.store.SetWorkerStatus(w, next)
+	w.ReserveResources(store.Resources{}, 0)
+	o.store.WorkerSets.PublishLoad(w)
+}

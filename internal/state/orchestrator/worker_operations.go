@@ -1,0 +1,160 @@
+package orchestrator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// AddWorker enrols a worker, and returns its index: the lowest free one.
+func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.WorkerSpec) (index uint32, err error) {
+	workerSpec, err = spec.NormalizeWorker(workerSpec)
+	if err != nil {
+		return 0, rejection.WrapInvalid(err)
+	}
+	if o.store.WorkersByName.Has(workerSpec.GetName()) {
+		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "worker %q already exists", workerSpec.GetName())
+	}
+	if other, found := o.store.WorkersByKey.Get(string(workerSpec.GetKey())); found {
+		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the key of worker %q already belongs to worker %q",
+			workerSpec.GetName(), o.store.Workers.Get(other).Spec.GetName())
+	}
+	if o.store.Workers.Len() >= store.MaxWorkers {
+		return 0, rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has reached its quota of %d workers", store.MaxWorkers)
+	}
+	if err := o.checkTotalReplicas(o.store.GlobalServices.Count()); err != nil {
+		return 0, err
+	}
+	index = o.store.Workers.FindFreeIndex()
+	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
+	o.block.foregroundWorkers = append(o.block.foregroundWorkers, index)
+	return index, nil
+}
+
+// UpdateWorker drains, pauses, activates or relabels a worker.
+func (o *Orchestrator) UpdateWorker(commandID certificate.Hash, operation *api.UpdateWorker) error {
+	w, err := o.store.FindWorkerByName(operation.GetName())
+	if err != nil {
+		return err
+	}
+	next := w.WorkerStatus
+	if operation.Availability != nil {
+		next.Availability = operation.GetAvailability()
+		if err := spec.ValidateAvailability(next.Availability); err != nil {
+			return rejection.WrapInvalid(err)
+		}
+	}
+	if len(operation.GetAddLabels())+len(operation.GetRemoveLabels()) > 0 {
+		if next.Spec, err = relabelWorker(w.Spec, operation); err != nil {
+			return err
+		}
+		next.Relabeled = true
+	}
+	// Draining a down worker is the operator's way to evict it in spite of the rate limit and the pause.
+	next.Evicted = next.Evicted || next.Down && next.IsDraining()
+	if next == w.WorkerStatus {
+		return nil
+	}
+	// An eviction that waits for its review keeps its cause: a later command does not undo it.
+	if cause := o.acceptCommand(commandID); !w.Evicted || w.ReconcileCause == nil {
+		next.ReconcileCause = cause
+	}
+	o.store.SetWorkerStatus(o.store.EditWorker(w.Index), next)
+	o.block.foregroundWorkers = append(o.block.foregroundWorkers, w.Index)
+	return nil
+}
+
+func relabelWorker(current *api.WorkerSpec, operation *api.UpdateWorker) (*api.WorkerSpec, error) {
+	added, err := spec.NormalizeLabels(operation.GetAddLabels())
+	if err != nil {
+		return nil, rejection.WrapInvalid(err)
+	}
+	next := current.CloneVT()
+	deleteLabel := func(key string) (found bool) {
+		count := len(next.Labels)
+		next.Labels = slices.DeleteFunc(next.Labels, func(label *api.Label) bool { return label.GetKey() == key })
+		return len(next.Labels) < count
+	}
+	for _, key := range operation.GetRemoveLabels() {
+		if !deleteLabel(key) {
+			return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "worker %q has no label %s", current.GetName(), spec.Quote(key))
+		}
+	}
+	for _, label := range added {
+		deleteLabel(label.GetKey())
+	}
+	next.Labels = append(next.Labels, added...)
+	next, err = spec.NormalizeWorker(next)
+	return next, rejection.WrapInvalid(err)
+}
+
+// RemoveWorker deletes a worker and replaces its tasks. It returns the freed index, which a later worker may get.
+func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.RemoveWorker) (index uint32, err error) {
+	w, err := o.store.FindWorkerByName(operation.GetName())
+	if err != nil {
+		return 0, err
+	}
+	// A removal stops all tasks at once, whatever their disruption budgets.
+	if !operation.GetForce() && !w.Down && len(w.Tasks) > 0 {
+		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.Spec.GetName(), len(w.Tasks))
+	}
+	cause := o.acceptCommand(commandID)
+	w = o.store.EditWorker(w.Index)
+	for _, t := range slices.Clone(w.Tasks) {
+		if !t.IsStopping() {
+			o.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
+		}
+		o.deleteStoppedTask(t.ID)
+	}
+	for serviceIndex := range o.store.GlobalServices.All() {
+		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
+			o.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
+		}
+	}
+	o.store.MarkAssignmentChanged(w)
+	o.store.RecordRemoval(w)
+	o.store.SetWorkerStatus(w, store.WorkerStatus{})
+	return w.Index, nil
+}
+
+// SetWorkerDown stops placing tasks on a worker, and queues it for eviction after EvictionDelayMs. It ignores an
+// unknown or down worker.
+func (o *Orchestrator) SetWorkerDown(index uint32) {
+	w := o.store.Workers.Get(index)
+	if w == nil || w.Down {
+		return
+	}
+	wasPaused := o.store.AreEvictionsPaused()
+	next := w.WorkerStatus
+	next.Down, next.EvictionClockMs = true, o.store.ClockMs+store.EvictionDelayMs
+	if next.ReconcileCause == nil && !o.store.IsLevel1() {
+		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
+	}
+	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
+	o.emitEvent("worker.down", w.Spec.GetName(), "")
+	if !wasPaused && o.store.AreEvictionsPaused() {
+		o.emitEvent("evictions.paused", "", fmt.Sprintf("%d of %d workers are down", o.store.Totals.DownWorkers, o.store.Workers.Len()))
+	}
+}
+
+// SetWorkerUp reverses SetWorkerDown. The worker keeps each task whose replacement is not running yet.
+func (o *Orchestrator) SetWorkerUp(index uint32) {
+	w := o.store.Workers.Get(index)
+	if w == nil || !w.Down {
+		return
+	}
+	o.recordReturn(w)
+	next := w.WorkerStatus
+	next.Down, next.Evicted, next.EvictionClockMs = false, false, 0
+	if next.ReconcileCause == nil {
+		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}
+	}
+	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
+	o.emitEvent("worker.up", w.Spec.GetName(), "")
+}

@@ -1,0 +1,49 @@
+package query
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// GetAssignment returns a worker's assignment with its encoding and its path to AssignmentsRoot. All are nil if no
+// worker has index.
+func (q *Reader) GetAssignment(index uint32) (assignment *workerpb.Assignment, encoded []byte, path *api.MerkleProof) {
+	encoded, path = q.EncodeAssignment(index, func(borrowed *workerpb.Assignment) { assignment = borrowed.CloneVT() })
+	return assignment, encoded, path
+}
+
+// EncodeAssignment is GetAssignment, but passes the assignment to inspect, which must neither modify nor retain it.
+func (q *Reader) EncodeAssignment(index uint32, inspect func(*workerpb.Assignment)) (encoded []byte, path *api.MerkleProof) {
+	return q.store.EncodeAssignment(index, inspect)
+}
+
+// CountAssignedTasks returns the size of a worker's assignment, or 0 if no worker has index.
+func (q *Reader) CountAssignedTasks(index uint32) int {
+	if w := q.store.Workers.Get(index); w != nil {
+		return int(w.AssignedCount)
+	}
+	return 0
+}
+
+// GetChangeCounter returns the change counter of a worker's assignment, or 0 if no worker has index.
+func (q *Reader) GetChangeCounter(index uint32) uint64 {
+	if w := q.store.Workers.Get(index); w != nil {
+		return w.ChangeCounter
+	}
+	return 0
+}
+
+// GetTaskSpec returns the encoded api.TaskSpec with hash if an assigned task has it, or nil.
+func (q *Reader) GetTaskSpec(hash []byte) []byte { return q.store.GetTaskSpec(hash) }
+
+// GetFinalAssignment returns the encoded assignment of a removed worker and its path to the assignments root, or nil.
+func (q *Reader) GetFinalAssignment(key certificate.PublicKey) (encoded []byte, path *api.MerkleProof) {
+	return q.store.Trees.GetFinalAssignment(key)
+}
+
+// GetDirectory returns the directory of service networks and its path to the assignments root, or nil if it is empty.
+func (q *Reader) GetDirectory() (*directory.Node, *api.MerkleProof) {
+	return q.store.Trees.GetDirectory()
+}

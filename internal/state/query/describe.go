@@ -1,0 +1,136 @@
+package query
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// The descriptions share specs, causes and revisions with the state, so readers must not modify them.
+
+func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
+	info := &api.ServiceInfo{
+		Spec: s.Config.Spec.CloneVT(), Version: s.Version, Revision: s.Config.Number,
+		CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
+		DesiredTasks: s.GetDesiredCount(), PendingTasks: s.GetPendingCount(), PendingReason: q.scheduler.ExplainPending(s),
+		RolloutState: s.Rollout.State, RolloutMessage: s.Rollout.Message,
+		RunningTasks: uint32(s.Tasks.Running), UpdatedTasks: s.GetUpdatedCount(), StartingTasks: uint32(s.Tasks.Starting),
+		StoppingTasks: q.getStoppingCount(s.Tasks), LostTasks: uint32(s.Tasks.Lost), RestartingTasks: s.PhaseCounts[store.PhaseDelayed],
+		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getUnresolvedFailure(s),
+		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil,
+	}
+	if !s.IsGlobal() {
+		info.Spec.Replicas = new(s.Replicas)
+	}
+	return info
+}
+
+// getUnresolvedFailure returns the last failure of a service, unless each slot that failed has had a ready task since.
+func (q *Reader) getUnresolvedFailure(s *store.Service) string {
+	if s.LastFailure == "" || s.FailedCount > 0 || s.Rollout.IsPaused() || q.store.IsLevel1() {
+		return s.LastFailure
+	}
+	remaining := maxFailureSearchSlots
+	for key := range s.UnreadySlots.All() {
+		sl := s.GetSlot(store.GetSlotNumber(key))
+		cause := sl.Cause
+		if sl.TaskID != 0 {
+			t := q.store.FindTask(sl.TaskID)
+			if cause = t.Cause; t.IsReady() {
+				// The task has run, and its worker is down.
+				cause = nil
+			}
+		}
+		if cause.GetKind() == api.CauseKind_CAUSE_KIND_TASK_EXIT && sl.Restart != nil && sl.Restart.Failed {
+			return s.LastFailure
+		}
+		if remaining--; remaining == 0 {
+			break
+		}
+	}
+	return ""
+}
+
+// describePendingTask describes the task that a slot waits for, or with slot 0 a replica that has no slot.
+func describePendingTask(s *store.Service, slotNumber uint32, cause *api.Cause, reason string) *api.TaskInfo {
+	r := s.GetNewSlotRevision()
+	if slotNumber != 0 {
+		r = s.GetSlotRevision(s.GetSlot(slotNumber))
+	}
+	if s.IsGlobal() {
+		slotNumber = 0
+	}
+	return &api.TaskInfo{
+		Service: s.GetName(), Slot: slotNumber, Image: r.Template.Spec.GetImage(), Revision: r.Number,
+		State: api.TaskState_TASK_STATE_PENDING, Message: reason, Cause: cause, UpdatedAtMs: s.UpdatedAtMs,
+		Runtime: r.Template.Spec.GetRuntime(),
+	}
+}
+
+func (q *Reader) describeWorker(w *store.Worker, servicePrefix string) *api.WorkerInfo {
+	return &api.WorkerInfo{
+		Spec: w.Spec, Index: w.Index, Availability: w.Availability, Down: w.Down,
+		ReservedCpuMillis: w.Reserved.CPUMillis, ReservedMemoryMib: w.Reserved.MemoryMiB, LacksLease: w.LacksLease, HasDuplicateAgent: w.HasDuplicateAgent,
+		TaskCount: w.AssignedCount, Message: q.explainWorker(w, servicePrefix), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
+	}
+}
+
+// describeEndpoint returns nil unless the task is assigned and ready, on a worker that is up.
+func (q *Reader) describeEndpoint(t *store.Task) *api.Endpoint {
+	if t == nil || t.IsStopping() || !t.IsReady() || q.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
+		return nil
+	}
+	w := q.store.Workers.Get(store.GetWorkerIndex(t.ID))
+	return &api.Endpoint{
+		Service: t.Template.ServiceName, TaskId: t.ID, Worker: w.Spec.GetName(), Region: w.Spec.GetRegion(),
+		Address: w.Spec.GetAddress(), Ports: t.Template.Spec.GetPorts(),
+	}
+}
+
+// explainWorker says what keeps tasks on a worker that is draining or down. It names only the services whose names
+// start with servicePrefix.
+func (q *Reader) explainWorker(w *store.Worker, servicePrefix string) string {
+	switch {
+	case w.AssignedCount == 0 || w.KeepsTasks():
+		return explainCondition(w)
+	case w.AwaitsEviction() && q.store.AreEvictionsPaused():
+		return q.store.ExplainPausedEvictions() + "; drain the worker to replace its tasks"
+	case w.AwaitsEviction() && q.store.AwaitsRecovery(w):
+		return "waiting for the worker to return from a shared outage; drain it to replace its tasks"
+	case w.AwaitsEviction() && q.store.ClockMs < w.EvictionClockMs:
+		return fmt.Sprintf("waiting %d s for other failed workers to be detected before the eviction", store.EvictionDelayMs/1000)
+	case w.AwaitsEviction():
+		return "waiting for the eviction rate limit"
+	}
+	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.
+	var example *store.Task
+	for _, t := range w.Tasks {
+		if s := q.store.FindService(t.Template.ServiceID); !t.IsStopping() && !s.Removed && strings.HasPrefix(s.GetName(), servicePrefix) {
+			if example = t; s.GetSlot(t.Slot).PredecessorID == t.ID {
+				break
+			}
+		}
+	}
+	if example == nil {
+		return fmt.Sprintf("tasks left to move: %d", w.AssignedCount)
+	}
+	return fmt.Sprintf("tasks left to move: %d; replacement of %s.%d: %s", w.AssignedCount, example.Template.ServiceName,
+		example.GetPublicSlot(), q.scheduler.ExplainSlot(q.store.FindService(example.Template.ServiceID), example.Slot))
+}
+
+// explainCondition returns what an operator must repair on the worker, or "".
+func explainCondition(w *store.Worker) string {
+	switch {
+	case w.HasDuplicateAgent:
+		return store.DuplicateAgentMessage
+	case w.LacksLease:
+		return store.MissingLeaseMessage
+	case w.LacksEngine:
+		return store.MissingEngineMessage
+	case !w.GetCapacity().Covers(w.Reserved):
+		return "the tasks reserve more CPU or memory than the worker now has"
+	}
+	return ""
+}

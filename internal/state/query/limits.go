@@ -1,0 +1,10 @@
+package query
+
+// Quotas. They bound every collection, and so the memory of a manager.
+const (
+	// maxFailureSearchSlots is the number of unready slots that a query searches for a failure. Delayed ones come early.
+	maxFailureSearchSlots = 256
+
+	maxPageItems = 5000
+	maxPageBytes = 4 << 20
+)

@@ -1,0 +1,72 @@
+package query
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+)
+
+// GetServiceValues returns what commands set of a service. serviceSpec, which has no replica count, is nil if the
+// service does not exist.
+func (q *Reader) GetServiceValues(name string) (serviceSpec *api.ServiceSpec, revision uint64, replicas uint32) {
+	index, found := q.store.ServicesByName.Get(name)
+	if !found {
+		return nil, 0, 0
+	}
+	s := q.store.Services.Get(index)
+	return s.Config.Spec, s.Config.Number, s.Replicas
+}
+
+// ListActiveTaskSpecs returns the task specs that a service runs, or may start without a further command. They may
+// repeat, and must not be modified.
+func (q *Reader) ListActiveTaskSpecs(name string) []*api.TaskSpec {
+	s, err := q.store.FindServiceByName(name)
+	if err != nil {
+		return nil
+	}
+	specs := []*api.TaskSpec{s.Config.Fallback.GetSpec().GetTask()}
+	for r := range s.Config.ListSlotRevisions() {
+		specs = append(specs, r.Spec.GetTask())
+	}
+	for _, use := range s.Uses {
+		specs = append(specs, use.Template.Spec)
+	}
+	return specs
+}
+
+// ListRevisions returns the revisions that a service keeps, which must not be modified.
+func (q *Reader) ListRevisions(name string) []*api.Revision {
+	s, err := q.store.FindServiceByName(name)
+	if err != nil {
+		return nil
+	}
+	return s.Config.Revisions
+}
+
+// HasService reports whether a service with name exists.
+func (q *Reader) HasService(name string) bool { return q.store.ServicesByName.Has(name) }
+
+// GetReplicaCount returns the replica count of a service, or 0 if it does not exist.
+func (q *Reader) GetReplicaCount(name string) uint32 {
+	if index, found := q.store.ServicesByName.Get(name); found {
+		return q.store.Services.Get(index).Replicas
+	}
+	return 0
+}
+
+// FindMissingConstraint returns one of required that the current spec of a service lacks, or with includeEarlier, that
+// any spec lacks which the service may run without a further command.
+func (q *Reader) FindMissingConstraint(name string, required []spec.Constraint, includeEarlier bool) (expression string, found bool) {
+	s, err := q.store.FindServiceByName(name)
+	if err != nil {
+		return "", false
+	}
+	for active := range s.Config.ListActiveSpecs() {
+		if missing := spec.ListMissingConstraints(active.GetPlacement(), required); len(missing) > 0 {
+			return missing[0], true
+		}
+		if !includeEarlier {
+			break
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,73 @@
+package query
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// TaskProgress is what the state has confirmed about a task.
+type TaskProgress struct {
+	WorkerIndex                      uint32
+	Held, Started, Healthy, Stopping bool
+}
+
+// GetTaskProgress finds a task. found is false once its exit is confirmed or its worker is removed.
+func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bool) {
+	t := q.store.FindTask(taskID)
+	if t == nil {
+		return TaskProgress{}, false
+	}
+	return TaskProgress{WorkerIndex: store.GetWorkerIndex(taskID), Held: t.Held && !t.IsStopping(), Started: t.Started, Healthy: t.Healthy, Stopping: t.IsStopping()}, true
+}
+
+// WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret.
+func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64) bool {
+	w := q.store.Workers.Get(index)
+	return w != nil && slices.ContainsFunc(w.Tasks, func(t *store.Task) bool {
+		return !t.IsStopping() && slices.ContainsFunc(t.Template.Spec.GetSecrets(), func(secret *api.SecretReference) bool {
+			return secret.GetName() == name && secret.GetVersion() == version
+		})
+	})
+}
+
+// ListSecretsOfNewTasks returns the secret references of the worker's assigned tasks with an ID above lastTaskID.
+// They may repeat, and must not be modified.
+func (q *Reader) ListSecretsOfNewTasks(index uint32, lastTaskID uint64) (references []*api.SecretReference) {
+	if w := q.store.Workers.Get(index); w != nil {
+		for _, t := range w.Tasks {
+			if t.ID > lastTaskID && !t.IsStopping() {
+				references = append(references, t.Template.Spec.GetSecrets()...)
+			}
+		}
+	}
+	return references
+}
+
+// ListStoppingTasks iterates over the IDs of the tasks that have left a worker's assignment and whose exit is not
+// confirmed, each with the change counter of the first assignment that omits it.
+func (q *Reader) ListStoppingTasks(index uint32) iter.Seq2[uint64, uint64] {
+	return func(yield func(taskID, removedAtChangeCounter uint64) bool) {
+		w := q.store.Workers.Get(index)
+		if w == nil || int(w.AssignedCount) == len(w.Tasks) {
+			return
+		}
+		for _, t := range w.Tasks {
+			if t.IsStopping() && !yield(t.ID, t.RemovedAt) {
+				return
+			}
+		}
+	}
+}
+
+// ListStartedTasks returns, in order, the IDs above afterID of the assigned tasks of a worker whose start is confirmed.
+func (q *Reader) ListStartedTasks(index uint32, afterID uint64) (ids []uint64) {
+	for _, t := range q.store.Workers.Get(index).Tasks {
+		if t.ID > afterID && t.Started && !t.IsStopping() {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}

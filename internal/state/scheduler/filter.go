@@ -1,0 +1,87 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// shortage is the first limit of a worker that one more task would exceed.
+type shortage uint8
+
+const (
+	shortageNone shortage = iota
+	shortageCPU
+	shortageMemory
+	shortagePort
+	ShortageReplicaLimit
+	shortageTaskLimit
+	shortageKindCount
+)
+
+// FindShortage checks whether a task of r fits on w. A stopping task holds its ports and counts as a replica, unless
+// it is of the same service and in slotNumber: the worker waits for its exit. slotNumber is 0 to make no such exception.
+func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) shortage {
+	requested, limit := r.Template, r.Spec.GetPlacement().GetMaxReplicasPerWorker()
+	isReplaced := func(t *store.Task) bool {
+		return t.IsStopping() && t.Slot == slotNumber && t.Template.ServiceID == requested.ServiceID
+	}
+	switch {
+	case w.Free.CPUMillis < requested.Demand.CPUMillis:
+		return shortageCPU
+	case w.Free.MemoryMiB < requested.Demand.MemoryMiB:
+		return shortageMemory
+	case slices.ContainsFunc(requested.Ports, func(port string) bool { return w.UsesPort(port, isReplaced) }):
+		return shortagePort
+	case limit != 0 && sc.countReplicasOn(w, requested.ServiceID, slotNumber) >= limit:
+		return ShortageReplicaLimit
+	case len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < requested.Demand.SpecKiB:
+		return shortageTaskLimit
+	}
+	return shortageNone
+}
+
+// countReplicasOn counts the tasks of a service on w that may run at the same time, without the stopping ones of
+// replacedSlot. A held task counts once with its predecessor, and so does a task that waits for its predecessor's exit.
+func (sc *Scheduler) countReplicasOn(w *store.Worker, serviceID uint64, replacedSlot uint32) (count uint32) {
+	hasStopping, hasHeld := false, false
+	for _, t := range w.Tasks {
+		if t.Template.ServiceID == serviceID {
+			count, hasStopping, hasHeld = count+1, hasStopping || t.IsStopping(), hasHeld || t.Held
+		}
+	}
+	if !hasStopping && !hasHeld {
+		return count
+	}
+	hasUnheldContainer, hasWaitingSuccessor := map[uint32]bool{}, map[uint32]bool{}
+	for _, t := range w.Tasks {
+		if hasHeld && t.Template.ServiceID == serviceID && !t.Held && !t.IsStopping() && t.Template.Spec.IsContainer() {
+			hasUnheldContainer[t.Slot] = true
+		}
+	}
+	for _, t := range slices.Backward(w.Tasks) {
+		if t.Template.ServiceID == serviceID {
+			count -= uint32(store.CountIf(t.Held && hasUnheldContainer[t.Slot] ||
+				t.IsStopping() && (t.Slot == replacedSlot || sc.store.IsLevel1() || hasWaitingSuccessor[t.Slot])))
+			hasWaitingSuccessor[t.Slot] = !t.Started && !t.IsStopping()
+		}
+	}
+	return count
+}
+
+func (sc *Scheduler) HasRoom(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
+	return sc.FindShortage(w, r, slotNumber) == shortageNone
+}
+
+// AcceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still
+// updates and restarts the global tasks that it has, which have nowhere else to go.
+func (sc *Scheduler) AcceptsInSlot(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
+	return (w.IsSchedulable() || r.Template.Global && !w.Down && w.IsOperable() && !sc.ReleasesGlobalSlots(w)) &&
+		r.Placement.Admits(w.Terms) && sc.HasRoom(w, r, slotNumber)
+}
+
+// ReleasesGlobalSlots reports whether the global tasks of w must stop. On a draining worker they serve the other tasks,
+// as a log shipper does, until the last of those has exited.
+func (sc *Scheduler) ReleasesGlobalSlots(w *store.Worker) bool {
+	return w.Evicted || w.IsDraining() && (sc.store.IsLevel1() || !slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return !t.Template.Global }))
+}

@@ -1,0 +1,94 @@
+package store
+
+// TaskTally counts tasks by state.
+type TaskTally struct {
+	assigned, Running, Starting int32
+	// Stopping includes LostStopping, and so does lost.
+	Stopping, Lost, LostStopping int32
+}
+
+// tallyTask returns the contribution of t, which may be nil.
+func tallyTask(t *Task) TaskTally {
+	switch {
+	case t == nil:
+		return TaskTally{}
+	case t.IsStopping() && t.Lost:
+		return TaskTally{Stopping: 1, Lost: 1, LostStopping: 1}
+	case t.IsStopping():
+		return TaskTally{Stopping: 1}
+	case t.Lost:
+		return TaskTally{assigned: 1, Lost: 1}
+	case t.IsReady():
+		return TaskTally{assigned: 1, Running: 1}
+	default:
+		return TaskTally{assigned: 1, Starting: 1}
+	}
+}
+
+// replace subtracts the contribution previous, and adds next.
+func (sum *TaskTally) replace(previous, next TaskTally) {
+	sum.assigned += next.assigned - previous.assigned
+	sum.Running += next.Running - previous.Running
+	sum.Starting += next.Starting - previous.Starting
+	sum.Stopping += next.Stopping - previous.Stopping
+	sum.Lost += next.Lost - previous.Lost
+	sum.LostStopping += next.LostStopping - previous.LostStopping
+}
+
+// serviceTally counts the replicas and the states of services.
+type serviceTally struct {
+	DesiredTasks, PendingTasks, RestartingTasks, FailedTasks uint32
+	Unfinished, Degraded, Paused                             uint32
+}
+
+func tallyService(s *Service) serviceTally {
+	return serviceTally{
+		DesiredTasks: s.GetDesiredCount(), PendingTasks: s.GetPendingCount(),
+		RestartingTasks: s.PhaseCounts[PhaseDelayed], FailedTasks: s.FailedCount,
+		Unfinished: uint32(CountIf(s.isUnfinished())), Paused: uint32(CountIf(s.Rollout.IsPaused())),
+		Degraded: uint32(CountIf(!s.Removed && uint32(s.Tasks.Running)+s.GetCompletedCount() < s.GetDesiredCount())),
+	}
+}
+
+// replace subtracts the contribution previous, and adds next.
+func (sum *serviceTally) replace(previous, next serviceTally) {
+	sum.DesiredTasks += next.DesiredTasks - previous.DesiredTasks
+	sum.PendingTasks += next.PendingTasks - previous.PendingTasks
+	sum.RestartingTasks += next.RestartingTasks - previous.RestartingTasks
+	sum.FailedTasks += next.FailedTasks - previous.FailedTasks
+	sum.Unfinished += next.Unfinished - previous.Unfinished
+	sum.Degraded += next.Degraded - previous.Degraded
+	sum.Paused += next.Paused - previous.Paused
+}
+
+// GetDesiredCount returns the number of tasks that the service should run.
+func (s *Service) GetDesiredCount() uint32 {
+	if s.IsGlobal() {
+		return uint32(s.Slots.Len())
+	}
+	return s.Replicas
+}
+
+// GetMissingCount returns the number of replicas that have no slot yet.
+func (s *Service) GetMissingCount() uint32 {
+	return s.Replicas - min(s.Replicas, uint32(s.Slots.Len()))
+}
+
+// GetPendingCount returns the number of tasks that fit on no worker.
+func (s *Service) GetPendingCount() uint32 {
+	if s.Blocked {
+		return s.GetMissingCount() + s.PhaseCounts[PhaseVacant]
+	}
+	return s.PhaseCounts[PhaseUnplaced]
+}
+
+// GetCompletedCount returns the number of slots whose task exited with code 0, and is not restarted.
+func (s *Service) GetCompletedCount() uint32 { return s.PhaseCounts[PhaseFinished] - s.FailedCount }
+
+// GetUpdatedCount returns the number of running tasks that have the current task spec.
+func (s *Service) GetUpdatedCount() (count uint32) {
+	for _, use := range s.Uses {
+		count += uint32(use.running * CountIf(use.Template.RunsLike(s.Config.Template)))
+	}
+	return count
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"fmt"
+)
+
+func (st *Store) ExplainPausedEvictions() string {
+	return fmt.Sprintf("evictions are paused because %d of %d workers are down", st.Totals.DownWorkers, st.Workers.Len())
+}
+
+// Workers that failed together return one after another. Without a new grace period, the first to return would receive
+// the replacements of the tasks on all the others.
+
+// Recovery is the end of a shared outage. Until EndClockMs, no worker that the outage affected is evicted.
+type Recovery struct {
+	StartClockMs, EndClockMs int64
+	// GraceMs is how long the recovery lasts after each return of an affected worker.
+	GraceMs int64
+}
+
+func (st *Store) IsRecovering() bool { return st.ClockMs < st.Recovery.EndClockMs }
+
+// GetFirstUnaffectedClockMs returns the lowest EvictionClockMs of a worker that the recovery does not protect.
+// An outage marks workers down for up to one heartbeat timeout after its end.
+func (st *Store) GetFirstUnaffectedClockMs() int64 {
+	if !st.IsRecovering() {
+		return 0
+	}
+	return st.Recovery.StartClockMs + RecoveryGraceMs + EvictionDelayMs
+}
+
+// AwaitsRecovery reports whether the recovery postpones the eviction of w, which is down.
+func (st *Store) AwaitsRecovery(w *Worker) bool {
+	return w.EvictionClockMs < st.GetFirstUnaffectedClockMs()
+}
+
+// AreEvictionsPaused reports whether so many workers are down that the fault is more likely in the network or the
+// managers. Workers that are down and drained do not count.
+func (st *Store) AreEvictionsPaused() bool {
+	down := st.Totals.DownWorkers - st.Totals.drainedDownWorkers
+	total := st.Workers.Len() - st.Totals.drainedDownWorkers
+	return down >= minPauseWorkers && 2*down > total || down > 1 && down == total && !st.IsLevel1()
+}

@@ -1,0 +1,66 @@
+package store
+
+// Quotas. They bound every collection, and so the memory of a manager.
+const (
+	// MaxWorkers is the largest number of workers. Every worker index is below it.
+	MaxWorkers = 1 << WorkerIndexBits
+	// MaxRemovedWorkers is the number of removed workers whose keys stay revoked.
+	MaxRemovedWorkers = 1 << removalIndexBits
+	// MaxServices is the largest number of services, those whose removal is in progress included.
+	MaxServices = 100_000
+	// MaxGlobalServices is the largest number of global services.
+	MaxGlobalServices = 256
+	// MaxServiceReplicas is the largest replica count of one service.
+	MaxServiceReplicas = 250_000
+	// MaxTotalReplicas is the largest sum of replica counts. A global service counts once for each worker.
+	MaxTotalReplicas = 1_000_000
+	// MaxWorkerTasks is the largest number of tasks on one worker, stopping ones included.
+	MaxWorkerTasks = 4096
+
+	// MaxTotalSpecBytes bounds the encoded specs of all services, earlier revisions included.
+	MaxTotalSpecBytes = 256 << 20
+	// maxWorkerSpecKiB keeps an order with all its task specs below api.MaxMessageBytes.
+	maxWorkerSpecKiB = 12 << 10
+	// maxServiceNames bounds the networks, aliases and ingress ports of a service together.
+	maxServiceNames = 256
+	// maxIngressPorts keeps the ingress ports with their endpoints below api.MaxMessageBytes.
+	maxIngressPorts = 2048
+	// routesPerLeaf is the number of worker indexes that share a leaf of the directory.
+	routesPerLeaf = 32
+)
+
+// MinParallelWorkers is the number of changed assignments whose hashing is worth waking another processor. It affects
+// no result.
+const MinParallelWorkers = 64
+
+// maxFingerprintedTasks is the number of tasks of a worker above which a lookup is a binary search.
+const maxFingerprintedTasks = 32
+
+// Bit widths of the fields that are packed into IDs and index keys.
+const (
+	WorkerIndexBits  = 16
+	removalIndexBits = 18
+	ServiceIndexBits = 17
+	SlotNumberBits   = 20
+	slotOrderBits    = 40
+	// loadPlaneCount is the number of bits of MaxWorkerTasks.
+	loadPlaneCount = 13
+)
+
+// The cost of work, in units of about 0.2 microseconds. All replicas must agree on these numbers, on where they are
+// charged, and on blockBudget.
+const (
+	SlotWriteCost = 8
+)
+
+// Timing of the orchestrator.
+const (
+
+	// EvictionDelayMs is how long a worker is down before its eviction. Workers that fail together are marked down
+	// over one heartbeat interval and a few reports, and no replacement must go to those that are marked last.
+	EvictionDelayMs = 3000
+	// Evictions pause while more than half of the workers, and at least minPauseWorkers, are down.
+	minPauseWorkers = 3
+	// RecoveryGraceMs is the heartbeat timeout plus EvictionDelayMs: the time that any worker has before its eviction.
+	RecoveryGraceMs = 10_000 + EvictionDelayMs
+)

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// Conversions between the state in memory and the records of api/fleet.proto. The fill functions overwrite all
+// fields of a record that the caller reuses.
+
+func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
+	return &statepb.FleetRecord{
+		TimeMs: st.TimeMs, ClockMs: st.ClockMs, TaskSequence: st.TaskSequence, ServiceSequence: st.ServiceSequence,
+		QueueSequence: st.Queues.Sequence, EvictionCredit: st.EvictionCredit, BusyBlocks: st.Level1BusyBlocks,
+		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
+		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
+		SubnetOffset: st.subnetOffset,
+	}
+}
+
+func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
+	st.TimeMs, st.ClockMs, st.EvictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
+	st.TaskSequence, st.ServiceSequence, st.Queues.Sequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
+	st.Level1BusyBlocks, st.BusyUntilClockMs, st.RemovedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
+	st.Trees.Removals.count, st.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
+	st.Recovery = Recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
+}
+
+func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
+	return &statepb.WorkerRecord{
+		Index: w.Index, Spec: w.Spec, Availability: w.Availability, Down: w.Down, Evicted: w.Evicted, DrainCause: w.DrainCause,
+		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
+		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
+	}
+}
+
+func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
+	return WorkerStatus{
+		Spec: record.GetSpec(), Availability: record.GetAvailability(), Down: record.GetDown(), Evicted: record.GetEvicted(), DrainCause: record.GetDrainCause(),
+		ReconcileCause: record.GetReviewCause(), Relabeled: record.GetRelabeled(), EvictionClockMs: record.GetEvictionClockMs(),
+		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
+	}
+}
+
+func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
+	*record = statepb.TaskRecord{
+		Id: t.ID, ServiceId: t.Template.ServiceID, SpecHash: t.Template.Hash[:], Slot: t.Slot, Revision: t.Revision,
+		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
+		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
+	}
+}
+
+// ParseTaskRecord returns the task without its template.
+func ParseTaskRecord(record *statepb.TaskRecord) *Task {
+	return &Task{
+		ID: record.GetId(), Slot: record.GetSlot(), Revision: record.GetRevision(), Rollout: record.GetRollout(),
+		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
+		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
+		Held: record.GetHeld(),
+	}
+}
+
+func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32, sl *Slot) {
+	*record = statepb.SlotRecord{
+		ServiceId: serviceID, Number: number, Phase: uint32(sl.Phase), TaskId: sl.TaskID, PredecessorId: sl.PredecessorID,
+		Moving: sl.Moving, Rollout: sl.Rollout, Cause: sl.Cause, Revision: sl.Revision, Exempt: sl.Exempt,
+	}
+	if last := sl.lastTask; last != nil {
+		record.LastTaskId, record.LastWorker = last.ID, last.Worker
+	}
+	if restart := sl.Restart; restart != nil {
+		record.Restart = &statepb.RestartRecord{
+			DueClockMs: restart.DueClockMs, WindowClockMs: restart.WindowClockMs, WindowAttempts: restart.WindowAttempts,
+			ConsecutiveExits: restart.ConsecutiveExits, ExitRollout: restart.ExitRollout, Failed: restart.Failed, FailedWorkers: restart.FailedWorkers,
+		}
+	}
+}
+
+func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
+	sl := &Slot{
+		Phase: Phase(record.GetPhase()), TaskID: record.GetTaskId(), PredecessorID: record.GetPredecessorId(),
+		Moving: record.GetMoving(), Rollout: record.GetRollout(), Cause: record.GetCause(), Revision: record.GetRevision(), Exempt: record.GetExempt(),
+	}
+	if id := record.GetLastTaskId(); id != 0 {
+		sl.lastTask = &TaskLocation{id, record.GetLastWorker()}
+	}
+	if restart := record.GetRestart(); restart != nil {
+		sl.Restart = &RestartState{
+			DueClockMs: restart.GetDueClockMs(), WindowClockMs: restart.GetWindowClockMs(), WindowAttempts: restart.GetWindowAttempts(),
+			ConsecutiveExits: restart.GetConsecutiveExits(), ExitRollout: restart.GetExitRollout(),
+			Failed: restart.GetFailed(), FailedWorkers: restart.GetFailedWorkers(),
+		}
+	}
+	return sl
+}
+
+func MakeHistoryRecord(s *Service) *statepb.ServiceHistoryRecord {
+	record := &statepb.ServiceHistoryRecord{
+		Revisions: s.Config.Revisions, Fallback: s.Config.Fallback, Exits: s.Exits, StoppedTaskIds: s.Stopped.IDs, StoppedTaskSlots: s.Stopped.Slots,
+	}
+	for _, r := range s.Config.Retained {
+		record.Retained = append(record.Retained, &api.Revision{Revision: r.Number, Spec: r.Spec})
+	}
+	return record
+}
+
+// ParseConfig returns the config in a record that has at least one revision.
+func ParseConfig(serviceID uint64, record *statepb.ServiceHistoryRecord) *ServiceConfig {
+	revisions := record.GetRevisions()
+	c := &ServiceConfig{ParsedRevision: ParseRevision(serviceID, revisions[len(revisions)-1]), Revisions: revisions, Fallback: record.GetFallback()}
+	for _, stored := range record.GetRetained() {
+		c.Retained = append(c.Retained, ParseRevision(serviceID, stored))
+	}
+	return c
+}
+
+// ServiceRecords holds a ServiceRecord with the records that it points to.
+type ServiceRecords struct {
+	service statepb.ServiceRecord
+	rollout statepb.RolloutRecord
+	scan    statepb.ScanRecord
+}
+
+func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
+	r := &s.Rollout
+	records.rollout = statepb.RolloutRecord{
+		Number: r.Number, State: r.State, Stage: uint32(r.Stage), Cursor: r.Cursor, BatchRemaining: r.BatchRemaining,
+		Failures: r.Failures, ProgressClockMs: r.ProgressClockMs, ReplacedTasks: r.ReplacedTasks, Cause: r.Cause,
+		Message: r.Message, PlacementChanged: r.PlacementChanged, Replicas: r.Replicas, HasReadyTask: r.HasReadyTask,
+		FirstBatchMonitorMs: r.FirstBatchMonitorMs,
+	}
+	records.scan = statepb.ScanRecord{
+		Cause: s.Scan.Cause, Cursor: s.Scan.Cursor, RemainingPasses: s.Scan.RemainingPasses, Moved: s.Scan.Moved,
+		ResumeClockMs: s.Scan.ResumeClockMs,
+	}
+	records.service = statepb.ServiceRecord{
+		Id: s.ID, Version: s.Version, Replicas: s.Replicas, Removed: s.Removed, Blocked: s.Blocked,
+		QueuePosition: s.QueuePosition, WakeClockMs: s.wakeClockMs, CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
+		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.LastFailure, Proven: s.Proven, FallbackReplicas: s.FallbackReplicas,
+		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
+	}
+	for _, step := range s.Resizes {
+		records.service.Resizes = append(records.service.Resizes, &statepb.ResizeRecord{Target: step.Target, Cause: step.Cause})
+	}
+	return &records.service
+}
+
+// LoadServiceRecord sets the fields of a service that has its config and no slots, and indexes it.
+func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
+	s.Version, s.Replicas, s.Removed = record.GetVersion(), record.GetReplicas(), record.GetRemoved()
+	s.CreatedAtMs, s.UpdatedAtMs, s.LastFailure = record.GetCreatedAtMs(), record.GetUpdatedAtMs(), record.GetLastFailure()
+	s.Proven, s.FallbackReplicas = record.GetProven(), record.FallbackReplicas
+	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}
+	for _, step := range record.GetResizes() {
+		s.Resizes = append(s.Resizes, Resize{Target: step.GetTarget(), Cause: step.GetCause()})
+	}
+	r, position := record.GetRollout(), record.GetScan()
+	s.Rollout = Rollout{
+		Number: r.GetNumber(), State: r.GetState(), Stage: rolloutStage(r.GetStage()), Cursor: r.GetCursor(),
+		BatchRemaining: r.GetBatchRemaining(), Failures: r.GetFailures(), ProgressClockMs: r.GetProgressClockMs(),
+		ReplacedTasks: r.GetReplacedTasks(), Cause: r.GetCause(), Message: r.GetMessage(), PlacementChanged: r.GetPlacementChanged(),
+		Replicas: r.GetReplicas(), HasReadyTask: r.GetHasReadyTask(), FirstBatchMonitorMs: r.GetFirstBatchMonitorMs(),
+	}
+	s.Scan = Scan{
+		Cause: position.GetCause(), Cursor: position.GetCursor(), RemainingPasses: position.GetRemainingPasses(),
+		Moved: position.GetMoved(), ResumeClockMs: position.GetResumeClockMs(),
+	}
+
+	st.Totals.Replicas += int(s.Replicas)
+	st.IndexName(s, true)
+	if s.QueuePosition = record.GetQueuePosition(); s.QueuePosition != 0 {
+		st.Queues.Backlog.Set(s.QueuePosition, s.GetIndex())
+	}
+	st.Queues.SetTimer(s, record.GetWakeClockMs())
+	st.SetBlocked(s, record.GetBlocked())
+}

@@ -1,0 +1,215 @@
+package store
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+)
+
+// ParsedRevision is an immutable revision of a service, in the form that the scheduler uses.
+type ParsedRevision struct {
+	Spec      *api.ServiceSpec
+	Number    uint64
+	Template  *Template
+	Placement spec.Placement
+}
+
+// ParseRevision parses a revision whose spec has been validated.
+func ParseRevision(serviceID uint64, stored *api.Revision) *ParsedRevision {
+	r := &ParsedRevision{Spec: stored.GetSpec(), Number: stored.GetRevision()}
+	r.Template = NewTemplate(serviceID, r.Spec.GetName(), r.Spec.GetGlobal(), r.Spec.GetTask())
+	r.Placement, _ = spec.ParsePlacement(r.Spec.GetPlacement())
+	r.Placement.Constraints = append(r.Placement.Constraints, spec.GetRuntimeConstraint(r.Spec.GetTask()))
+	return r
+}
+
+// ServiceConfig is the immutable set of specs of a service. They hold no replica count.
+type ServiceConfig struct {
+	// ParsedRevision is the current revision.
+	*ParsedRevision
+	// Revisions is sorted, and ends with the current one.
+	Revisions []*api.Revision
+	// Fallback is the newest revision that succeeded. It is set until a rollout completes with at most half its tasks failed.
+	Fallback *api.Revision
+	// Retained holds the earlier revisions that slots may have, oldest first. It is empty unless a rollout is unfinished.
+	// Each entry also stands for the revisions between it and the previous entry, which replaced no task.
+	Retained []*ParsedRevision
+	// footprint is derived by SetConfig.
+	footprint specFootprint
+}
+
+func (c *ServiceConfig) measureSize() (size int) {
+	for _, stored := range c.Revisions {
+		size += stored.GetSpec().SizeVT()
+	}
+	for _, r := range c.Retained {
+		size += r.Spec.SizeVT()
+	}
+	return size
+}
+
+// ResolveRevision returns the revision whose tasks a slot with the given revision number starts.
+func (c *ServiceConfig) ResolveRevision(number uint64) *ParsedRevision {
+	for _, r := range c.Retained {
+		if number <= r.Number {
+			return r
+		}
+	}
+	return c.ParsedRevision
+}
+
+// IsCurrent reports whether a slot with the given revision number starts tasks of the current revision.
+func (c *ServiceConfig) IsCurrent(number uint64) bool {
+	return c.ResolveRevision(number) == c.ParsedRevision
+}
+
+// GetStableRevision returns the fallback if slots may still have it, or else nil.
+func (c *ServiceConfig) GetStableRevision() *ParsedRevision {
+	if len(c.Retained) > 0 && c.Retained[0].Number == c.Fallback.GetRevision() {
+		return c.Retained[0]
+	}
+	return nil
+}
+
+// ListSlotRevisions iterates over the revisions that slots may have, the current one first.
+func (c *ServiceConfig) ListSlotRevisions() iter.Seq[*ParsedRevision] {
+	return func(yield func(*ParsedRevision) bool) {
+		if yield(c.ParsedRevision) {
+			slices.Values(c.Retained)(yield)
+		}
+	}
+}
+
+// ListActiveSpecs iterates over the specs that the service may run without a further command, the current one first.
+func (c *ServiceConfig) ListActiveSpecs() iter.Seq[*api.ServiceSpec] {
+	return func(yield func(*api.ServiceSpec) bool) {
+		for r := range c.ListSlotRevisions() {
+			if !yield(r.Spec) {
+				return
+			}
+		}
+		if c.Fallback != nil {
+			yield(c.Fallback.GetSpec())
+		}
+	}
+}
+
+// GetLowestNumber returns the lowest revision number that resolves to r.
+func (c *ServiceConfig) GetLowestNumber(r *ParsedRevision) (number uint64) {
+	for _, earlier := range c.Retained {
+		if earlier.Number < r.Number {
+			number = earlier.Number + 1
+		}
+	}
+	return number
+}
+
+func (s *Service) GetSlotRevision(sl *Slot) *ParsedRevision {
+	return s.Config.ResolveRevision(sl.Revision)
+}
+
+// GetNewSlotRevision returns the revision of the next slot that the service adds. While an update is paused or has
+// slots left to visit, that is the stable revision, except for the replicas that the update itself asked for.
+func (s *Service) GetNewSlotRevision() *ParsedRevision {
+	r, stable := &s.Rollout, s.Config.GetStableRevision()
+	if r.IsPaused() && stable == nil {
+		// No revision has succeeded, but one that still runs is a better choice than one that has failed.
+		for _, earlier := range s.Config.Retained {
+			if position := s.FindTemplateUse(earlier.Template); position >= 0 && s.Uses[position].running > 0 {
+				return earlier
+			}
+		}
+	}
+	hasReachedAllSlots := r.Stage == StageMonitoring && (r.HasReadyTask || spec.UpdatesAllAtOnce(s.GetRolloutPolicy()))
+	if stable == nil || s.IsNextSlotInRollout() || r.IsRollingBack() || r.IsActive() && hasReachedAllSlots {
+		return s.Config.ParsedRevision
+	}
+	return stable
+}
+
+// IsNextSlotInRollout reports whether the next new slot was desired when the active rollout began.
+func (s *Service) IsNextSlotInRollout() bool {
+	return s.Rollout.IsActive() && s.Slots.Len() < int(s.Rollout.Replicas)
+}
+
+// ReplacesTasks reports whether a change from one spec to another needs a rollout.
+func ReplacesTasks(previous, next *api.ServiceSpec) bool {
+	return !spec.ClearCredentialsVersion(next.GetTask()).EqualVT(spec.ClearCredentialsVersion(previous.GetTask())) || !RestrictsEqually(next, previous)
+}
+
+// RestrictsEqually reports whether two specs have the same rules on where a task may run.
+func RestrictsEqually(a, b *api.ServiceSpec) bool {
+	return slices.Equal(a.GetPlacement().GetConstraints(), b.GetPlacement().GetConstraints()) &&
+		a.GetPlacement().GetMaxReplicasPerWorker() == b.GetPlacement().GetMaxReplicasPerWorker()
+}
+
+// SetConfig replaces the config of a service. Either may be nil.
+func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
+	st.SetBlocked(s, false)
+	if next != nil {
+		next.footprint = measureSpecFootprint(next)
+	}
+	st.retainConfig(s, next, 1)
+	st.retainConfig(s, s.Config, -1)
+	s.Config = next
+	if next != nil {
+		st.Log.logConfig(s)
+	}
+}
+
+func (st *Store) retainConfig(s *Service, c *ServiceConfig, delta int) {
+	if c == nil {
+		return
+	}
+	st.Totals.SpecBytes += delta * int(c.footprint.specBytes)
+	st.retainSecrets(s.ID, c.Fallback.GetSpec().GetTask(), delta)
+	for r := range c.ListSlotRevisions() {
+		st.retainSecrets(s.ID, r.Spec.GetTask(), delta)
+	}
+}
+
+// GetGlobalSlotRevision returns the revision that sl starts on w: the current one if only that admits w.
+func (s *Service) GetGlobalSlotRevision(sl *Slot, w *Worker) *ParsedRevision {
+	if r := s.GetSlotRevision(sl); r.Placement.Admits(w.Terms) {
+		return r
+	}
+	return s.Config.ParsedRevision
+}
+
+// FindRollbackTarget returns the earlier revision with number or, for 0, the newest one that succeeded. If none did,
+// it returns the newest one that has not failed.
+func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
+	const notFound = api.ResultCode_RESULT_CODE_NOT_FOUND
+	earlier, oldest := s.Config.Revisions[:len(s.Config.Revisions)-1], s.Config.Revisions[0].GetRevision()
+	switch {
+	case len(earlier) == 0:
+		return nil, rejection.New(notFound, "service %q has no earlier revision", s.GetName())
+	case number >= oldest && number < s.Config.Number:
+		return earlier[number-oldest], nil
+	case number != 0:
+		return nil, rejection.New(notFound, "service %q has no earlier revision %d; it keeps %d to %d", s.GetName(), number, oldest, s.Config.Number-1)
+	}
+	var unproven *api.Revision
+	for _, candidate := range slices.Backward(earlier) {
+		if candidate.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
+			return candidate, nil
+		}
+		// A revision that differs from a failed one only in labels or policies has the same tasks.
+		hasFailed := slices.ContainsFunc(earlier, func(other *api.Revision) bool {
+			return other.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_FAILED && !ReplacesTasks(candidate.GetSpec(), other.GetSpec())
+		})
+		isUnfinished := len(s.Config.Retained) > 0 && !ReplacesTasks(candidate.GetSpec(), s.Config.Spec)
+		if unproven == nil && !hasFailed && !isUnfinished {
+			unproven = candidate
+		}
+	}
+	if target := cmp.Or(s.Config.Fallback, unproven); target != nil {
+		return target, nil
+	}
+	return nil, rejection.New(notFound, "every earlier revision of service %q (%d to %d) has failed; name a revision to restore it anyway",
+		s.GetName(), oldest, s.Config.Number-1)
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+)
+
+// retainSecrets counts the references of a service to the secret versions in taskSpec, which may be nil.
+func (st *Store) retainSecrets(serviceID uint64, taskSpec *api.TaskSpec, delta int) {
+	for _, secret := range taskSpec.GetSecrets() {
+		key := string(binary.BigEndian.AppendUint64([]byte(makeSecretKey(secret.GetName(), secret.GetVersion())), serviceID))
+		if count, _ := st.SecretUses.Get(key); count+delta == 0 {
+			st.SecretUses.Delete(key)
+		} else {
+			st.SecretUses.Set(key, count+delta)
+		}
+	}
+}
+
+// makeSecretKey returns the prefix of the keys of SecretUses for one version. The service ID follows it.
+func makeSecretKey(name string, version uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(name+"\x00"), version))
+}
+
+// IterateSecretConsumers iterates over the services that refer to any version of a secret, once for each version.
+func (st *Store) IterateSecretConsumers(name string) func(yield func(*Service) bool) {
+	return func(yield func(*Service) bool) {
+		prefix := name + "\x00"
+		for key := range st.SecretUses.Ascend(prefix) {
+			if !strings.HasPrefix(key, prefix) {
+				return
+			}
+			if s := st.FindService(binary.BigEndian.Uint64([]byte(key[len(key)-8:]))); !s.Removed && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// IsSecretVersionUsed reports whether a current spec, the target of an automatic rollback or an assigned task
+// refers to this version of the secret.
+func (st *Store) IsSecretVersionUsed(name string, version uint64) bool {
+	prefix := makeSecretKey(name, version)
+	key, _, _ := st.SecretUses.Seek(prefix)
+	return strings.HasPrefix(key, prefix)
+}
+
+// FindSecretConsumer returns a service that uses any version of the secret and has not been removed.
+func (st *Store) FindSecretConsumer(name string) (service string, found bool) {
+	for s := range st.IterateSecretConsumers(name) {
+		return s.GetName(), true
+	}
+	return "", false
+}
+
+// ListSecretConsumers returns the names of the services that refer to a secret. They may repeat.
+func (st *Store) ListSecretConsumers(name string) (names []string) {
+	for s := range st.IterateSecretConsumers(name) {
+		names = append(names, s.GetName())
+	}
+	return names
+}

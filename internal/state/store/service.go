@@ -1,0 +1,213 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Service is the desired state of a service and its progress. A replica without a slot is only a count.
+type Service struct {
+	// ID is unique forever. Its low bits are the index in Fleet.services, which is reused.
+	ID                       uint64
+	Version                  uint64
+	CreatedAtMs, UpdatedAtMs int64
+	Replicas                 uint32
+	// Removed is set from the removal until the last task has exited.
+	Removed bool
+	// Blocked is set while a task of a replicated service fits on no worker.
+	Blocked bool
+	// Proven is set once the current task spec has succeeded.
+	Proven bool
+	// FallbackReplicas is the replica count that an unfinished update has changed, or nil.
+	FallbackReplicas *uint32
+	Config           *ServiceConfig
+	// Resizes is the path from the current number of slots to replicas.
+	Resizes []Resize
+	Rollout Rollout
+	Scan    Scan
+	// QueuePosition is the key in Fleet.backlog, or 0.
+	QueuePosition uint64
+	// wakeClockMs is the time of the next timer, or 0.
+	wakeClockMs  int64
+	Exits        []*api.TaskInfo
+	Stopped      StoppedTasks
+	LastFailure  string
+	FailureEvent FailureEvent
+	// Slots holds slot number n at index n-1. A global service uses the worker's index.
+	Slots table.Array[Slot]
+
+	// Derived from slots and tasks.
+	UnsteadySlots table.Map[uint64, struct{}]
+	// UnreadySlots holds the slots whose task is not ready, and RevisedSlots those that an unfinished rollout has taken.
+	UnreadySlots, RevisedSlots table.Map[uint64, struct{}]
+	StoppingTasks              table.Map[uint64, struct{}]
+	// TaskCounts counts, by worker index, the slots whose current task is on that worker.
+	TaskCounts  bitmap.Counters
+	Uses        []templateUse
+	PhaseCounts [PhaseSteady + 1]uint32
+	MovingCount uint32
+	// FailedCount is the number of finished slots whose task failed.
+	FailedCount uint32
+	Tasks       TaskTally
+	// counted is the service's part of Fleet.totals.
+	counted     serviceTally
+	footprint   footprint
+	publication publication
+
+	dirty, Foreground bool
+	owner             uint64
+}
+
+// Scan is the position of a rebalance among the slots or, for a global service, of a deploy among the workers.
+type Scan struct {
+	// Cause is nil if no scan is in progress.
+	Cause           *api.Cause
+	ResumeClockMs   int64
+	Cursor          uint32
+	RemainingPasses uint32
+	Moved           bool
+}
+
+func (s *Service) GetIndex() uint32 { return GetServiceIndex(s.ID) }
+func (s *Service) GetName() string  { return s.Config.Template.ServiceName }
+func (s *Service) IsGlobal() bool   { return s.Config.Template.Global }
+
+func GetServiceIndex(id uint64) uint32 { return uint32(id % (1 << ServiceIndexBits)) }
+
+// isUnfinished reports whether the service will change without a further command or a change of capacity.
+func (s *Service) isUnfinished() bool {
+	return s.QueuePosition != 0 ||
+		s.PhaseCounts[PhaseDelayed]+s.PhaseCounts[PhaseAwaitingExit]+s.PhaseCounts[PhaseStarting] > 0 ||
+		s.wakeClockMs != 0 && (!s.IsBatchUnfinished() || s.GetPendingCount() == 0)
+}
+
+// FindService returns the service with id, or nil. The service of every task exists.
+func (st *Store) FindService(id uint64) *Service {
+	if s := st.Services.Get(GetServiceIndex(id)); s != nil && s.ID == id {
+		return s
+	}
+	return nil
+}
+
+func (st *Store) FindServiceByName(name string) (*Service, error) {
+	index, found := st.ServicesByName.Get(name)
+	if !found {
+		return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %s does not exist", spec.Quote(name))
+	}
+	return st.Services.Get(index), nil
+}
+
+// EditService returns the writable copy of an existing service, which EndBlock will hash.
+// Functions that take a *service and write to it expect this copy.
+func (st *Store) EditService(index uint32) *Service {
+	s := st.Services.Get(index)
+	if s.owner != st.owner {
+		clone := *s
+		clone.owner, clone.Uses = st.owner, slices.Clone(s.Uses)
+		clone.Slots, clone.TaskCounts = s.Slots.Fork(), s.TaskCounts.Fork()
+		clone.UnsteadySlots, clone.StoppingTasks = s.UnsteadySlots.Fork(), s.StoppingTasks.Fork()
+		clone.UnreadySlots, clone.RevisedSlots = s.UnreadySlots.Fork(), s.RevisedSlots.Fork()
+		s = &clone
+		st.Services.Set(index, s)
+	}
+	if !s.dirty {
+		s.dirty = true
+		st.Block.dirtyServices = append(st.Block.dirtyServices, index)
+	}
+	return s
+}
+
+// InsertService adds a service that has no config yet, and returns its writable copy.
+func (st *Store) InsertService(id uint64) *Service {
+	st.Services.Set(GetServiceIndex(id), &Service{ID: id, owner: st.owner})
+	return st.EditService(GetServiceIndex(id))
+}
+
+// IndexName adds a service to the indexes of names and of global services, or deletes it from them.
+func (st *Store) IndexName(s *Service, present bool) {
+	names, key := &st.ServicesByName, s.GetName()
+	if s.Removed {
+		names, key = &st.removedServices, makeRemovedKey(key, s.ID)
+	}
+	if present {
+		names.Set(key, s.GetIndex())
+	} else {
+		names.Delete(key)
+	}
+	st.GlobalServices = st.GlobalServices.With(s.GetIndex(), present && !s.Removed && s.IsGlobal())
+}
+
+// makeRemovedKey returns a key of Fleet.removedServices. Among equal names, the newest service sorts first.
+func makeRemovedKey(name string, id uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(name+"\x00"), ^id))
+}
+
+// FindRemovedService returns the newest removed service with name that still has tasks, or nil.
+func (st *Store) FindRemovedService(name string) *Service {
+	if key, index, _ := st.removedServices.Seek(name + "\x00"); strings.HasPrefix(key, name+"\x00") {
+		return st.Services.Get(index)
+	}
+	return nil
+}
+
+// sealService ends a service's part in a block: it updates the totals, and hashes or deletes the record.
+func (st *Store) sealService(s *Service) {
+	deleted := s.Removed && s.Slots.Len()+s.StoppingTasks.Len() == 0 && s.QueuePosition == 0
+	var tally serviceTally
+	if !deleted {
+		tally = tallyService(s)
+	}
+	st.Totals.Services.replace(s.counted, tally)
+	s.counted, s.dirty, s.Foreground = tally, false, false
+	st.UpdateFootprint(s, deleted)
+	st.Trees.PublishService(s)
+	s.publication.endpoints.Seal(st.Block.Height)
+	if deleted {
+		st.Queues.SetTimer(s, 0)
+		st.IndexName(s, false)
+		st.SetConfig(s, nil)
+		st.Services.Set(s.GetIndex(), nil)
+	}
+	st.Log.logService(s, deleted)
+}
+
+func (s *Service) SeekSlot(first uint64) (index uint64, found bool) {
+	next, sl := s.Slots.Seek(uint32(min(first, 1<<SlotNumberBits)))
+	return uint64(next), sl != nil
+}
+
+// Resize attributes to cause the slots that are added or removed until their number is target.
+type Resize struct {
+	Cause  *api.Cause
+	Target uint32
+}
+
+// FailureSeverity ranks the events about exits. Snapshots store these values.
+type FailureSeverity uint8
+
+const (
+	SeverityFailed FailureSeverity = iota + 1
+	SeverityCrashLoop
+	SeverityGaveUp
+)
+
+// FailureEvent is a service's newest event about an exit. Until it expires, only a more severe one is emitted, so that
+// failing tasks cannot displace the other events from their bounded trail.
+type FailureEvent struct {
+	ExpiryClockMs int64
+	Severity      FailureSeverity
+}
+
+// StoppedTasks names the newest tasks of a service that exited after they were told to stop, so that a reader finds
+// their logs. It follows from hashed writes of tasks, and is not hashed itself. Its slices are immutable.
+type StoppedTasks struct {
+	IDs   []uint64
+	Slots []uint32
+}

@@ -1,0 +1,157 @@
+// Package store holds the records of the fleet: services, slots, tasks and workers. It makes no decisions.
+//
+// A Store is a copy-on-write version. During a block, package orchestrator writes it through EditService, EditWorker,
+// WriteSlot, WriteTask, SetConfig and SetWorkerStatus. These keep the indexes current, and log each record for the
+// state hash. After SealBlock a Store is immutable, and safe for concurrent readers and forks.
+//
+// Fields marked as derived are functions of the others. They are neither hashed nor stored, and package snapshot
+// rebuilds them through the same functions that maintain them.
+package store
+
+import (
+	"io"
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Store is one version of the services, tasks and workers.
+type Store struct {
+	// FeatureLevel is derived from the cluster's membership.
+	FeatureLevel uint32
+
+	TimeMs int64
+	// ClockMs is the orchestration clock, which all timers use.
+	ClockMs         int64
+	TaskSequence    uint64
+	ServiceSequence uint64
+	EvictionCredit  int64
+	// BusyUntilClockMs is the end of the period after a command in which the backlog gets the smaller budget.
+	BusyUntilClockMs int64
+	Level1BusyBlocks uint32
+	// RemovedServiceVersion is the highest version that a removed service had.
+	RemovedServiceVersion uint64
+	Services              table.Array[Service]
+	Workers               table.Array[Worker]
+	Recovery              Recovery
+	Queues                queues
+	subnetOffset          uint32
+
+	// Derived from services.
+	ServicesByName  table.Map[string, uint32]
+	removedServices table.Map[string, uint32]
+	GlobalServices  bitmap.Set
+	WaitGroups      table.Map[string, *waitGroup]
+	TaskSpecs       table.Map[string, storedSpec]
+	SecretUses      table.Map[string, int]
+	prefixUsages    table.Map[string, prefixUsage]
+
+	// Derived from workers.
+	WorkersByName table.Map[string, uint32]
+	WorkersByKey  table.Map[string, uint32]
+	WorkerSets    workerSets
+	EvictionQueue table.Map[uint64, uint32]
+
+	Trees trees
+
+	Totals Totals
+	// Satisfiable includes every wait group whose task would fit on some worker if that were empty, and contended
+	// every such worker that has been reviewed. They only save work: any supersets give the same decisions.
+	Satisfiable table.Map[string, *ParsedRevision]
+	Contended   bitmap.Set
+
+	// owner marks the services and workers that this version has copied, and may therefore write.
+	owner uint64
+	Block block
+	Log   writeLog
+}
+
+// Totals holds the derived sums over all services and workers.
+type Totals struct {
+	Tasks                           TaskTally
+	Services                        serviceTally
+	Replicas, SpecBytes             int
+	DownWorkers, drainedDownWorkers int
+	usage                           usageSum
+}
+
+// New returns a store at featureLevel without services or workers.
+func New(featureLevel uint32) *Store {
+	owner := table.NewOwner()
+	return &Store{FeatureLevel: featureLevel, owner: owner, WorkerSets: workerSets{owner: owner}}
+}
+
+// CountIf returns 1 if condition is true, and otherwise 0.
+func CountIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// block holds what the store records about the current block. SealBlock clears it.
+type block struct {
+	Height uint64
+	// Cost is the work done so far, in the units of SlotWriteCost.
+	Cost int
+	// SearchCost is added to the cost after a service's turn, so that it never keeps the turn from progressing.
+	SearchCost int
+	// FreedWorkers lists the workers on which a task may fit that did not fit before.
+	FreedWorkers []uint32
+
+	// serial identifies the block within this process. It is 0 until an assignment changes.
+	serial                        uint64
+	dirtyServices, changedWorkers []uint32
+}
+
+// Fork returns a copy in O(1). It only reads st, and st must not be written while the copy is in use.
+// Inside a block, at most one fork of st may be in use at a time.
+func (st *Store) Fork() *Store {
+	fork := *st
+	fork.owner = table.NewOwner()
+	fork.Services, fork.Workers, fork.Queues = st.Services.Fork(), st.Workers.Fork(), st.Queues.fork()
+	fork.ServicesByName, fork.removedServices, fork.prefixUsages = st.ServicesByName.Fork(), st.removedServices.Fork(), st.prefixUsages.Fork()
+	fork.WaitGroups, fork.Satisfiable = st.WaitGroups.Fork(), st.Satisfiable.Fork()
+	fork.TaskSpecs, fork.SecretUses = st.TaskSpecs.Fork(), st.SecretUses.Fork()
+	fork.WorkersByName, fork.WorkersByKey, fork.EvictionQueue = st.WorkersByName.Fork(), st.WorkersByKey.Fork(), st.EvictionQueue.Fork()
+	fork.WorkerSets, fork.Trees.Removals = st.WorkerSets.fork(fork.owner), st.Trees.Removals.fork()
+	// The lists of a block are append-only until it ends, so a discarded fork leaves those of st intact.
+	return &fork
+}
+
+// SealBlock ends a block. It updates the totals and the trees for the services and workers that were written, writes
+// the block's records to hasher, and returns the sorted indexes of the workers whose assignment changed.
+func (st *Store) SealBlock(hasher io.Writer) (changedWorkers []uint32) {
+	slices.Sort(st.Block.changedWorkers)
+	changed := slices.Compact(st.Block.changedWorkers)
+	finishTree := parallel.Start(len(changed) >= MinParallelWorkers, func() {
+		st.Trees.assignments = updateSubtree(&st.Workers, st.Trees.assignments, WorkerIndexBits, changed)
+	})
+	for _, index := range st.Block.dirtyServices {
+		st.sealService(st.EditService(index))
+	}
+	st.Trees.Directory.Seal(st.Block.Height)
+	st.Log.flush(hasher, st.MakeFleetRecord())
+	finishTree()
+	st.Block = block{}
+	return changed
+}
+
+// BeginLoading makes the writes to a new store cheaper while a snapshot is read: they are not hashed, and update
+// the worker sets in place.
+func (st *Store) BeginLoading() { st.Log.isDisabled, st.WorkerSets.isExclusive = true, true }
+
+// FinishLoading builds the indexes that need all records, and ends what BeginLoading began.
+func (st *Store) FinishLoading() {
+	for key, group := range st.WaitGroups.All() {
+		st.matchWorkers(key, group.revision)
+	}
+	st.SealBlock(io.Discard)
+	st.WorkerSets.isExclusive = false
+}
+
+// IsLevel1 reports whether the cluster is still at feature level 1, at which every decision and every record must
+// equal that of the first release.
+func (st *Store) IsLevel1() bool { return st.FeatureLevel <= 1 }

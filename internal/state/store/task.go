@@ -1,0 +1,153 @@
+package store
+
+import (
+	"github.com/quorate/quorate/api"
+)
+
+// Task is an immutable record of a task whose exit is not confirmed. A change stores a new record.
+type Task struct {
+	// ID is a sequence number followed by the worker's index, so finding a task needs no table of tasks.
+	ID       uint64
+	Template *Template
+	// Cause is why the task was started or, once it is stopping, why it was stopped.
+	Cause    *api.Cause
+	Revision uint64
+	// RemovedAt is the change counter of the first assignment that omits the task, or 0.
+	RemovedAt      uint64
+	UpdatedAtMs    int64
+	RunningClockMs int64
+	Slot           uint32
+	// Rollout is the number of the rollout that started the task, or 0.
+	Rollout uint32
+	// Address is that of workerpb.AssignedTask.
+	Address          uint32
+	Started, Healthy bool
+	// Lost is set while the task's worker is down, from the review that follows each change. A stopping task is also
+	// Lost while its worker lacks a lease, without which it stops nothing.
+	Lost bool
+	// Held is set while the worker may only prepare the task.
+	Held bool
+}
+
+func GetWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
+
+func (t *Task) IsStopping() bool { return t.RemovedAt != 0 }
+
+// IsReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows whether
+// a container's image has one.
+func (t *Task) IsReady() bool {
+	return t.Healthy || t.Started && t.Template.Spec.GetHealthCheck() == nil && !t.Template.Spec.IsContainer()
+}
+
+// GetPublicSlot returns the slot number that workers and operators see.
+func (t *Task) GetPublicSlot() uint32 {
+	if t.Template.Global {
+		return 0
+	}
+	return t.Slot
+}
+
+// FindTask returns the task with id, or nil.
+func (st *Store) FindTask(id uint64) *Task {
+	if w := st.Workers.Get(GetWorkerIndex(id)); w != nil {
+		if position := w.findTaskPosition(id); position >= 0 {
+			return w.Tasks[position]
+		}
+	}
+	return nil
+}
+
+func (st *Store) EditServiceOf(t *Task) *Service {
+	return st.EditService(GetServiceIndex(t.Template.ServiceID))
+}
+
+// WriteTask replaces previous by next, either of which may be nil, and updates everything derived from tasks.
+func (st *Store) WriteTask(previous, next *Task) {
+	subject := previous
+	if next != nil {
+		subject = next
+	}
+	w, s := st.EditWorker(GetWorkerIndex(subject.ID)), st.EditServiceOf(subject)
+	holder := s.GetSlot(subject.Slot)
+	if holder != nil && holder.TaskID != subject.ID && holder.PredecessorID != subject.ID {
+		holder = nil
+	}
+	unreadyKey, sharedDemand := st.getUnreadyKey(subject.Slot, holder), w.getSharedDemand(subject)
+	switch {
+	case previous == nil:
+		w.appendTask(next)
+	case next == nil:
+		w.deleteTask(subject.ID)
+	default:
+		w.Tasks[w.findTaskPosition(subject.ID)] = next
+	}
+
+	s.replaceUnreadyKey(unreadyKey, st.getUnreadyKey(subject.Slot, holder))
+	before, after := tallyTask(previous), tallyTask(next)
+	s.Tasks.replace(before, after)
+	st.Totals.Tasks.replace(before, after)
+	if before.assigned+after.assigned > 0 {
+		st.countTemplateUse(s, subject.Template, int(after.assigned-before.assigned), int(after.Running-before.Running))
+	}
+	indexKey(&s.StoppingTasks, subject.ID, int(after.Stopping-before.Stopping))
+	if added := int(after.assigned - before.assigned); added != 0 {
+		w.AssignedCount += uint32(added)
+		w.Reserved.subtract(sharedDemand, -1)
+		w.Reserved.subtract(w.getSharedDemand(subject), 1)
+		w.ReserveResources(subject.Template.Demand, added)
+		st.WorkerSets.PublishLoad(w)
+		st.MarkAssignmentChanged(w)
+	}
+	// A host port stays reserved until the exit is confirmed.
+	if previous == nil || next == nil {
+		for _, port := range subject.Template.Ports {
+			st.WorkerSets.indexTerm(port, w.Index, next != nil || w.UsesPort(port, nil))
+		}
+	}
+	if next == nil || after.assigned < before.assigned {
+		st.MarkFreed(w)
+	}
+	s.updateEndpoint(subject.ID, next)
+	st.Log.logTask(subject.ID, next)
+}
+
+func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
+	w := st.Workers.Get(GetWorkerIndex(t.ID))
+	info := &api.TaskInfo{
+		Id: t.ID, Service: t.Template.ServiceName, Slot: t.GetPublicSlot(), Worker: w.Spec.GetName(),
+		Image: t.Template.Spec.GetImage(), Revision: t.Revision, Assigned: !t.IsStopping(), Cause: t.Cause, UpdatedAtMs: t.UpdatedAtMs,
+		Runtime: t.Template.Spec.GetRuntime(),
+	}
+	switch {
+	case w.Down:
+		info.State = api.TaskState_TASK_STATE_LOST
+	case t.IsStopping():
+		info.State = api.TaskState_TASK_STATE_STOPPING
+	case t.IsReady():
+		info.State = api.TaskState_TASK_STATE_RUNNING
+	case t.Started:
+		info.State = api.TaskState_TASK_STATE_STARTING
+	default:
+		info.State = api.TaskState_TASK_STATE_ASSIGNED
+	}
+	return info
+}
+
+// TaskLocation identifies a task whose record, and whose worker, may no longer exist.
+type TaskLocation struct {
+	ID     uint64
+	Worker string
+}
+
+func (st *Store) GetWorkerOf(taskID uint64) *Worker { return st.Workers.Get(GetWorkerIndex(taskID)) }
+
+// LocateNewestTask returns the task of sl, which may be nil, or else its last task, or else ID 0.
+func (st *Store) LocateNewestTask(sl *Slot) TaskLocation {
+	switch {
+	case sl != nil && sl.TaskID != 0:
+		return TaskLocation{sl.TaskID, st.GetWorkerOf(sl.TaskID).Spec.GetName()}
+	case sl != nil && sl.lastTask != nil:
+		return *sl.lastTask
+	}
+	return TaskLocation{}
+}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/spec"
+)
+
+// Template is an immutable task spec of one service, shared by the tasks that run it.
+type Template struct {
+	ServiceID   uint64
+	ServiceName string
+	Hash        certificate.Hash
+	// runHash is hash without the version of the registry credentials, which only a pull uses.
+	runHash certificate.Hash
+	Global  bool
+	Demand  Resources
+	Ports   []spec.Term
+	Spec    *api.TaskSpec
+	Encoded []byte
+}
+
+// Resources is what a task reserves on a worker.
+type Resources struct{ CPUMillis, MemoryMiB, SpecKiB uint32 }
+
+func (r Resources) Covers(demand Resources) bool {
+	return r.CPUMillis >= demand.CPUMillis && r.MemoryMiB >= demand.MemoryMiB && r.SpecKiB >= demand.SpecKiB
+}
+
+// subtract takes count times demand from r. A negative count gives it back.
+func (r *Resources) subtract(demand Resources, count int) {
+	r.CPUMillis -= uint32(count) * demand.CPUMillis
+	r.MemoryMiB -= uint32(count) * demand.MemoryMiB
+	r.SpecKiB -= uint32(count) * demand.SpecKiB
+}
+
+func NewTemplate(serviceID uint64, serviceName string, global bool, taskSpec *api.TaskSpec) *Template {
+	encoded := api.Encode(taskSpec)
+	t := &Template{
+		ServiceID: serviceID, ServiceName: serviceName, Hash: certificate.HashTaskSpec(encoded), Global: global,
+		Demand: Resources{taskSpec.GetCpuMillis(), taskSpec.GetMemoryMib(), uint32(len(encoded)/1024 + 1)},
+		Ports:  spec.ListPortTerms(taskSpec), Spec: taskSpec, Encoded: encoded,
+	}
+	t.runHash = t.Hash
+	if comparedSpec := spec.ClearCredentialsVersion(taskSpec); comparedSpec != taskSpec {
+		t.runHash = certificate.HashTaskSpec(api.Encode(comparedSpec))
+	}
+	return t
+}
+
+// RunsLike reports whether a running task of t needs no replacement to be one of other.
+func (t *Template) RunsLike(other *Template) bool { return t.runHash == other.runHash }
+
+// templateUse counts a service's assigned tasks of one template.
+type templateUse struct {
+	Template          *Template
+	assigned, running int
+}
+
+// storedSpec is an encoded task spec with the number of services that have assigned tasks of it.
+type storedSpec struct {
+	encoded      []byte
+	serviceCount int
+}
+
+// countTemplateUse adds to the counts of a template, and keeps its spec and secrets while it has assigned tasks.
+func (st *Store) countTemplateUse(s *Service, used *Template, assigned, running int) {
+	position := s.FindTemplateUse(used)
+	if position < 0 {
+		position, s.Uses = len(s.Uses), append(s.Uses, templateUse{Template: used})
+		st.retainTemplate(used, 1)
+	}
+	use := &s.Uses[position]
+	use.running += running
+	if use.assigned += assigned; use.assigned == 0 {
+		s.Uses = slices.Delete(s.Uses, position, position+1)
+		st.retainTemplate(used, -1)
+	}
+}
+
+func (s *Service) FindTemplateUse(used *Template) int {
+	return slices.IndexFunc(s.Uses, func(use templateUse) bool { return use.Template.Hash == used.Hash })
+}
+
+func (st *Store) retainTemplate(used *Template, delta int) {
+	key := string(used.Hash[:])
+	stored, _ := st.TaskSpecs.Get(key)
+	if count := stored.serviceCount + delta; count == 0 {
+		st.TaskSpecs.Delete(key)
+	} else {
+		st.TaskSpecs.Set(key, storedSpec{encoded: used.Encoded, serviceCount: count})
+	}
+	st.Totals.SpecBytes += delta * len(used.Encoded)
+	st.retainSecrets(used.ServiceID, used.Spec, delta)
+}
+
+// GetTaskSpec returns the encoded api.TaskSpec with hash if an assigned task has it, or nil.
+func (st *Store) GetTaskSpec(hash []byte) (encoded []byte) {
+	stored, _ := st.TaskSpecs.Get(string(hash))
+	return stored.encoded
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"strings"
+
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Resource is something that services consume, and an index of Usage.
+type Resource int
+
+// The resources.
+const (
+	ResourceReplicas Resource = iota
+	ResourceCPUMillis
+	ResourceMemoryMiB
+	// ResourceServices and ResourceSpecBytes include the services whose removal is in progress.
+	ResourceServices
+	ResourceGlobalServices
+	ResourceSpecBytes
+	ResourceIngressPorts
+	// ResourceStoppingTasks leaves out the tasks on down workers.
+	ResourceStoppingTasks
+	ResourceCount
+)
+
+// Usage holds an amount of each Resource.
+type Usage [ResourceCount]int64
+
+// ClusterQuota is the Usage that all services together can have. Reservations have no quota.
+var ClusterQuota = Usage{
+	ResourceReplicas: MaxTotalReplicas, ResourceServices: MaxServices, ResourceGlobalServices: MaxGlobalServices,
+	ResourceSpecBytes: MaxTotalSpecBytes, ResourceIngressPorts: maxIngressPorts, ResourceStoppingTasks: MaxTotalReplicas,
+}
+
+// specFootprint is the part of a footprint that derives from a config. It has the maximum over the specs that the
+// service may run without a further command, so that an automatic rollback raises no usage.
+type specFootprint struct{ cpuMillis, memoryMiB, ingressPorts, specBytes uint32 }
+
+// footprint is what one service contributes to a Usage.
+type footprint struct {
+	specFootprint
+	replicas, stoppingTasks uint32
+	exists, isGlobal        bool
+}
+
+func measureSpecFootprint(c *ServiceConfig) specFootprint {
+	result := specFootprint{specBytes: uint32(c.measureSize())}
+	for active := range c.ListActiveSpecs() {
+		task := active.GetTask()
+		result.cpuMillis, result.memoryMiB = max(result.cpuMillis, task.GetCpuMillis()), max(result.memoryMiB, task.GetMemoryMib())
+		result.ingressPorts = max(result.ingressPorts, uint32(len(listIngressPorts(task))))
+	}
+	return result
+}
+
+// usageSum is a sum of footprints.
+type usageSum struct {
+	fixed Usage
+	// The reservations of the global services on one worker.
+	globalCPUMillis, globalMemoryMiB int64
+}
+
+func (u *usageSum) add(p *footprint, sign int64) {
+	u.fixed[ResourceServices] += sign * int64(CountIf(p.exists))
+	u.fixed[ResourceSpecBytes] += sign * int64(p.specBytes)
+	u.fixed[ResourceIngressPorts] += sign * int64(p.ingressPorts)
+	u.fixed[ResourceStoppingTasks] += sign * int64(p.stoppingTasks)
+	u.fixed[ResourceReplicas] += sign * int64(p.replicas)
+	u.fixed[ResourceCPUMillis] += sign * int64(p.replicas) * int64(p.cpuMillis)
+	u.fixed[ResourceMemoryMiB] += sign * int64(p.replicas) * int64(p.memoryMiB)
+	if p.isGlobal {
+		u.fixed[ResourceGlobalServices] += sign
+		u.globalCPUMillis, u.globalMemoryMiB = u.globalCPUMillis+sign*int64(p.cpuMillis), u.globalMemoryMiB+sign*int64(p.memoryMiB)
+	}
+}
+
+// prefixUsage is the usage of the services whose names have one prefix, with the number of its TrackPrefix calls.
+type prefixUsage struct {
+	usageSum
+	referenceCount int
+}
+
+// UpdateFootprint brings the sums up to date with s. Operations and sealService call it.
+func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
+	var next footprint
+	if !isDeleted {
+		next = footprint{specFootprint: s.Config.footprint, exists: true, stoppingTasks: uint32(s.Tasks.Stopping - s.Tasks.LostStopping)}
+		if s.Removed {
+			next.ingressPorts = 0
+		} else if next.replicas, next.isGlobal = s.Replicas, s.IsGlobal(); s.FallbackReplicas != nil {
+			next.replicas = max(s.Replicas, *s.FallbackReplicas)
+		}
+	}
+	if next == s.footprint {
+		return
+	}
+	st.Totals.usage.add(&s.footprint, -1)
+	st.Totals.usage.add(&next, 1)
+	for name := s.GetName(); name != "" && st.prefixUsages.Len() > 0; {
+		// The greatest key up to name is a prefix of it, or has all such prefixes in common with it.
+		prefix, sum, found := st.prefixUsages.SeekLast(name)
+		if !found {
+			break
+		}
+		length := 0
+		for length < min(len(prefix), len(name)) && prefix[length] == name[length] {
+			length++
+		}
+		if length == len(prefix) {
+			sum.add(&s.footprint, -1)
+			sum.add(&next, 1)
+			st.prefixUsages.Set(prefix, sum)
+			length--
+		}
+		name = name[:length]
+	}
+	s.footprint = next
+}
+
+// TrackPrefix adds delta to the number of references to prefix. While it has any, GetUsage may be called with it.
+func (st *Store) TrackPrefix(prefix string, delta int) {
+	if prefix == "" {
+		return
+	}
+	sum, found := st.prefixUsages.Get(prefix)
+	if !found {
+		sum.usageSum = st.sumFootprints(prefix)
+	}
+	if sum.referenceCount += delta; sum.referenceCount == 0 {
+		st.prefixUsages.Delete(prefix)
+	} else {
+		st.prefixUsages.Set(prefix, sum)
+	}
+}
+
+func (st *Store) sumFootprints(prefix string) (sum usageSum) {
+	for _, names := range [...]*table.Map[string, uint32]{&st.ServicesByName, &st.removedServices} {
+		for name, index := range names.Ascend(prefix) {
+			if !strings.HasPrefix(name, prefix) {
+				break
+			}
+			sum.add(&st.Services.Get(index).footprint, 1)
+		}
+	}
+	return sum
+}
+
+// GetUsage returns the usage of the services whose names start with prefix, which is empty or tracked. A global service
+// counts once for each worker.
+func (st *Store) GetUsage(prefix string) Usage {
+	sum := st.Totals.usage
+	if prefix != "" {
+		tracked, _ := st.prefixUsages.Get(prefix)
+		sum = tracked.usageSum
+	} else {
+		// The cluster's quota also counts the specs of assigned tasks.
+		sum.fixed[ResourceSpecBytes] = int64(st.Totals.SpecBytes)
+	}
+	usage, workerCount := sum.fixed, int64(st.Workers.Len())
+	usage[ResourceReplicas] += workerCount * usage[ResourceGlobalServices]
+	usage[ResourceCPUMillis] += workerCount * sum.globalCPUMillis
+	usage[ResourceMemoryMiB] += workerCount * sum.globalMemoryMiB
+	return usage
+}
+
+// MeasureGrowth returns the most by which the scaling of a service to replicas can raise a Usage.
+func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
+	var sum usageSum
+	if index, found := st.ServicesByName.Get(name); found {
+		s := st.Services.Get(index)
+		added := footprint{replicas: replicas - min(replicas, s.Replicas)}
+		added.cpuMillis, added.memoryMiB = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB
+		sum.add(&added, 1)
+	}
+	return sum.fixed
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// A blocked service is in no queue. It waits in the group of all services with the same requirements, until a
+// worker that meets them changes. Only the group's first service is then queued, and each service that leaves the
+// group queues the next, so freed capacity wakes no more services than it can hold, plus one.
+
+// waitGroup is an immutable set of blocked services whose tasks fit on the same workers.
+type waitGroup struct {
+	// revision is that of any present or past member.
+	revision *ParsedRevision
+	// members maps service IDs to indexes, so the oldest service is first.
+	members table.Map[uint64, uint32]
+}
+
+// makeWaitKey encodes all that decides whether a task fits on a worker. Keys sort by CPU demand.
+// A service with several revisions gets groups of its own, because it may be woken for one that it does not need, and
+// would then not queue the next member.
+func makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string {
+	key := binary.BigEndian.AppendUint32(nil, r.Template.Demand.CPUMillis)
+	key = binary.BigEndian.AppendUint32(key, r.Template.Demand.MemoryMiB)
+	key = binary.BigEndian.AppendUint32(key, r.Template.Demand.SpecKiB)
+	if r.Spec.GetPlacement().GetMaxReplicasPerWorker() != 0 || hasSeveralRevisions {
+		return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(key, 0), r.Template.ServiceID), r.Number))
+	}
+	for _, constraint := range r.Placement.Constraints {
+		// A key without the runtime is a stand-in's, so that the keys sort as they did before there were runtimes.
+		if constraint.Term != spec.ContainerTerm || !constraint.Negated {
+			key = append(append(key, '\n', byte(CountIf(constraint.Negated))), constraint.Term...)
+		}
+	}
+	for _, port := range r.Template.Ports {
+		key = append(append(key, '\n'), port...)
+	}
+	return string(key)
+}
+
+// SetBlocked adds a service to the wait groups of its revisions, or takes it out of them.
+func (st *Store) SetBlocked(s *Service, blocked bool) {
+	if s.Blocked == blocked {
+		return
+	}
+	s.Blocked = blocked
+	for r := range s.Config.ListSlotRevisions() {
+		st.updateWaitGroup(s, r)
+	}
+}
+
+// updateWaitGroup adds a blocked service to the group of r, or takes another one out and queues the next member.
+func (st *Store) updateWaitGroup(s *Service, r *ParsedRevision) {
+	key, next := makeWaitKey(r, len(s.Config.Retained) > 0), &waitGroup{revision: r}
+	if group, found := st.WaitGroups.Get(key); found {
+		next.members = group.members.Fork()
+	} else {
+		st.matchWorkers(key, r)
+	}
+	if s.Blocked {
+		next.members.Set(s.ID, s.GetIndex())
+	} else {
+		next.members.Delete(s.ID)
+		st.WakeFirstMember(next)
+	}
+	if next.members.Len() == 0 {
+		st.WaitGroups.Delete(key)
+		st.Satisfiable.Delete(key)
+	} else {
+		st.WaitGroups.Set(key, next)
+	}
+}
+
+func (st *Store) WakeFirstMember(group *waitGroup) {
+	if _, index, found := group.members.Min(); found && st.Services.Get(index).QueuePosition == 0 {
+		st.Queues.Enqueue(st.EditService(index))
+	}
+}
+
+// matchWorkers updates Fleet.satisfiable and Fleet.contended for a new wait group.
+func (st *Store) matchWorkers(key string, r *ParsedRevision) {
+	var arena bitmap.Arena
+	admitted, demand := st.WorkerSets.FilterByConstraints(&arena, st.WorkerSets.All, r), r.Template.Demand
+	for capacity, members := range st.WorkerSets.byCapacity.Ascend(uint64(demand.CPUMillis) << 32) {
+		if uint32(capacity) < demand.MemoryMiB {
+			continue
+		}
+		if usable := arena.Intersect(admitted, members); len(usable) > 0 {
+			st.Satisfiable.Set(key, r)
+			st.Contended = st.Contended.Union(usable)
+		}
+	}
+}
+
+// MatchWaitGroups updates Fleet.satisfiable and Fleet.contended for a worker that is new or has new labels.
+func (st *Store) MatchWaitGroups(w *Worker) {
+	const groupsPerCostUnit = 4
+	st.Block.Cost += st.WaitGroups.Len() / groupsPerCostUnit
+	for key, group := range st.WaitGroups.All() {
+		if w.CouldRun(group.revision) {
+			st.Contended = st.Contended.With(w.Index, true)
+			if !st.Satisfiable.Has(key) {
+				st.Satisfiable.Set(key, group.revision)
+			}
+		}
+	}
+}
+
+// CouldRun reports whether a task of r would fit on w if w were empty.
+func (w *Worker) CouldRun(r *ParsedRevision) bool {
+	return w.GetCapacity().Covers(r.Template.Demand) && r.Placement.Admits(w.Terms)
+}
+
+// MarkFreed notes that a task that did not fit on w may fit now.
+func (st *Store) MarkFreed(w *Worker) {
+	if st.WaitGroups.Len() > 0 || len(st.GlobalServices) > 0 {
+		st.Block.FreedWorkers = append(st.Block.FreedWorkers, w.Index)
+	}
+}

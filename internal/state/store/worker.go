@@ -1,0 +1,173 @@
+package store
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// Worker is a worker with its tasks.
+type Worker struct {
+	Index uint32
+	WorkerStatus
+	// ChangeCounter is at least the height of the block that last changed the assignment, so it keeps rising
+	// even for a key that is removed and enrolled again.
+	ChangeCounter uint64
+	// Tasks is sorted by ID, and includes stopping tasks.
+	Tasks []*Task
+	// fingerprints is derived from tasks.
+	fingerprints taskFingerprints
+	// AddressCursor is covered by the state hash through the address of the task that advanced it.
+	AddressCursor uint32
+
+	// Derived.
+	Terms          []spec.Term
+	Reserved, Free Resources
+	AssignedCount  uint32
+
+	// changedIn identifies the block that last changed the assignment.
+	changedIn uint64
+	owner     uint64
+}
+
+// WorkerStatus is the part of a worker that commands and failure detection change.
+type WorkerStatus struct {
+	Spec *api.WorkerSpec
+	// ReconcileCause is set while the tasks have not been checked against the other fields.
+	ReconcileCause *api.Cause
+	// DrainCause is set while a reviewed worker is draining.
+	DrainCause   *api.Cause
+	Availability api.Availability
+	Down         bool
+	// EvictionClockMs is the time from which a down worker may be evicted.
+	EvictionClockMs int64
+	// Evicted is set once the rate limit has allowed the replacement of a down worker's tasks.
+	Evicted bool
+	// Relabeled is set if the worker was added, or its spec has changed, since the last review.
+	Relabeled bool
+	// These are the flags of the last confirmed statepb.WorkerCondition.
+	LacksLease, LacksEngine, HasDuplicateAgent bool
+}
+
+func (w *WorkerStatus) IsDraining() bool {
+	return w.Availability == api.Availability_AVAILABILITY_DRAIN
+}
+
+// IsOperable reports whether the worker, while it is up, can start and stop tasks.
+func (w *WorkerStatus) IsOperable() bool { return !w.LacksLease && !w.LacksEngine }
+
+func (w *WorkerStatus) IsSchedulable() bool {
+	return w.Spec != nil && !w.Down && w.IsOperable() && w.Availability == api.Availability_AVAILABILITY_ACTIVE
+}
+
+// KeepsTasks reports whether tasks that are on the worker may stay there.
+func (w *WorkerStatus) KeepsTasks() bool { return !w.Down && !w.IsDraining() }
+
+// IsEvictedOrInoperable reports whether no slot waits any longer for the worker to start or stop a task.
+func (w *WorkerStatus) IsEvictedOrInoperable() bool { return w.Evicted || !w.IsOperable() }
+
+func (w *WorkerStatus) AwaitsEviction() bool { return w.Down && !w.Evicted }
+
+// GetEvictionKey orders the eviction queue by time, and then by index.
+func (w *Worker) GetEvictionKey() uint64 {
+	return uint64(w.EvictionClockMs)<<WorkerIndexBits | uint64(w.Index)
+}
+
+func (w *WorkerStatus) GetCapacity() Resources {
+	return Resources{w.Spec.GetCpuMillis(), w.Spec.GetMemoryMib(), maxWorkerSpecKiB}
+}
+
+// EditWorker returns the writable copy of an existing worker.
+func (st *Store) EditWorker(index uint32) *Worker {
+	w := st.Workers.Get(index)
+	if w.owner != st.owner {
+		clone := *w
+		clone.owner, clone.Tasks = st.owner, append(make([]*Task, 0, len(w.Tasks)+1), w.Tasks...)
+		w = &clone
+		st.Workers.Set(index, w)
+	}
+	return w
+}
+
+// InsertWorker adds a worker without tasks at a free index.
+func (st *Store) InsertWorker(index uint32, status WorkerStatus) *Worker {
+	w := &Worker{Index: index, Free: status.GetCapacity(), owner: st.owner}
+	st.Workers.Set(index, w)
+	st.SetWorkerStatus(w, status)
+	st.WorkerSets.PublishLoad(w)
+	st.MarkAssignmentChanged(w)
+	return w
+}
+
+// SetWorkerStatus writes the status of a worker and updates the indexes. The zero status deletes the worker.
+func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
+	previousSpec := w.Spec
+	if next.Spec != w.Spec {
+		st.indexWorkerSpec(w, false)
+		w.Spec, w.Terms = next.Spec, spec.ListWorkerTerms(next.Spec)
+		st.indexWorkerSpec(w, true)
+	}
+	st.Totals.DownWorkers += CountIf(next.Down) - CountIf(w.Down)
+	st.Totals.drainedDownWorkers += CountIf(next.Down && next.IsDraining()) - CountIf(w.Down && w.IsDraining())
+	if w.AwaitsEviction() {
+		st.EvictionQueue.Delete(w.GetEvictionKey())
+	}
+	if w.WorkerStatus = next; w.AwaitsEviction() {
+		st.EvictionQueue.Set(w.GetEvictionKey(), w.Index)
+	}
+	st.WorkerSets.indexStatus(w)
+	if next.Spec == nil {
+		st.Workers.Set(w.Index, nil)
+	}
+	st.publishRoute(w, previousSpec)
+	st.Log.logWorker(w)
+}
+
+// MarkAssignmentChanged raises the change counter, once per block, and charges for hashing the assignment.
+func (st *Store) MarkAssignmentChanged(w *Worker) {
+	if st.Block.serial == 0 {
+		st.Block.serial = table.NewOwner()
+	}
+	if w.changedIn != st.Block.serial {
+		w.changedIn, w.ChangeCounter = st.Block.serial, max(w.ChangeCounter+1, st.Block.Height)
+		st.Block.changedWorkers = append(st.Block.changedWorkers, w.Index)
+		st.Block.SearchCost += len(w.Tasks) / 2
+	}
+}
+
+func (st *Store) FindWorkerByName(name string) (*Worker, error) {
+	index, found := st.WorkersByName.Get(name)
+	if !found {
+		return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "worker %s does not exist", spec.Quote(name))
+	}
+	return st.Workers.Get(index), nil
+}
+
+// IsWorkerDown reports whether a worker has index and is down.
+func (st *Store) IsWorkerDown(index uint32) bool {
+	w := st.Workers.Get(index)
+	return w != nil && w.Down
+}
+
+// indexWorkerSpec adds the name, key, terms and capacity of w to the indexes, or deletes them.
+func (st *Store) indexWorkerSpec(w *Worker, present bool) {
+	if w.Spec == nil {
+		return
+	}
+	if name, key := w.Spec.GetName(), string(w.Spec.GetKey()); present {
+		st.WorkersByName.Set(name, w.Index)
+		st.WorkersByKey.Set(key, w.Index)
+	} else {
+		st.WorkersByName.Delete(name)
+		st.WorkersByKey.Delete(key)
+	}
+	st.WorkerSets.indexSpec(w, present)
+}
+
+// ReserveResources adds count times demand to the reservations of w. A negative count releases it.
+func (w *Worker) ReserveResources(demand Resources, count int) {
+	w.Reserved.subtract(demand, -count)
+	w.Free = w.GetCapacity()
+	w.Free.subtract(Resources{min(w.Reserved.CPUMillis, w.Free.CPUMillis), min(w.Reserved.MemoryMiB, w.Free.MemoryMiB), w.Reserved.SpecKiB}, 1)
+}
