@@ -82,12 +82,22 @@ func (r *replayer) applyGenesis(encoded []byte) {
 	checkError(err)
 }
 
+// decodeInto infers the type of a message, which the two releases declare in different packages.
+func decodeInto[T any, M interface {
+	*T
+	api.Message
+}](message *M, encoded []byte) {
+	*message = new(T)
+	checkError((*message).UnmarshalVT(encoded))
+}
+
 func (r *replayer) executeBlock(next step) {
 	block := state.Block{Height: r.state.Height() + 1}
 	for signer, encoded := range next.Reports {
-		if body := (&api.Report{}); encoded != nil {
-			checkError(body.UnmarshalVT(encoded))
-			block.Reports = append(block.Reports, state.Report{Signer: signer, Body: body})
+		if encoded != nil {
+			report := state.Report{Signer: signer}
+			decodeInto(&report.Body, encoded)
+			block.Reports = append(block.Reports, report)
 		}
 	}
 	for _, encoded := range next.Commands {
