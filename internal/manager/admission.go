@@ -2,6 +2,7 @@ package manager
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,8 +68,8 @@ func (m *Manager) verifyCommands(commands []*state.Command) error {
 }
 
 // admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
-// If any is new, it forwards the small ones to each manager whose bit is set in forwardMask. It stops at the first batch that
-// holds an invalid command. subscriber is nil for the commands of a peer.
+// If any is new, it forwards the small ones to each manager whose bit is set in forwardMask. It stops at the first
+// batch that holds an invalid command. subscriber is nil for the commands of a peer.
 func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
 	for len(signed) > 0 {
 		count := 0
@@ -130,12 +131,12 @@ func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certifi
 
 // canSignCommands reports whether key belongs to an operator or a join token in the committed state.
 func (m *Manager) canSignCommands(key certificate.PublicKey) bool {
-	committed := m.history.getLatest()
+	committed := m.states.GetLatest()
 	if committed == nil {
 		return false
 	}
-	_, isOperator := committed.state.FindOperator(key)
-	return isOperator || committed.state.IsJoinToken(key)
+	_, isOperator := committed.State.FindOperator(key)
+	return isOperator || committed.State.IsJoinToken(key)
 }
 
 // gossipLimits bounds the signatures that one peer can make the manager verify.
@@ -172,7 +173,7 @@ func (m *Manager) receiveGossip(from int, encoded []byte) error {
 		if int(gossip.Report.Signer) != from {
 			return fmt.Errorf("report names signer %d", gossip.Report.Signer)
 		}
-		if err := m.reports.addFromPeer(m.replica.GetStatus().Trust.Current(), gossip.Report); err != nil {
+		if err := m.reports.AddFromPeer(m.replica.GetStatus().Trust.Current(), gossip.Report); err != nil {
 			return err
 		}
 		m.replica.NotifyWork()
@@ -181,4 +182,17 @@ func (m *Manager) receiveGossip(from int, encoded []byte) error {
 		return m.admitCommands(gossip.Commands, m.canSignCommands, nil, 0)
 	}
 	return nil
+}
+
+// processChunks calls process on disjoint chunks that cover items, concurrently if there are many.
+func processChunks[T any](items []T, process func(chunk []T)) {
+	if len(items) < parallelThreshold {
+		process(items)
+		return
+	}
+	var group sync.WaitGroup
+	for chunk := range slices.Chunk(items, max(parallelThreshold/2, len(items)/runtime.GOMAXPROCS(0)+1)) {
+		group.Go(func() { process(chunk) })
+	}
+	group.Wait()
 }

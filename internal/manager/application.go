@@ -83,7 +83,7 @@ func (a application) ReadSnapshot(reader io.Reader) (blockExecution, error) {
 
 func (a application) HasWork(head *blockState) bool {
 	parent := head.state
-	return parent.HasWork() || a.pool.HasRunnable(parent) || a.reports.hasWork(parent, time.Now())
+	return parent.HasWork() || a.pool.HasRunnable(parent) || a.reports.HasWork(parent, time.Now())
 }
 
 // ForwardWork leaves out the reports of peers: a faulty one could withhold its report from the leader alone, and so
@@ -95,7 +95,7 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 	if len(commands) > 0 {
 		gossip = api.Encode(&statepb.Gossip{Commands: commands})
 	}
-	if signedAt, isPending := a.reports.getOwnArrival(parent.state); isPending && (oldest.IsZero() || signedAt.Before(oldest)) {
+	if signedAt, isPending := a.reports.GetOwnArrival(parent.state); isPending && (oldest.IsZero() || signedAt.Before(oldest)) {
 		oldest = signedAt
 	}
 	return gossip, oldest, !oldest.IsZero() || parent.state.HasWork()
@@ -104,13 +104,13 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 func (a application) AllowsPipelining(parent *blockState) bool { return !parent.state.IsLevel1() }
 
 func (a application) IsObserver(key certificate.PublicKey) bool {
-	committed := a.history.getLatest()
-	return committed != nil && bytes.Equal(committed.state.Replacement().GetNewcomer().GetSigningKey(), key[:])
+	committed := a.states.GetLatest()
+	return committed != nil && bytes.Equal(committed.State.Replacement().GetNewcomer().GetSigningKey(), key[:])
 }
 
 func (a application) StatusChanged() {
 	a.statusSignal.Notify()
-	a.statusChanged.Notify()
+	a.freshness.NotifyStatusChange()
 	a.receiptSignal.Notify()
 	a.reportSignal.Notify()
 }

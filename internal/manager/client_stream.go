@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -84,11 +86,11 @@ func (r *clientRegistry) countStreams(key certificate.PublicKey) int {
 func (m *Manager) sendReadiness(clients ...*clientStream) {
 	status := m.replica.GetStatus()
 	clockMs, credits := m.config.Now().UnixMilli(), uint32(m.pool.GetCredits())
-	committed := m.history.getLatest()
+	committed := m.states.GetLatest()
 	for _, client := range clients {
 		if status.Ready && committed != nil {
 			// The key's commands would wait without a result, so its clients are made to refuse them.
-			if err := committed.state.CheckSessionLimit(client.stream.PeerKey()); err != nil {
+			if err := committed.State.CheckSessionLimit(client.stream.PeerKey()); err != nil {
 				client.stream.Send(&api.ClientResponse{Readiness: &api.Readiness{Reason: link.KeyLimitPrefix + err.Error()}})
 				continue
 			}
@@ -103,8 +105,8 @@ func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
 	if readyErr := m.CheckReady(); !m.canSignCommands(key) {
 		explanation := ""
-		if committed := m.history.getLatest(); committed != nil {
-			explanation = committed.state.ExplainInactiveKey(key)
+		if committed := m.states.GetLatest(); committed != nil {
+			explanation = committed.State.ExplainInactiveKey(key)
 		}
 		return cmp.Or(readyErr, fmt.Errorf("key %s %s%s", key, explanation, link.UnknownKeyReason))
 	}
@@ -129,8 +131,8 @@ func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) er
 	m.sendReadiness(client)
 
 	ctx, cancel := context.WithCancel(ctx)
-	requests := newRequestGroup(ctx, maxClientRequests)
-	defer requests.wait()
+	requests := requestgroup.New(ctx, maxClientRequests)
+	defer requests.Wait()
 	defer cancel()
 	limiter := rate.NewLimiter(clientItemsPerSecond, clientItemsPerSecond)
 	isOwnKey := func(signer certificate.PublicKey) bool { return signer == key }
@@ -162,13 +164,13 @@ func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) er
 }
 
 // startRequest answers request in the background, unless the stream or its key has too much in progress.
-func (m *Manager) startRequest(client *clientStream, requests requestGroup, request *api.ClientRequest) error {
+func (m *Manager) startRequest(client *clientStream, requests requestgroup.Group, request *api.ClientRequest) error {
 	request.Commands = nil
 	size := int64(request.SizeVT() + requestOverheadBytes)
 	if !client.requestBytes.TryAcquire(size) {
 		return fmt.Errorf("the requests of this key that are in progress would exceed %d bytes", maxKeyRequestBytes)
 	}
-	if !requests.tryStart(func(ctx context.Context) {
+	if !requests.TryStart(func(ctx context.Context) {
 		defer client.requestBytes.Release(size)
 		client.stream.Send(m.respondToRequest(ctx, client, request))
 	}) {
@@ -177,3 +179,5 @@ func (m *Manager) startRequest(client *clientStream, requests requestGroup, requ
 	}
 	return nil
 }
+
+var errStreamOutdated = errors.New("the key was revoked or the epoch changed while the stream opened")

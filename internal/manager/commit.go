@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -40,15 +41,12 @@ func (q *commitQueue) drain() []queuedCommit {
 
 func (a application) Install(root *blockState, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
 	installed := root.state
-	a.history.retain(checkpoint.Height, installed, time.Now())
-	a.history.publish(&committedState{state: installed, checkpoint: checkpoint, certificate: commit})
+	a.states.Retain(checkpoint.Height, installed, time.Now())
+	a.states.Publish(&statestore.Committed{State: installed, Checkpoint: checkpoint, Certificate: commit})
 	a.commits.push(queuedCommit{state: installed})
 	a.archive.Missing.Notify()
 	a.receiptSignal.Notify()
-	for index := range installed.Fleet().ListWorkers() {
-		a.changedWorkers.add(index)
-	}
-	a.pushSignal.Notify()
+	a.dispatcher.PushToAllWorkers(installed)
 }
 
 func (a application) Commit(blocks []committedBlock) {
@@ -57,18 +55,18 @@ func (a application) Commit(blocks []committedBlock) {
 		if executed := block.Execution.Effects; executed != nil {
 			a.archive.Add(executed.effects.SealedSegments)
 		}
-		a.history.retain(block.Checkpoint.Height, block.Execution.State.state, now)
+		a.states.Retain(block.Checkpoint.Height, block.Execution.State.state, now)
 	}
 	last := blocks[len(blocks)-1]
-	a.history.publish(&committedState{state: last.Execution.State.state, checkpoint: last.Checkpoint, certificate: last.Proof.Certificate})
+	a.states.Publish(&statestore.Committed{State: last.Execution.State.state, Checkpoint: last.Checkpoint, Certificate: last.Proof.Certificate})
 	for _, block := range blocks {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.
 		if executed := block.Execution.Effects; executed != nil {
 			a.commits.push(queuedCommit{block.Execution.State.state, executed, block})
-			a.queueChangedWorkers(executed.effects.ChangedWorkers, block.Execution.State.state.Fleet().CountWorkers())
+			a.dispatcher.QueueChangedWorkers(executed.effects.ChangedWorkers, block.Execution.State.state.Fleet().CountWorkers())
 		}
 	}
-	a.pushSignal.Notify()
+	a.dispatcher.PushQueued()
 	a.receiptSignal.Notify()
 }
 
@@ -118,11 +116,5 @@ func (m *Manager) closeInvalidStreams(trust *certificate.Trust) {
 			client.endEpoch(trust)
 		}
 	}
-	for _, worker := range m.workers.list() {
-		if index, err := m.findWorker(worker.stream.PeerKey()); err != nil || index != worker.index {
-			worker.stream.Close()
-		} else if worker.epoch < trust.Current().Epoch() {
-			worker.endEpoch(trust)
-		}
-	}
+	m.dispatcher.CloseInvalidStreams(trust)
 }

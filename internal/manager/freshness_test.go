@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/manager/freshness"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -220,7 +220,7 @@ func TestShareWaitsForTheCommitOfTheLastVote(t *testing.T) {
 }
 
 func TestLeaseNeedsARecentReadWait(t *testing.T) {
-	checkVoterWaitsForCommit(t, leaseProbe, manager.MaxLeaseStaleness)
+	checkVoterWaitsForCommit(t, leaseProbe, freshness.MaxLeaseStaleness)
 }
 
 func TestVoteForAReconfigurationEndsLeasesAtOnce(t *testing.T) {

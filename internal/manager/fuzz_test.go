@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/verify/fuzzing"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -15,7 +16,7 @@ import (
 func FuzzValidatePayload(f *testing.F) {
 	chain := managertest.NewChain(f)
 	managers, command := chain.Trust.Current(), chain.SignCommand(0, &api.Command{Sequence: 1})
-	manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: newReportInbox()}
+	manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: report.NewInbox()}
 	manager.metrics = newMetrics(manager)
 	encodePayload := func(report []byte) []byte {
 		signed := &statepb.SignedReport{Report: report, Signature: chain.ManagerKeys[0].Sign(managers.Scope(certificate.DomainReport), report)}

@@ -1,5 +1,10 @@
-// Package manager joins the replica and the state machine into one manager process: it admits commands, reports
-// what workers say, pushes assignments and receipts, and answers reads.
+// Package manager joins the replica and the state machine into one manager process.
+//
+// A command arrives on a client's stream (client_stream.go), is verified (admission.go) and waits in package pool. The
+// replica calls back to build, validate and execute blocks (application.go, payload.go). A commit (commit.go) publishes
+// the new state in package statestore, sends the receipts, and has package dispatcher push the changed assignments to
+// the workers. What the workers send back reaches a block through packages witness and report. Package query serves
+// reads, and packages archive and backfill store the event history.
 package manager
 
 import (
@@ -9,21 +14,23 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/archive"
-	"github.com/quorate/quorate/internal/manager/pacer"
+	"github.com/quorate/quorate/internal/manager/backfill"
+	"github.com/quorate/quorate/internal/manager/dispatcher"
+	"github.com/quorate/quorate/internal/manager/freshness"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/query"
+	"github.com/quorate/quorate/internal/manager/report"
+	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
@@ -68,45 +75,29 @@ type Manager struct {
 	replica   *replica.Replica
 	metrics   *metrics
 
+	// The inputs of blocks: commands, and reports of what the workers say.
 	pool                 *pool.Pool
-	witness              *witness.Witness
-	reports              *reportInbox
 	verifiers            verifierCache
-	statusUpdateDeferral statusUpdateDeferral
 	peerLimits           [certificate.ManagerCount]gossipLimits
-	// freshAt is when the read wait that finished last had begun.
-	freshAt atomic.Pointer[time.Time]
-	// statusChanged wakes the requests that wait for readiness.
-	statusChanged wait.Broadcast
-	history       *history
-	backup        backupFile
-	// querySlots is a semaphore of maxConcurrentQueries.
-	querySlots chan struct{}
-	// archiveQuerySlots is the same for the queries that read the archive, so that they delay no others.
-	archiveQuerySlots chan struct{}
-	archive           *archive.Archive
-	// segmentLimiters count the bytes of the segments sent to each manager.
-	segmentLimiters [certificate.ManagerCount]*rate.Limiter
-	// segmentStreams maps the index of a manager to its only accepted transport.Stream for segments.
-	segmentStreams sync.Map
-	// changeWaitCount is the number of reads that wait for a change.
-	changeWaitCount atomic.Int64
+	witness              *witness.Witness
+	reporter             *report.Reporter
+	reports              *report.Inbox
+	statusUpdateDeferral report.Deferral
 
-	clients *clientRegistry
-	workers *workerRegistry
-	// removedWorkerStreams maps a certificate.PublicKey to its only *transport.Stream.
-	removedWorkerStreams sync.Map
+	// The outputs of blocks.
+	commits    commitQueue
+	states     *statestore.Store
+	freshness  *freshness.Monitor
+	archive    *archive.Archive
+	backfiller *backfill.Backfiller
 
-	commits        commitQueue
-	changedWorkers workerSet
-	bulkWorkers    workerSet
-	pacer          *pacer.Pacer
-	// largeSecretSlot admits one large secret at a time to the queue of pacer.
-	largeSecretSlot chan struct{}
-	// directoryLimiter counts the bytes of directory updates.
-	directoryLimiter *rate.Limiter
+	// The servers of those outputs.
+	dispatcher *dispatcher.Dispatcher
+	queries    *query.Server
+	clients    *clientRegistry
+
 	// Each signal wakes one of the loops that Run starts.
-	receiptSignal, pushSignal, bulkSignal, reportSignal, statusSignal wait.Signal
+	receiptSignal, reportSignal, statusSignal wait.Signal
 }
 
 // New opens the manager's directories. Only one manager can have a key directory open.
@@ -132,31 +123,21 @@ func New(config Config) (*Manager, error) {
 		return nil, fmt.Errorf("another manager is running with key directory %s", config.KeyDirectory)
 	}
 	m := &Manager{
-		config:          config,
-		clusterID:       trust.ClusterID(),
-		keys:            keys,
-		lock:            lock,
-		pool:            pool.New(),
-		witness:         witness.New(),
-		reports:         newReportInbox(),
-		peerLimits:      newGossipLimits(),
-		history:         newHistory(),
-		querySlots:      make(chan struct{}, maxConcurrentQueries),
-		largeSecretSlot: make(chan struct{}, 1),
-		clients:         newClientRegistry(),
-		workers:         newWorkerRegistry(),
-		receiptSignal:   wait.NewSignal(),
-		pushSignal:      wait.NewSignal(),
-		bulkSignal:      wait.NewSignal(),
-		reportSignal:    wait.NewSignal(),
-		statusSignal:    wait.NewSignal(),
+		config:        config,
+		clusterID:     trust.ClusterID(),
+		keys:          keys,
+		lock:          lock,
+		pool:          pool.New(),
+		peerLimits:    newGossipLimits(),
+		witness:       witness.New(),
+		reports:       report.NewInbox(),
+		states:        statestore.New(),
+		archive:       archive.New(filepath.Join(config.DataDirectory, archive.DirectoryName)),
+		clients:       newClientRegistry(),
+		receiptSignal: wait.NewSignal(),
+		reportSignal:  wait.NewSignal(),
+		statusSignal:  wait.NewSignal(),
 	}
-	m.archive, m.archiveQuerySlots = archive.New(filepath.Join(config.DataDirectory, archive.DirectoryName)), make(chan struct{}, maxConcurrentQueries)
-	for index := range m.segmentLimiters {
-		m.segmentLimiters[index] = rate.NewLimiter(segmentBytesPerSecond, segmentBurstBytes)
-	}
-	m.pacer = pacer.New(m.workers.count)
-	m.directoryLimiter = newByteLimiter(directoryBytesPerSecond)
 	m.pool.SetClock(config.Now)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{
@@ -166,13 +147,36 @@ func New(config Config) (*Manager, error) {
 		Logger:        config.Logger,
 		Metrics:       config.Metrics,
 	}, application{m})
-	if err == nil && config.Metrics != nil {
-		err = m.metrics.register(config.Metrics)
-	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
+	m.createComponents()
+	if config.Metrics != nil {
+		if err := m.metrics.register(config.Metrics); err != nil {
+			return nil, errors.Join(err, lock.Unlock())
+		}
+	}
 	return m, nil
+}
+
+// createComponents creates the components that use the replica, which calls none of them before Run.
+func (m *Manager) createComponents() {
+	m.freshness = freshness.NewMonitor(m.replica, m.states)
+	m.dispatcher = dispatcher.New(dispatcher.Config{
+		GetStatus: m.replica.GetStatus, States: m.states, Freshness: m.freshness, Witness: m.witness,
+		ReportSignal: m.reportSignal, Now: m.config.Now, Metrics: m.metrics.dispatcher,
+	})
+	m.reporter = &report.Reporter{
+		Replica: m.replica, States: m.states, Witness: m.witness, Inbox: m.reports, Deferral: &m.statusUpdateDeferral,
+		Signal: m.reportSignal, Now: m.config.Now, EditReport: m.config.EditReport,
+		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes,
+	}
+	m.queries = query.NewServer(query.Config{
+		States: m.states, Freshness: m.freshness, Archive: m.archive, DataDirectory: m.config.DataDirectory, BuiltPages: m.metrics.reads,
+	})
+	m.backfiller = backfill.New(backfill.Config{
+		Replica: m.replica, States: m.states, Archive: m.archive, Network: m.config.Network, Logger: m.config.Logger,
+	})
 }
 
 // Run serves until ctx ends or the replica fails. It can be called once.
@@ -188,14 +192,16 @@ func (m *Manager) Run(ctx context.Context) error {
 		m.archive.RunWriter(ctx, func(err error) { m.config.Logger.Error("writing the event archive failed; retrying", "error", err) })
 		return nil
 	})
-	for _, loop := range []func(context.Context){m.runReceiptLoop, m.runPushLoop, m.runBulkPushLoop, m.runReportLoop, m.runFreshnessLoop, m.runMaintenanceLoop, m.runArchiveLoop} {
+	for _, loop := range []func(context.Context){
+		m.runReceiptLoop, m.runMaintenanceLoop, m.dispatcher.Run, m.reporter.Run, m.freshness.Run, m.backfiller.Run,
+	} {
 		group.Go(func() error {
 			loop(ctx)
 			return nil
 		})
 	}
 	err := group.Wait()
-	m.backup.closeIfIdle(0)
+	m.queries.Close()
 	return errors.Join(err, m.lock.Unlock())
 }
 
@@ -205,11 +211,11 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 	case transport.ChannelClient:
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveClient(ctx, stream) })
 	case transport.ChannelWorker:
-		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveWorker(ctx, stream) })
+		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.dispatcher.ServeWorker(ctx, stream) })
 	case transport.ChannelSuccession:
 		err = m.serveSuccession(stream)
 	case transport.ChannelArchive:
-		err = m.serveSegments(ctx, stream)
+		err = m.backfiller.ServeSegments(ctx, stream)
 	case transport.ChannelPeer, transport.ChannelSync:
 		m.replica.ServeStream(ctx, channel, stream)
 	}
@@ -230,17 +236,17 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 		case <-ticker.C:
 			now := time.Now()
 			m.pool.Sweep(now)
-			m.adaptDirectoryRate()
-			m.history.prune(now)
-			m.backup.closeIfIdle(backupDuration)
-			if committed, status := m.history.getLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
+			m.dispatcher.AdaptDirectoryRate()
+			m.states.Prune(now)
+			m.queries.CloseIdleBackup()
+			if committed, status := m.states.GetLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
 				m.forwardLargeCommands(now)
-				if timeMs := committed.state.TimeMs(); timeMs != clusterTimeMs {
+				if timeMs := committed.State.TimeMs(); timeMs != clusterTimeMs {
 					clusterTimeMs, advancedAt = timeMs, now
 				}
 				if now.Sub(advancedAt) < maxCommitStall && now.After(nextScanAt) {
-					nextScanAt = now.Add(min(time.Duration(committed.state.Fleet().CountWorkers())*scanPausePerWorker, maxScanPause))
-					if m.witness.ScanWorkers(committed.state, now) {
+					nextScanAt = now.Add(min(time.Duration(committed.State.Fleet().CountWorkers())*scanPausePerWorker, maxScanPause))
+					if m.witness.ScanWorkers(committed.State, now) {
 						m.metrics.overloadedScans.Inc()
 					}
 				}
@@ -254,18 +260,13 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 }
 
 // CheckReady returns why the manager cannot take part in commits, or nil if it can.
-func (m *Manager) CheckReady() error {
-	if status := m.replica.GetStatus(); !status.Ready {
-		return fmt.Errorf("manager is not ready: %s", status.Reason)
-	}
-	return nil
-}
+func (m *Manager) CheckReady() error { return m.freshness.CheckReady() }
 
 // GetStatus returns the manager's description of itself.
 func (m *Manager) GetStatus() *api.ManagerStatus {
 	status := m.replica.Describe()
 	status.Version = m.config.Version
-	status.ConnectedWorkers = uint64(m.workers.count())
+	status.ConnectedWorkers = uint64(m.dispatcher.CountWorkers())
 	status.PendingCommands = uint64(m.pool.Size())
 	return status
 }

@@ -2,11 +2,11 @@ package manager
 
 import (
 	"strings"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/manager/dispatcher"
 	"github.com/quorate/quorate/internal/state"
 )
 
@@ -15,14 +15,11 @@ type metrics struct {
 
 	commands *prometheus.CounterVec
 
-	commandVerifications, taskChanges, assignmentUpdates, heartbeats, reads prometheus.Counter
-	reports, reportBytes, invalidGossip, duplicateAgents                    prometheus.Counter
-	assignmentBytes, skippedAssignments, assignmentReads, overloadedScans   prometheus.Counter
-	directoryBytes                                                          prometheus.Counter
-	validationSeconds, executionSeconds                                     prometheus.Histogram
+	commandVerifications, taskChanges, reads, overloadedScans prometheus.Counter
+	reports, reportBytes, invalidGossip                       prometheus.Counter
+	validationSeconds, executionSeconds                       prometheus.Histogram
 
-	// missingSegments is the result of the last check of the event archive.
-	missingSegments atomic.Int64
+	dispatcher dispatcher.Metrics
 }
 
 const metricPrefix = "quorate_manager_"
@@ -34,14 +31,14 @@ func newMetrics(manager *Manager) *metrics {
 	m.collectors = append(m.collectors, m.commands)
 	m.commandVerifications = m.addCounter("command_verifications_total", "Command signatures verified.")
 	m.taskChanges = m.addCounter("task_changes_total", "Tasks that entered or left an assignment.")
-	m.assignmentUpdates = m.addCounter("orders_total", "Assignments pushed to workers.")
-	m.skippedAssignments = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
-	m.assignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
-	m.assignmentBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
-	m.directoryBytes = m.addCounter("directory_bytes_total", "Bytes of the updates of names, endpoints and routes sent to workers.")
+	m.dispatcher.PushedAssignments = m.addCounter("orders_total", "Assignments pushed to workers.")
+	m.dispatcher.SkippedAssignments = m.addCounter("skipped_orders_total", "Pushes omitted because the worker already ran the assignment.")
+	m.dispatcher.AssignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment answered.")
+	m.dispatcher.AssignmentBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the answers to their reads.")
+	m.dispatcher.DirectoryBytes = m.addCounter("directory_bytes_total", "Bytes of the updates of names, endpoints and routes sent to workers.")
 	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that postponed claims of silence because heartbeat replies were late.")
-	m.duplicateAgents = m.addCounter("duplicate_agent_refusals_total", "Streams refused because another agent uses the worker's key.")
-	m.heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
+	m.dispatcher.DuplicateAgents = m.addCounter("duplicate_agent_refusals_total", "Streams refused because another agent uses the worker's key.")
+	m.dispatcher.Heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")
 	m.reads = m.addCounter("reads_total", "Query pages built.")
 	m.reports = m.addCounter("reports_total", "Reports signed.")
 	m.reportBytes = m.addCounter("report_bytes_total", "Bytes of the reports signed.")
@@ -55,15 +52,15 @@ func newMetrics(manager *Manager) *metrics {
 		}
 		return 1
 	})
-	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.workers.count()) })
-	m.addGauge("order_window_bytes", "Bytes of assignment updates that may be in flight.", func() float64 { return float64(manager.pacer.GetWindowBytes()) })
+	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.dispatcher.CountWorkers()) })
+	m.addGauge("order_window_bytes", "Bytes of assignment updates that may be in flight.", func() float64 { return float64(manager.dispatcher.GetWindowBytes()) })
 	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
 	m.addGauge("missing_event_segments", "Segments of the event history that this manager has yet to copy from its peers.",
-		func() float64 { return float64(m.missingSegments.Load()) })
+		func() float64 { return float64(manager.backfiller.CountMissingSegments()) })
 	addFleetGauge := func(name, help string, getCount func(*api.FleetSummary) uint64) {
 		m.addGauge(name, help, func() float64 {
-			if committed := manager.history.getLatest(); committed != nil {
-				return float64(getCount(committed.state.Fleet().Summarize()))
+			if committed := manager.states.GetLatest(); committed != nil {
+				return float64(getCount(committed.State.Fleet().Summarize()))
 			}
 			return 0
 		})

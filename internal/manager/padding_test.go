@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -18,7 +19,7 @@ import (
 
 // newDetachedManager returns a manager with a pool and a report inbox, and without a replica.
 func newDetachedManager(chain *managertest.Chain) *Manager {
-	manager := &Manager{clusterID: chain.Trust.ClusterID(), pool: pool.New(), reports: newReportInbox()}
+	manager := &Manager{clusterID: chain.Trust.ClusterID(), pool: pool.New(), reports: report.NewInbox()}
 	manager.metrics = newMetrics(manager)
 	manager.pool.Install(chain.State)
 	return manager
@@ -59,7 +60,7 @@ func TestPaddedReportDoesNotInvalidateAnHonestPayload(t *testing.T) {
 		if err := api.DecodeBounded(api.Encode(&statepb.Gossip{Report: signed}), gossip); err != nil {
 			t.Fatal(err)
 		}
-		if err := leader.reports.addFromPeer(chain.Trust.Current(), gossip.Report); err != nil {
+		if err := leader.reports.AddFromPeer(chain.Trust.Current(), gossip.Report); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -148,11 +149,11 @@ func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 		Sequence: 2, ClockMs: 1, FeatureLevel: 1, Height: 1, StatusUpdates: slices.Repeat([]*statepb.TaskStatusUpdate{fullStatusUpdate}, witness.MaxReportStatusUpdates),
 		UnresponsiveWorkers: make([]uint32, witness.MaxReportWorkers), ResponsiveWorkers: make([]uint32, witness.MaxReportWorkers),
 	}
-	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(largest))); err != nil {
+	if _, err := report.NewInbox().Verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(largest))); err != nil {
 		t.Errorf("the largest honest report: %v", err)
 	}
 	dense := &statepb.Report{StatusUpdates: make([]*statepb.TaskStatusUpdate, statepb.MaxReportBytes/4)}
-	if _, err := newReportInbox().verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(dense))); err == nil || !strings.Contains(err.Error(), "fields") {
+	if _, err := report.NewInbox().Verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(dense))); err == nil || !strings.Contains(err.Error(), "fields") {
 		t.Errorf("got error %v, expected one about the number of fields", err)
 	}
 }
@@ -160,13 +161,13 @@ func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 func TestReportWithAnUnknownFieldIsInvalid(t *testing.T) {
 	chain := managertest.NewChain(t)
 	for messageName, selectMessage := range map[string]func(*statepb.Report) api.Message{
-		"Report":   func(report *statepb.Report) api.Message { return report },
-		"TaskFact": func(report *statepb.Report) api.Message { return report.StatusUpdates[0] },
+		"Report":           func(report *statepb.Report) api.Message { return report },
+		"TaskStatusUpdate": func(report *statepb.Report) api.Message { return report.StatusUpdates[0] },
 	} {
 		report := &statepb.Report{Sequence: 2, StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: 1, Started: true}}}
 		addUnknownFields(t, selectMessage(report), 1)
 		signed, manager := signReport(chain, 1, api.Encode(report)), newDetachedManager(chain)
-		gossipError := manager.reports.addFromPeer(chain.Trust.Current(), signed)
+		gossipError := manager.reports.AddFromPeer(chain.Trust.Current(), signed)
 		_, _, payloadError := manager.validatePayload(chain.State, chain.Trust.Current(), api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signed}}))
 		expected := "field 15 of " + messageName + " is unknown"
 		for _, err := range []error{gossipError, payloadError} {

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -17,7 +18,7 @@ import (
 
 func (a application) BuildPayload(head *blockState) []byte {
 	parent := head.state
-	payload := &statepb.Payload{Reports: a.reports.selectForBlock(parent)}
+	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
 	payload.Commands = a.pool.Select(parent, peerpb.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }
@@ -34,7 +35,7 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		return blockExecution{}, err
 	}
 	// The next report is signed during the execution, in time for the next block.
-	if a.reports.recordProposal(managers.Epoch(), block.Reports) {
+	if a.reports.RecordProposal(managers.Epoch(), block.Reports) {
 		a.reportSignal.Notify()
 	}
 	block.Height = height
@@ -42,9 +43,9 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 	after, effects := parent.Execute(block)
 	a.metrics.validationSeconds.Observe(validated.Sub(start).Seconds())
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
-	a.history.recordExecution(height, after)
+	a.states.RecordExecution(height, after)
 	if len(block.Commands) > 0 {
-		a.statusUpdateDeferral.recordExecution(height, time.Since(start))
+		a.statusUpdateDeferral.RecordExecution(height, time.Since(start))
 	}
 
 	isFull := isBlockFull(block.Commands) || len(payload) > peerpb.MaxPayloadBytes-api.MaxCommandBytes
@@ -89,7 +90,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		if index > 0 && signed.Signer <= payload.Reports[index-1].Signer {
 			return state.Block{}, nil, fmt.Errorf("report %d of manager %d is not in rising order of signers", index, signed.Signer)
 		}
-		body, err := m.reports.verify(managers, signed)
+		body, err := m.reports.Verify(managers, signed)
 		if err != nil {
 			return state.Block{}, nil, err
 		}
@@ -120,7 +121,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)
 	}
-	saturatedSigners, err := checkCommandAssignment(parent, block.Commands)
+	saturatedSigners, err := checkCommandSequences(parent, block.Commands)
 	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
 		return state.Block{}, nil, err
 	}
@@ -135,7 +136,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 func measureTrimmedPayload(reports []*statepb.SignedReport, commands []*state.Command) int {
 	trimmed := &statepb.Payload{Commands: make([]*api.SignedCommand, len(commands))}
 	for _, signed := range reports {
-		trimmed.Reports = append(trimmed.Reports, trimReport(signed))
+		trimmed.Reports = append(trimmed.Reports, report.Trim(signed))
 	}
 	for index, command := range commands {
 		trimmed.Commands[index] = command.Signed
@@ -143,9 +144,9 @@ func measureTrimmedPayload(reports []*statepb.SignedReport, commands []*state.Co
 	return trimmed.SizeVT()
 }
 
-// checkCommandAssignment requires each session's commands to continue its sequence on parent, and returns the signers
+// checkCommandSequences requires each session's commands to continue its sequence on parent, and returns the signers
 // that have reached their limit for one block.
-func checkCommandAssignment(parent *state.State, commands []*state.Command) (saturatedSigners []certificate.PublicKey, err error) {
+func checkCommandSequences(parent *state.State, commands []*state.Command) (saturatedSigners []certificate.PublicKey, err error) {
 	lastSequences := map[state.SessionKey]uint64{}
 	commandCounts := map[certificate.PublicKey]int{}
 	for _, command := range commands {

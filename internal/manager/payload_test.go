@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -31,7 +32,7 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 			Signature: chain.ManagerKeys[key].Sign(managers.Scope(certificate.DomainReport), encoded),
 		}
 	}
-	report := signReport(1, 1, 2)
+	honestReport := signReport(1, 1, 2)
 
 	for _, testCase := range []struct {
 		name          string
@@ -40,7 +41,7 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 		expectedError string
 	}{
 		{name: "empty"},
-		{name: "honest", reports: []*statepb.SignedReport{report}, commands: signed[1 : len(signed)-1]},
+		{name: "honest", reports: []*statepb.SignedReport{honestReport}, commands: signed[1 : len(signed)-1]},
 		{name: "replayed command", commands: signed[:1], expectedError: "not the next one"},
 		{name: "swapped commands", commands: []*api.SignedCommand{signed[2], signed[1]}, expectedError: "not the next one"},
 		{name: "repeated command", commands: []*api.SignedCommand{signed[1], signed[1]}, expectedError: "not the next one"},
@@ -50,17 +51,17 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 			commands: []*api.SignedCommand{{Command: signed[1].Command, Signature: signed[2].Signature}},
 		},
 		{name: "replayed report", reports: []*statepb.SignedReport{signReport(1, 1, 1)}, expectedError: "expected more than 1"},
-		{name: "repeated report", reports: []*statepb.SignedReport{report, report}, expectedError: "rising order"},
+		{name: "repeated report", reports: []*statepb.SignedReport{honestReport, honestReport}, expectedError: "rising order"},
 		{name: "forged report", reports: []*statepb.SignedReport{signReport(1, 2, 2)}, expectedError: "not signed by manager 1"},
 		{name: "signer out of range", reports: []*statepb.SignedReport{signReport(4, 2, 2)}, expectedError: "not signed by manager 4"},
 	} {
 		for _, holdsMessages := range []bool{false, true} {
-			manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: newReportInbox()}
+			manager := &Manager{clusterID: managers.ClusterID(), pool: pool.New(), reports: report.NewInbox()}
 			manager.metrics = newMetrics(manager)
 			if holdsMessages {
 				manager.pool.Install(chain.State)
 				manager.pool.Add(commands, nil, time.Now())
-				if err := manager.reports.addFromPeer(managers, report); err != nil {
+				if err := manager.reports.AddFromPeer(managers, honestReport); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -1,6 +1,8 @@
 package manager
 
-import "github.com/quorate/quorate/internal/state"
+import (
+	"github.com/quorate/quorate/internal/state"
+)
 
 // The cost of replaying each part of a block, in units of 250 ns. All managers need the same values, or they cannot
 // vouch for each other's snapshots, so a change needs a new feature level.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -38,7 +39,7 @@ func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
 		leader := newDetachedManager(chain)
 		for signer, byteCount := range test.reportBytes {
 			report := buildUselessReport(byteCount)
-			leader.reports.add(1, signReport(chain, signer, api.Encode(report)), report, signer == 0)
+			leader.reports.Add(1, signReport(chain, signer, api.Encode(report)), report, signer == 0)
 		}
 		var signers []int
 		for _, report := range checkOwnPayload(t, chain, leader).Reports {
@@ -51,13 +52,13 @@ func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
 }
 
 func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
-	chain, inbox, report := managertest.NewChain(t), newReportInbox(), buildUselessReport(statepb.MaxReportBytes)
+	chain, inbox, report := managertest.NewChain(t), report.NewInbox(), buildUselessReport(statepb.MaxReportBytes)
 	now := time.Now()
-	inbox.add(1, signReport(chain, 3, api.Encode(report)), report, false)
-	if !inbox.hasWork(chain.State, now) {
+	inbox.Add(1, signReport(chain, 3, api.Encode(report)), report, false)
+	if !inbox.HasWork(chain.State, now) {
 		t.Error("a new report is no work, so its signer would time out the leader")
 	}
-	if inbox.hasWork(chain.State, now.Add(time.Hour)) {
+	if inbox.HasWork(chain.State, now.Add(time.Hour)) {
 		t.Error("a report that no block takes is still work after an hour")
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/pool"
+	"github.com/quorate/quorate/internal/manager/report"
+	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/simulation"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -35,7 +37,7 @@ type pendingSubmission struct {
 }
 
 func (w *stateWorkload) StartApplication(isLearner bool) simulation.Application {
-	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: newReportInbox(), history: newHistory()}
+	manager := &Manager{clusterID: w.genesis.ClusterID(), pool: pool.New(), reports: report.NewInbox(), states: statestore.New()}
 	// The simulated commits add no segment, so nothing is written.
 	manager.archive = archive.New(os.DevNull)
 	manager.metrics = newMetrics(manager)

@@ -74,7 +74,8 @@ func (w *stateWorkload) CreateCommand(now time.Time) simulation.Command {
 	return w.signSubmission(managers, operations, func() *statepb.Report { return w.drawReport(now) })
 }
 
-// CreateReconfiguration replaces the manager in one command. All managers report with it, so that it is not refused as unsafe.
+// CreateReconfiguration replaces the manager in one command. All managers report with it, so that it is not refused as
+// unsafe.
 func (w *stateWorkload) CreateReconfiguration(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []simulation.Command {
 	stage, hash := &api.StageManagerSet{}, certificate.HashManagerSet(next)
 	for survivor, manager := range current.Set().Managers {

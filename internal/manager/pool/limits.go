@@ -44,9 +44,11 @@ const (
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 
-	// MinLargeCommandBytes is the size from which a command is announced to the peers, and omitted from blocks in transit.
+	// MinLargeCommandBytes is the size from which a command is announced to the peers, and omitted from blocks in
+	// transit.
 	MinLargeCommandBytes = 8 << 10
-	// maxInlineSignerBytes is how much of one signer's large commands a leader proposes without waiting for announcements.
+	// maxInlineSignerBytes is how much of one signer's large commands a leader proposes without waiting for
+	// announcements.
 	maxInlineSignerBytes = 96 << 10
 	// The rest is expected at all managers after the time that it takes at uploadBytesPerSecond, at most maxUploadDelay.
 	uploadBytesPerSecond = 512 << 10

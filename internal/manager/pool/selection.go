@@ -87,7 +87,8 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 
 // ListStalled returns executable commands of sessions that have made no progress for the forwarding delay, which
 // the other managers may never have received. It returns a session at most once in that time, and no large command.
-// While no command commits at all, that time doubles with each repetition, so an outage costs bytes in proportion to its backlog.
+// While no command commits at all, that time doubles with each repetition, so an outage costs bytes in proportion to
+// its backlog.
 func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

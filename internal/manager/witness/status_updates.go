@@ -61,8 +61,8 @@ func (w *Witness) HasUnsettledWorkers() bool {
 	return len(w.queue)+len(w.reports) > 0
 }
 
-// CollectStatusUpdates returns the status updates of the next report, up to its limits. If there are any, the caller must sign that
-// report. Calls must not overlap.
+// CollectStatusUpdates returns the status updates of the next report, up to its limits. If there are any, the caller
+// must sign that report. Calls must not overlap.
 func (w *Witness) CollectStatusUpdates(draft Draft) []*statepb.TaskStatusUpdate {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -111,8 +111,8 @@ func (w *Witness) settleReports(draft Draft) {
 	})
 }
 
-// examineWorker adds the queued status updates of a worker that the committed state needs, and reports whether nothing is left
-// to examine until the worker's next status.
+// examineWorker adds the queued status updates of a worker that the committed state needs, and reports whether nothing
+// is left to examine until the worker's next status.
 func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) {
 	workers := c.Committed.Fleet()
 	if !bytes.Equal(workers.GetWorkerSpec(o.index).GetKey(), o.key[:]) {

@@ -22,8 +22,8 @@ type pendingStatusUpdate struct {
 	changeCounter uint64
 	// sequence is that of the report that carries the status update, or 0.
 	sequence uint64
-	// isQueued is set while the task is in observation.queuedTasks. A status update that is neither queued nor in a report is
-	// deferred until the committed change counter rises.
+	// isQueued is set while the task is in observation.queuedTasks. A status update that is neither queued nor in a
+	// report is deferred until the committed change counter rises.
 	isQueued bool
 	// isRepeated is set once a proposed report with the status update has failed to commit.
 	isRepeated bool
@@ -46,7 +46,8 @@ type observation struct {
 	isQueued bool
 	// index is the worker's index at the last lookup.
 	index uint32
-	// chargedUntil is the state of the rate limiter. Each status update advances it by statusUpdateCost, from the current time if that is later.
+	// chargedUntil is the state of the rate limiter. Each status update advances it by statusUpdateCost, from the
+	// current time if that is later.
 	chargedUntil time.Time
 }
 
@@ -94,7 +95,8 @@ func (w *Witness) GetStatusDelay(key certificate.PublicKey, now time.Time) time.
 	return max(0, w.getObservation(key).chargedUntil.Add(-maxWorkerTasks*statusUpdateCost).Sub(now))
 }
 
-// RecordStatus stores the status updates of the worker with key. A status past a limit is only charged to the worker's rate.
+// RecordStatus stores the status updates of the worker with key. A status past a limit is only charged to the worker's
+// rate.
 func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.WorkerStatus, now time.Time) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -139,7 +141,8 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 	return nil
 }
 
-// addStatusUpdate replaces the pending status update of a task. Status updates are cumulative, so the newest one suffices.
+// addStatusUpdate replaces the pending status update of a task. Status updates are cumulative, so the newest one
+// suffices.
 func (o *observation) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 	pending := o.statusUpdates[statusUpdate.TaskId]
 	pending.statusUpdate, pending.changeCounter = statusUpdate, o.changeCounter

@@ -33,37 +33,37 @@ var verificationBugs = []plantedBug{
 
 	// Reads and leases at a manager.
 	{
-		name: "no read wait", file: "internal/manager/freshness.go",
+		name: "no read wait", file: "internal/manager/freshness/monitor.go",
 		original:    "m.replica.WaitForReadBarrier(ctx)",
 		replacement: "ctx.Err()",
 		test:        "internal/manager TestReadWaitsForTheCommitOfTheLastVote",
 	},
 	{
-		name: "no read wait for an assignment", file: "internal/manager/orders.go",
-		original:    "_, err := m.waitForRead(ctx); err != nil",
+		name: "no read wait for an assignment", file: "internal/manager/dispatcher/lease.go",
+		original:    "_, err := d.config.Freshness.WaitForRead(ctx); err != nil",
 		replacement: "err := ctx.Err(); err != nil",
 		test:        "internal/manager TestAssignmentReadWaitsForTheCommitOfTheLastVote",
 	},
 	{
-		name: "no read wait for a share", file: "internal/manager/shares.go",
-		original:    "committed, err := m.waitForRead(ctx)",
-		replacement: "committed, err := m.history.getLatest(), ctx.Err()",
+		name: "no read wait for a share", file: "internal/manager/dispatcher/shares.go",
+		original:    "committed, err := d.config.Freshness.WaitForRead(ctx)",
+		replacement: "committed, err := d.config.States.GetLatest(), ctx.Err()",
 		test:        "internal/manager TestShareWaitsForTheCommitOfTheLastVote",
 	},
 	{
-		name: "a pushed share ignores undecided votes", file: "internal/manager/history.go",
+		name: "a pushed share ignores undecided votes", file: "internal/manager/statestore/store.go",
 		original:    "states = append(states, executed.state)",
 		replacement: "_ = executed",
 		test:        "internal/manager TestShareIsNotPushedAfterAVoteToRemoveItsTask",
 	},
 	{
-		name: "a lease needs no recent read wait", file: "internal/manager/freshness.go",
-		original:    " || time.Since(*freshAt) > maxLeaseStaleness",
+		name: "a lease needs no recent read wait", file: "internal/manager/freshness/monitor.go",
+		original:    " || time.Since(*freshAt) > MaxLeaseStaleness",
 		replacement: "",
 		test:        "internal/manager TestLeaseNeedsARecentReadWait",
 	},
 	{
-		name: "a lease is confirmed while the epoch ends", file: "internal/manager/freshness.go",
+		name: "a lease is confirmed while the epoch ends", file: "internal/manager/freshness/monitor.go",
 		original:    " && !status.EpochEnding",
 		replacement: "",
 		test:        "internal/manager TestVoteForAReconfigurationEndsLeasesAtOnce",

@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/manager/gctuning"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/history"
@@ -116,7 +117,7 @@ func (m *managerPart) run(ctx context.Context) error {
 		}
 	})
 	go m.recordSamples(ctx)
-	manager.TuneGarbageCollector(ctx)
+	gctuning.Start(ctx)
 	return m.manager.Run(ctx)
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/manager/gctuning"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -83,7 +84,7 @@ func NewManagerCommand(a *app.App) *cobra.Command {
 		logger.Info("starting", "version", buildinfo.GetVersion(), "cluster", trust.ClusterID(), "listen", listener.Addr().String())
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
-		manager.TuneGarbageCollector(ctx)
+		gctuning.Start(ctx)
 		return d.run(ctx, instance)
 	}
 	return command

@@ -1,0 +1,17 @@
+package backfill
+
+import "time"
+
+const (
+	// segmentOverheadBytes is charged to a peer for each request, besides the segment.
+	segmentOverheadBytes = 8 << 10
+
+	// archiveCheckInterval is the time between two comparisons of the archive with the state. An expired segment stays
+	// for at least that long, for the reads that are pinned to an earlier state.
+	archiveCheckInterval = 30 * time.Second
+	// archiveRetryDelay is the least time between two attempts to copy missing segments.
+	archiveRetryDelay = time.Second
+	// segmentBytesPerSecond and segmentBurstBytes bound the compressed segments that a manager sends to one peer.
+	segmentBytesPerSecond = 1 << 20
+	segmentBurstBytes     = 4 << 20
+)

@@ -1,0 +1,81 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+func needsResponse(request *api.ClientRequest) bool {
+	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil
+}
+
+// respondToRequest serves everything in a client's request but its commands.
+func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, request *api.ClientRequest) *api.ClientResponse {
+	key, response := client.stream.PeerKey(), &api.ClientResponse{Id: request.Id}
+	if request.ReadHeight {
+		response.ReadHeight = m.replica.GetReadHeight(client.epoch)
+	}
+	err := m.authorizeRequest(key, request)
+	if err == nil && request.Read != nil {
+		response.Read, err = m.queries.ServeRead(ctx, key, request.Read)
+	}
+	if err == nil && request.Status {
+		response.Status = m.GetStatus()
+	}
+	if err == nil && request.KeyOffer {
+		response.KeyOffer, err = m.offerKeys()
+	}
+	if err == nil && request.Relay != nil {
+		response.Relay, err = m.dispatcher.RelayToWorker(ctx, request.Relay)
+	}
+	if err == nil && request.Backup != nil {
+		response.Backup, err = m.queries.ServeBackup(ctx, request.Backup)
+	}
+	if err != nil {
+		return &api.ClientResponse{Id: request.Id, Error: err.Error()}
+	}
+	return response
+}
+
+func (m *Manager) authorizeRequest(key certificate.PublicKey, request *api.ClientRequest) error {
+	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil {
+		// The state authorizes each query itself.
+		return nil
+	}
+	operator, found := m.states.GetLatest().State.FindOperator(key)
+	if !found {
+		return fmt.Errorf("key %s is not the key of an operator", key)
+	}
+	if operator.BackupOnly {
+		if request.Status || request.KeyOffer || request.Relay != nil {
+			return fmt.Errorf("operator %q may only take backups", operator.Name)
+		}
+		return nil
+	}
+	if (request.KeyOffer || request.Backup != nil) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
+		return fmt.Errorf("operator %q is not an administrator of the whole cluster", operator.Name)
+	}
+	return nil
+}
+
+// offerKeys signs this manager's keys for the next epoch with its current key.
+func (m *Manager) offerKeys() (*api.KeyOffer, error) {
+	status, committed := m.replica.GetStatus(), m.states.GetLatest().State
+	managers, replacement := status.Trust.Current(), committed.Replacement()
+	if replacement == nil || committed.Managers().Epoch != managers.Epoch() {
+		return nil, errors.New("no manager replacement is in progress")
+	}
+	if status.Index < 0 || status.Index == int(replacement.Index) {
+		return nil, errors.New("this manager is not a survivor of the replacement")
+	}
+	next, err := m.keys.GetNextKeys(managers.Epoch())
+	if err != nil {
+		return nil, err
+	}
+	signature := status.Keys.Signing.Sign(managers.Scope(certificate.DomainKeyOffer), certificate.EncodeManager(next.Identity))
+	return &api.KeyOffer{Manager: next.Identity, Signature: signature}, nil
+}

@@ -1,0 +1,66 @@
+package dispatcher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+func (d *Dispatcher) findWorker(key certificate.PublicKey) (uint32, error) {
+	if committed := d.config.States.GetLatest(); committed != nil {
+		if index, found := committed.State.Fleet().FindWorkerByKey(key); found {
+			return index, nil
+		}
+	}
+	return 0, fmt.Errorf("key %s %s", key, link.UnknownWorkerReason)
+}
+
+// authorizeWorker sets the index of worker, or reports that it has been removed.
+func (d *Dispatcher) authorizeWorker(worker *workerStream) (isRemoved bool, err error) {
+	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
+	key, readyError := worker.stream.PeerKey(), d.config.Freshness.CheckReady()
+	if worker.index, err = d.findWorker(key); err != nil {
+		if committed := d.config.States.GetLatest(); committed != nil && committed.State.Fleet().IsRemovedWorker(key) {
+			return true, nil
+		}
+		return false, cmp.Or(readyError, err)
+	}
+	if d.config.Witness.GetStatusDelay(key, time.Now()) > 0 {
+		return false, errors.New("the worker has exceeded its rate of task status updates")
+	}
+	return false, nil
+}
+
+// waitForSnapshot delays a greeting until the manager has a state. A refusal would cost both ends another handshake.
+func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
+	if d.config.States.GetLatest() == nil {
+		ctx, cancel := context.WithTimeout(ctx, maxGreetingDelay)
+		defer cancel()
+		_, _ = d.config.States.WaitUntil(ctx, func(*statestore.Committed) bool { return true })
+	}
+}
+
+// admitAgent returns the first request of the stream, unless another agent uses the worker's key.
+func (d *Dispatcher) admitAgent(worker *workerStream) (*workerpb.WorkerRequest, error) {
+	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
+	request, err := newWorkerReceiver(worker.stream).receiveRequest()
+	if err != nil {
+		return nil, err
+	}
+	worker.instanceID = request.Agent.GetInstanceId()
+	if err = d.config.Witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now()); errors.Is(err, witness.ErrDuplicateAgent) {
+		d.config.Metrics.DuplicateAgents.Inc()
+		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true})
+	}
+	return request, err
+}
+
+var errStreamOutdated = errors.New("the key was revoked or the epoch changed while the stream opened")

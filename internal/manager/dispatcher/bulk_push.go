@@ -1,0 +1,46 @@
+package dispatcher
+
+import (
+	"context"
+
+	"github.com/quorate/quorate/internal/async/wait"
+)
+
+// QueueChangedWorkers queues the assignment updates of a block that changed the workers with indexes, in a fleet of
+// workerCount.
+//
+// In a large fleet, a block that changes very many workers is part of a bulk change, and the next blocks change them
+// again. An assignment update for each block, with a status to all four managers, would exceed the packet rate of a
+// manager's link, and the losses stall consensus for seconds. Those assignment updates are therefore spread out, and
+// carry several changes each.
+func (d *Dispatcher) QueueChangedWorkers(indexes []uint32, workerCount int) {
+	if len(indexes) >= minBulkBlockWorkers && workerCount >= minBulkFleetWorkers {
+		d.bulkWorkers.add(indexes...)
+		d.bulkSignal.Notify()
+	} else {
+		d.changedWorkers.add(indexes...)
+	}
+}
+
+// runBulkPushLoop pushes to bulkWorkers, at the rate of one assignment update for each connected worker in
+// bulkPushPeriod. It skips the workers that another manager has served, so the four together need a quarter of that
+// time.
+func (d *Dispatcher) runBulkPushLoop(ctx context.Context) {
+	for d.bulkSignal.Wait(ctx) {
+		for pending := d.bulkWorkers.drain(); len(pending) > 0 && wait.Sleep(ctx, bulkPushInterval) == nil; {
+			d.pacer.Admit(ctx, func() { pending = d.pushBulkAssignments(pending) })
+		}
+	}
+}
+
+// pushBulkAssignments pushes the assignment updates of one bulkPushInterval to the workers with indexes, and returns
+// the rest.
+func (d *Dispatcher) pushBulkAssignments(indexes []uint32) []uint32 {
+	remaining := 1 + d.workers.count()/int(bulkPushPeriod/bulkPushInterval)
+	for ; len(indexes) > 0 && remaining > 0 && d.pacer.GetFreeBytes() > 0; indexes = indexes[1:] {
+		if worker := d.workers.find(indexes[0]); worker != nil && d.pushAssignment(worker) {
+			remaining--
+		}
+	}
+	return indexes
+}

@@ -1,0 +1,115 @@
+// Package dispatcher is the side of a manager that faces the workers. It only reads committed states, and changes none.
+//
+// A worker's stream is admitted (admission.go) and then read by one goroutine (stream.go). Heartbeats and task status
+// updates go to the witness. A heartbeat reply renews the worker's lease (lease.go). After a commit, the changed workers
+// are queued (push.go, bulk_push.go), and each gets an assignment update (update.go) with this manager's shares of its
+// new secrets (shares.go), as fast as package pacer allows. Requests for the directory of service networks
+// (directory.go) and clients' requests for task logs (relay.go) use the same stream.
+package dispatcher
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
+	"github.com/quorate/quorate/internal/manager/freshness"
+	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// Config holds all that a Dispatcher uses of the rest of the manager.
+type Config struct {
+	// GetStatus returns the replica's current epoch, keys and readiness.
+	GetStatus func() replica.Status
+	// States is the source of all assignments, shares and directory updates.
+	States *statestore.Store
+	// Freshness decides whether those states are recent enough for a lease, a read or a share.
+	Freshness *freshness.Monitor
+	// Witness receives the workers' heartbeats and task status updates. ReportSignal is notified after the latter.
+	Witness      *witness.Witness
+	ReportSignal wait.Signal
+	// Now is the wall clock that heartbeat replies carry.
+	Now     func() time.Time
+	Metrics Metrics
+}
+
+// Metrics holds the counters that a Dispatcher increments.
+type Metrics struct {
+	PushedAssignments, SkippedAssignments, AssignmentReads, AssignmentBytes prometheus.Counter
+	Heartbeats, DuplicateAgents, DirectoryBytes                             prometheus.Counter
+}
+
+// Dispatcher serves the streams of all workers.
+type Dispatcher struct {
+	config  Config
+	workers *workerRegistry
+	// removedWorkerStreams maps a certificate.PublicKey to its only *transport.Stream.
+	removedWorkerStreams sync.Map
+
+	// pushSignal wakes the loop that pushes to changedWorkers, and bulkSignal the one that pushes to bulkWorkers.
+	changedWorkers, bulkWorkers workerSet
+	pushSignal, bulkSignal      wait.Signal
+	pacer                       *pacer.Pacer
+	// largeSecretSlot admits one large secret at a time to the queue of pacer.
+	largeSecretSlot chan struct{}
+	// directoryLimiter counts the bytes of directory updates.
+	directoryLimiter *rate.Limiter
+}
+
+// New returns a Dispatcher without streams.
+func New(config Config) *Dispatcher {
+	workers := newWorkerRegistry()
+	return &Dispatcher{
+		config:           config,
+		workers:          workers,
+		pushSignal:       wait.NewSignal(),
+		bulkSignal:       wait.NewSignal(),
+		pacer:            pacer.New(workers.count),
+		largeSecretSlot:  make(chan struct{}, 1),
+		directoryLimiter: newByteLimiter(directoryBytesPerSecond),
+	}
+}
+
+// Run pushes assignment updates until ctx ends.
+func (d *Dispatcher) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { d.runPushLoop(ctx) })
+	loops.Go(func() { d.runBulkPushLoop(ctx) })
+	loops.Wait()
+}
+
+// PushQueued starts the pushes to the workers of the preceding calls of QueueChangedWorkers. It does not block.
+func (d *Dispatcher) PushQueued() { d.pushSignal.Notify() }
+
+// PushToAllWorkers starts a push to every worker of installed, the state of a snapshot. It does not block.
+func (d *Dispatcher) PushToAllWorkers(installed *state.State) {
+	for index := range installed.Fleet().ListWorkers() {
+		d.changedWorkers.add(index)
+	}
+	d.PushQueued()
+}
+
+// CloseInvalidStreams ends the streams of removed workers, and those of an epoch before the current one of trust.
+func (d *Dispatcher) CloseInvalidStreams(trust *certificate.Trust) {
+	for _, worker := range d.workers.list() {
+		if index, err := d.findWorker(worker.stream.PeerKey()); err != nil || index != worker.index {
+			worker.stream.Close()
+		} else if worker.epoch < trust.Current().Epoch() {
+			worker.endEpoch(trust)
+		}
+	}
+}
+
+// CountWorkers returns the number of workers with an open stream.
+func (d *Dispatcher) CountWorkers() int { return d.workers.count() }
+
+// GetWindowBytes returns how many bytes of assignment updates may be in flight.
+func (d *Dispatcher) GetWindowBytes() int { return d.pacer.GetWindowBytes() }

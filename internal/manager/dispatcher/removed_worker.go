@@ -1,0 +1,42 @@
+package dispatcher
+
+import (
+	"context"
+	"math"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// serveRemovedWorker answers each heartbeat of a removed worker with its final assignment, which it verifies like any
+// other. The worker's key can do nothing else, and the stream ends after removedWorkerStreamDuration.
+func (d *Dispatcher) serveRemovedWorker(ctx context.Context, stream transport.Stream, epoch uint64) error {
+	if previous, found := d.removedWorkerStreams.Swap(stream.PeerKey(), &stream); found {
+		(*previous.(*transport.Stream)).Close()
+	}
+	defer d.removedWorkerStreams.CompareAndDelete(stream.PeerKey(), &stream)
+	ctx, cancel := context.WithTimeout(ctx, removedWorkerStreamDuration)
+	defer cancel()
+	context.AfterFunc(ctx, stream.Close)
+	for limiter := rate.NewLimiter(removedWorkerMessagesPerSecond, removedWorkerMessagesPerSecond); limiter.Wait(ctx) == nil; {
+		request, err := newWorkerReceiver(stream).receiveRequest()
+		if err != nil {
+			return err
+		}
+		committed := d.config.States.GetLatest()
+		if request.Heartbeat == nil || !committed.CanServeReads() || committed.Checkpoint.Epoch != epoch || !d.config.Freshness.IsCurrent(epoch) {
+			continue
+		}
+		if assignment, path := committed.State.Fleet().GetFinalAssignment(stream.PeerKey()); assignment != nil {
+			stream.Send(&workerpb.WorkerResponse{
+				AssignmentUpdate: &workerpb.AssignmentUpdate{Assignment: assignment, Path: path, Certificate: committed.Certificate},
+				Heartbeat: &workerpb.HeartbeatReply{
+					Number: request.Heartbeat.Number, Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: d.config.Now().UnixMilli(),
+				},
+			})
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,163 @@
+package dispatcher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/coroutine"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/manager/requestgroup"
+	"github.com/quorate/quorate/internal/wire/delta"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// workerStream is the stream of one worker, in one epoch.
+type workerStream struct {
+	stream transport.Stream
+	index  uint32
+	epoch  uint64
+	relays relayTable
+	// endEpoch ends the stream after a reconfiguration.
+	endEpoch func(*certificate.Trust)
+	// instanceID is that of the workerpb.AgentDescription.
+	instanceID uint64
+	// directoryLimiter belongs to the goroutine that reads the stream.
+	directoryLimiter *rate.Limiter
+
+	supportsDeltasAndProbes atomic.Bool
+	// earlyRead is the read that waits for the manager's readiness, and queuedRead the one that has passed the read wait
+	// and waits for the pacer.
+	earlyRead, queuedRead atomic.Pointer[workerpb.Heartbeat]
+
+	sendMutex sync.Mutex
+	deltaBase delta.Base
+	// sentSpecs holds the sorted hashes of the last assignment update's specs that the stream has carried. It is nil
+	// before the first.
+	sentSpecs []certificate.Hash
+	// sentChangeCounter is that of the last assignment update, previousChangeCounter that of the assignment sent before
+	// it, and acknowledgedChangeCounter the highest in the worker's statuses.
+	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
+	// startedChangeCounter is that of the last status that had has_started_all, and lastStartedTaskID is the highest in
+	// the statuses.
+	startedChangeCounter, lastStartedTaskID uint64
+	// lastTaskID is the highest task ID that an assignment update has carried or that the worker has started.
+	lastTaskID uint64
+	// isPushHeld is set while a push waits for an acknowledgement.
+	isPushHeld bool
+}
+
+// ServeWorker admits the worker of stream and handles its requests, until the stream ends.
+func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream) error {
+	status, key := d.config.GetStatus(), stream.PeerKey()
+	worker := &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
+	var isRemoved bool
+	if err := stream.Accept(status.Trust, status.Keys.Signing, func() (err error) {
+		d.waitForSnapshot(ctx)
+		isRemoved, err = d.authorizeWorker(worker)
+		return err
+	}); err != nil {
+		return err
+	}
+	if isRemoved {
+		return d.serveRemovedWorker(ctx, stream, worker.epoch)
+	}
+	request, err := d.admitAgent(worker)
+	if err != nil {
+		return err
+	}
+	d.workers.add(worker)
+	defer d.workers.remove(worker)
+	// CloseInvalidStreams may have run between the authorization and the registration.
+	if _, err := d.findWorker(key); err != nil || d.config.GetStatus().Trust.Current().Epoch() != worker.epoch {
+		return errStreamOutdated
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	requests := requestgroup.New(ctx, maxWorkerRequests)
+	defer requests.Wait()
+	defer cancel()
+	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
+	receiver, handleRequest := newWorkerReceiver(stream), func() { err = d.handleWorkerRequest(worker, request, requests) }
+	for {
+		if coroutine.RunJob(handleRequest); err != nil {
+			return err
+		}
+		if err := cmp.Or(limiter.Wait(ctx), d.waitForStatusUpdateRate(ctx, key, request.Status)); err != nil {
+			return err
+		}
+		// The request must not stay in memory during the wait for the next one.
+		request = nil
+		if request, err = receiver.receiveRequest(); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForStatusUpdateRate blocks while the worker with key, which has just sent status, is above its rate of status
+// updates.
+func (d *Dispatcher) waitForStatusUpdateRate(ctx context.Context, key certificate.PublicKey, status *workerpb.WorkerStatus) error {
+	if len(status.GetStatusUpdates()) > 0 {
+		if delay := d.config.Witness.GetStatusDelay(key, time.Now()); delay > 0 {
+			return wait.Sleep(ctx, delay)
+		}
+	}
+	return nil
+}
+
+func (d *Dispatcher) handleWorkerRequest(worker *workerStream, request *workerpb.WorkerRequest, requests requestgroup.Group) error {
+	if request.SupportsDeltasAndProbes {
+		worker.supportsDeltasAndProbes.Store(true)
+	}
+	if request.ProbeReply != 0 {
+		d.pacer.RecordReply(request.ProbeReply)
+	}
+	if request.Status != nil {
+		// A superseded stream must not overwrite the complete status of its successor.
+		if d.workers.find(worker.index) != worker {
+			return errors.New("the worker has opened a newer stream")
+		}
+		if err := d.config.Witness.RecordStatus(worker.stream.PeerKey(), request.Status, time.Now()); err != nil {
+			return err
+		}
+		d.config.ReportSignal.Notify()
+		d.acknowledgeAssignment(worker, request.Status)
+	}
+	if heartbeat := request.Heartbeat; heartbeat != nil {
+		d.config.Metrics.Heartbeats.Inc()
+		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
+			return err
+		}
+		if heartbeat.AcceptsPush {
+			// The assignment update may have to wait for the pacer, and the lease must not.
+			d.queueRequestedPush(worker)
+		}
+		if heartbeat.Read && !heartbeat.AcceptsPush {
+			requests.TryStart(func(ctx context.Context) { d.serveAssignmentRead(ctx, worker, heartbeat) })
+		} else if reply := d.confirmLease(worker, heartbeat); reply != nil {
+			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
+		}
+	}
+	if request.Secret != nil && !requests.TryStart(func(ctx context.Context) { d.serveSecretRequest(ctx, worker, request.Secret) }) {
+		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
+		worker.stream.Send(&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Id: request.Secret.Id, Error: refusal}})
+	}
+	if request.Directory != nil {
+		if err := d.serveDirectory(worker, request.Directory); err != nil {
+			return err
+		}
+	}
+	if request.Relay != nil {
+		return worker.relays.deliverReply(request.Relay)
+	}
+	return nil
+}

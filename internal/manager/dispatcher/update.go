@@ -1,0 +1,74 @@
+package dispatcher
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// sendAssignmentUpdate adds the worker's assignment update in committed to response, and sends it. The caller holds
+// sendMutex.
+func (d *Dispatcher) sendAssignmentUpdate(worker *workerStream, committed *statestore.Committed, response *workerpb.WorkerResponse) {
+	// The tasks of a stream's first assignment update are mostly running already.
+	if worker.sentSpecs != nil {
+		response.Shares = d.openSharesOfNewTasks(worker, committed)
+	}
+	response.AssignmentUpdate = worker.buildAssignmentUpdate(committed)
+	if worker.supportsDeltasAndProbes.Load() {
+		worker.deltaBase.Compress(response)
+		response.Probe = d.pacer.RecordSend(worker.index, response.SizeVT())
+	}
+	worker.stream.Send(response)
+	d.config.Metrics.AssignmentBytes.Add(float64(response.SizeVT()))
+}
+
+// canReceiveAssignment reports whether committed is of the stream's epoch and still has the worker at its index.
+func (w *workerStream) canReceiveAssignment(committed *statestore.Committed) bool {
+	return committed.CanServeReads() && committed.Checkpoint.Epoch == w.epoch && w.isMemberOf(committed.State)
+}
+
+// isMemberOf reports whether cluster has the worker's key at its index.
+func (w *workerStream) isMemberOf(cluster *state.State) bool {
+	index, found := cluster.Fleet().FindWorkerByKey(w.stream.PeerKey())
+	return found && index == w.index
+}
+
+// buildAssignmentUpdate returns the worker's assignment update in committed. The caller holds sendMutex until it has
+// sent the assignment update.
+func (w *workerStream) buildAssignmentUpdate(committed *statestore.Committed) *workerpb.AssignmentUpdate {
+	update, specs := &workerpb.AssignmentUpdate{Certificate: committed.Certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
+	update.Assignment, update.Path = committed.State.Fleet().EncodeAssignment(w.index, func(assignment *workerpb.Assignment) {
+		for _, task := range assignment.Tasks {
+			if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
+				specs = append(specs, hash)
+			}
+			w.lastTaskID = max(w.lastTaskID, task.Id)
+		}
+		if assignment.ChangeCounter != w.sentChangeCounter {
+			w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, assignment.ChangeCounter
+		}
+	})
+	slices.SortFunc(specs, compareHashes)
+	specs = slices.Compact(specs)
+	for index, hash := range specs {
+		if !w.hasSentSpec(hash) {
+			update.Specs = append(update.Specs, committed.State.Fleet().GetTaskSpec(specs[index][:]))
+		}
+	}
+	if w.sentSpecs == nil {
+		w.sentSpecs = []certificate.Hash{}
+	}
+	w.sentSpecs = append(w.sentSpecs[:0], specs...)
+	return update
+}
+
+func (w *workerStream) hasSentSpec(hash certificate.Hash) bool {
+	_, found := slices.BinarySearchFunc(w.sentSpecs, hash, compareHashes)
+	return found
+}
+
+func compareHashes(left, right certificate.Hash) int { return bytes.Compare(left[:], right[:]) }

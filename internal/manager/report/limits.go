@@ -1,0 +1,36 @@
+package report
+
+import "time"
+
+const (
+	// clockReportInterval is the longest time between two reports, and so the resolution of cluster time.
+	clockReportInterval = 250 * time.Millisecond
+	// statusUpdateReportInterval is the shortest time between two reports. It keeps a manager within
+	// peerReportsPerSecond.
+	statusUpdateReportInterval = 10 * time.Millisecond
+	// Up to maxUnproposedReports reports with status updates may be on their way to a block, while the newest has at most
+	// maxRepeatedStatusUpdates.
+	maxUnproposedReports     = 2
+	maxRepeatedStatusUpdates = 256
+	// A leader omits a peer's report that exceeds a small one by more than maxReportSizeRatio times the largest of the
+	// other managers. A manager whose status updates no block has held for smallReportDelay signs small reports.
+	maxReportSizeRatio = 2
+	smallReportDelay   = time.Second
+	// oversizedReportWorkDuration is how long an omitted report counts as pending work.
+	oversizedReportWorkDuration = 2 * smallReportDelay
+	// Status updates wait while the uncommitted blocks with commands took more than maxUncommittedExecution to execute:
+	// for at most maxStatusUpdateDeferral at once, and half of the time. For statusUpdateRecoveryDuration afterwards, a
+	// report holds maxRecoveryStatusUpdates.
+	maxUncommittedExecution      = 70 * time.Millisecond
+	maxStatusUpdateDeferral      = time.Second
+	statusUpdateRecoveryDuration = 500 * time.Millisecond
+	maxRecoveryStatusUpdates     = 1024
+	// maxDeferralBlocks is the number of newest blocks that count towards maxUncommittedExecution.
+	maxDeferralBlocks = 128
+	// recentReportCount is how many verified reports of each manager are remembered, so that a block that
+	// holds one needs no second verification.
+	recentReportCount = 16
+
+	// maxReportFields admits witness.MaxReportStatusUpdates status updates, each with all its fields.
+	maxReportFields = 1 << 15
+)

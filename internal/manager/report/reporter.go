@@ -1,0 +1,104 @@
+// Package report carries the managers' observations into blocks. A Reporter signs what this manager's witness has
+// observed, and an Inbox holds the newest verified report of each manager until a block includes it.
+package report
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/replica"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// Reporter signs this manager's reports. All fields but EditReport are required.
+type Reporter struct {
+	Replica  *replica.Replica
+	States   *statestore.Store
+	Witness  *witness.Witness
+	Inbox    *Inbox
+	Deferral *Deferral
+	// Signal is notified when a report may have something new to say.
+	Signal wait.Signal
+	// Now is the wall clock that the reports carry.
+	Now func() time.Time
+	// EditReport, if set, may change each report before it is signed.
+	EditReport func(*statepb.Report)
+
+	SignedReports, SignedBytes prometheus.Counter
+}
+
+// Run signs a report every clockReportInterval. It signs one sooner, but at most every statusUpdateReportInterval,
+// when status updates are waiting and the reportWindow has space.
+func (r *Reporter) Run(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var sequence uint64
+	var window reportWindow
+	// waitingSince is when the window last had space.
+	var waitingSince time.Time
+	for {
+		isDue := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.Signal:
+		case <-timer.C:
+			isDue = true
+			timer.Reset(clockReportInterval)
+		}
+		status, committed := r.Replica.GetStatus(), r.States.GetLatest()
+		if !status.Ready || status.Index < 0 || committed == nil {
+			continue
+		}
+		committedSequence := committed.State.GetReportSequence(status.Index)
+		proposedSequence := max(committedSequence, r.Inbox.getProposedSequence())
+		if window.recordProposal(proposedSequence); window.hasSpace() {
+			waitingSince = time.Now()
+		} else if !isDue {
+			// The validation of that block signals this loop.
+			continue
+		}
+		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
+		sequence = max(sequence+1, committedSequence+1, uint64(max(0, r.Now().UnixMicro())))
+		statusUpdates := r.Witness.CollectStatusUpdates(witness.Draft{
+			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
+			IsSmall:              time.Since(waitingSince) >= smallReportDelay,
+			ReducedStatusUpdates: witness.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
+		})
+		if window.recordReport(sequence, len(statusUpdates)); isDue || len(statusUpdates) > 0 {
+			r.publishReport(status, &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, Height: committed.Checkpoint.Height})
+			timer.Reset(clockReportInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(statusUpdateReportInterval):
+		}
+	}
+}
+
+// publishReport completes and signs report, and gives it to this manager and its peers.
+func (r *Reporter) publishReport(status replica.Status, report *statepb.Report) {
+	report.ClockMs = r.Now().UnixMilli()
+	report.FeatureLevel = state.FeatureLevel
+	liveness := r.Witness.GetLiveness(time.Now())
+	report.UnresponsiveWorkers, report.ResponsiveWorkers, report.WorkerConditions = liveness.UnresponsiveWorkers, liveness.ResponsiveWorkers, liveness.Conditions
+	if r.EditReport != nil {
+		r.EditReport(report)
+	}
+	managers := status.Trust.Current()
+	signed := &statepb.SignedReport{Signer: uint32(status.Index), Report: api.Encode(report)}
+	signed.Signature = status.Keys.Signing.Sign(managers.Scope(certificate.DomainReport), signed.Report)
+	r.Replica.Gossip(api.Encode(&statepb.Gossip{Report: signed}))
+	r.Inbox.Add(managers.Epoch(), signed, report, true)
+	r.Replica.NotifyWork()
+	r.SignedReports.Inc()
+	r.SignedBytes.Add(float64(signed.SizeVT()))
+}

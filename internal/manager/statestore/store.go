@@ -1,0 +1,198 @@
+// Package statestore holds a manager's committed states in memory: the latest one with its certificate, and recent ones
+// for the reads that are pinned to a height.
+package statestore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+)
+
+// Committed is a final state with the certificate of exactly its height. That is nil at height 0, and for a
+// snapshot of a block that became final through a descendant.
+type Committed struct {
+	State       *state.State
+	Checkpoint  certificate.Checkpoint
+	Certificate *api.CommitCertificate
+	// OpenedShares is the dispatcher's cache of decrypted shares, so that a block that starts a service on
+	// many workers costs one decryption.
+	OpenedShares sync.Map
+}
+
+// CanServeReads reports whether a read or an assignment update may be served from c.
+func (c *Committed) CanServeReads() bool {
+	return c != nil && c.Certificate != nil && !c.Checkpoint.EndsEpoch()
+}
+
+type retainedState struct {
+	height    uint64
+	state     *state.State
+	expiresAt time.Time
+}
+
+// Store holds the latest committed state, and earlier ones for reads that are pinned to a height.
+type Store struct {
+	latest atomic.Pointer[Committed]
+
+	mutex sync.Mutex
+	// recent is in rising order of height.
+	recent []retainedState
+	pinned map[uint64]retainedState
+	// pinnedHistories holds the results of state.ReduceToHistory.
+	pinnedHistories map[uint64]retainedState
+	// uncommitted holds every executed state above the height of latest, and so each that an undecided vote names.
+	uncommitted []retainedState
+	// changed is closed when latest changes. It is nil while nobody waits.
+	changed chan struct{}
+}
+
+// New returns a Store without a state.
+func New() *Store {
+	return &Store{pinned: map[uint64]retainedState{}, pinnedHistories: map[uint64]retainedState{}}
+}
+
+// GetLatest returns nil until the replica has installed a state.
+func (s *Store) GetLatest() *Committed { return s.latest.Load() }
+
+// Retain makes committed, the state at height, available to pinned reads.
+func (s *Store) Retain(height uint64, committed *state.State, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.recent) > 0 && s.recent[len(s.recent)-1].height >= height {
+		s.recent = s.recent[:len(s.recent)-1]
+	}
+	if len(s.recent) == maxRecentStates {
+		s.dropOldest()
+	}
+	s.recent = append(s.recent, retainedState{height, committed, now.Add(retentionDuration)})
+}
+
+func (s *Store) dropOldest() {
+	s.recent[0] = retainedState{}
+	s.recent = s.recent[1:]
+}
+
+// Publish replaces the latest state, which the caller has retained.
+func (s *Store) Publish(latest *Committed) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latest.Store(latest)
+	s.uncommitted = slices.DeleteFunc(s.uncommitted, func(executed retainedState) bool { return executed.height <= latest.Checkpoint.Height })
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+// RecordExecution keeps executed until height has committed. It precedes the vote for that block.
+func (s *Store) RecordExecution(height uint64, executed *state.State) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.uncommitted = append(s.uncommitted, retainedState{height: height, state: executed})
+}
+
+// ListPossibleStates returns the latest committed state and all uncommitted ones. If this manager has signed the
+// cluster's newest certificate, the certified state is among them.
+func (s *Store) ListPossibleStates() []*state.State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	states := []*state.State{s.latest.Load().State}
+	for _, executed := range s.uncommitted {
+		states = append(states, executed.state)
+	}
+	return states
+}
+
+func (s *Store) Prune(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A state expires retentionDuration after it was superseded, that is when its successor's time is up.
+	for len(s.recent) > 1 && now.After(s.recent[1].expiresAt) {
+		s.dropOldest()
+	}
+	isExpired := func(_ uint64, retained retainedState) bool { return now.After(retained.expiresAt) }
+	maps.DeleteFunc(s.pinned, isExpired)
+	maps.DeleteFunc(s.pinnedHistories, isExpired)
+}
+
+// WaitUntil returns the latest state once isSatisfied accepts it.
+func (s *Store) WaitUntil(ctx context.Context, isSatisfied func(*Committed) bool) (*Committed, error) {
+	for {
+		s.mutex.Lock()
+		if latest := s.latest.Load(); latest != nil && isSatisfied(latest) {
+			s.mutex.Unlock()
+			return latest, nil
+		}
+		if s.changed == nil {
+			s.changed = make(chan struct{})
+		}
+		changed := s.changed
+		s.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// WaitForHeight returns the state at height, once it has committed.
+func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*state.State, error) {
+	if _, err := s.WaitUntil(ctx, func(latest *Committed) bool { return latest.Checkpoint.Height >= height }); err != nil {
+		return nil, fmt.Errorf("wait for height %d: %w", height, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if retained, found := s.pinned[height]; found {
+		return retained.state, nil
+	}
+	index, found := slices.BinarySearchFunc(s.recent, height, func(retained retainedState, height uint64) int {
+		return cmp.Compare(retained.height, height)
+	})
+	if !found {
+		return nil, fmt.Errorf("the state at height %d is no longer held", height)
+	}
+	return s.recent[index].state, nil
+}
+
+// Pin keeps the state at height for pinDuration, for the later pages of a read. At the limit it does nothing.
+func (s *Store) Pin(height uint64, pinned *state.State) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, found := s.pinned[height]; found || len(s.pinned) < maxPinnedStates {
+		s.pinned[height] = retainedState{height, pinned, time.Now().Add(pinDuration)}
+	}
+}
+
+// PinForQuery is Pin for no more of the state than the later pages of query need.
+func (s *Store) PinForQuery(query *api.Query, height uint64, pinned *state.State) {
+	if !state.ReadsArchive(query) {
+		s.Pin(height, pinned)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, found := s.pinnedHistories[height]; found || len(s.pinnedHistories) < maxPinnedHistories {
+		s.pinnedHistories[height] = retainedState{height, pinned.ReduceToHistory(), time.Now().Add(pinDuration)}
+	}
+}
+
+// WaitForQuerySource is WaitForHeight for a state that need only serve query.
+func (s *Store) WaitForQuerySource(ctx context.Context, query *api.Query, height uint64) (*state.State, error) {
+	s.mutex.Lock()
+	retained, found := s.pinnedHistories[height]
+	s.mutex.Unlock()
+	if found && state.ReadsArchive(query) {
+		return retained.state, nil
+	}
+	return s.WaitForHeight(ctx, height)
+}
