@@ -11,8 +11,8 @@ The current figures are in [docs/machines.md](../docs/machines.md#ten-times-the-
 Profiles add up a whole run, and hide when things happen. A temporary build therefore logged, on each manager, the start and duration of every execution and the time of every
 commit, beside the runtime's log of collections. Laid side by side, these show who delayed each block. Everything below came from that, and little from profiles.
 
-Every figure from separate machines here is **a single run** of 25 s on one trace. The letters name five sets of machines, and only runs on one set compare. On set E, the host withheld
-up to two of one manager's eight cores, and a build that had 416 to 512 ms on set C had 1,155 ms.
+Every figure from separate machines here is **a single run** of 25 s on one trace. The letters name four sets of machines, and only runs on one set compare. On set D, the host withheld
+up to two of one manager's eight cores, and nearly the build that had 416 to 512 ms on set C had 1,155 ms.
 
 Changes to execution were measured on one machine, by switching them on for every other block of one replay, with the caches evicted between blocks.
 
@@ -57,7 +57,7 @@ It refused 38,832 commands, against 16,003.
 Loading a snapshot went from 1.5 to 1.0 s on one machine, mostly because each worker had copied every bitmap that it joined. On the separate machines it takes 1.4 to 2.4 s, and the replay up to 3.5 s more:
 a snapshot is due after about 3 s of this load, and takes about as long to write. The halved snapshot rate is therefore a part of the miss. I kept it, because snapshots already take a quarter of a core.
 
-The roofline with all workers connected is about 5 s: 22 s of CPU time for the connections, 4 for the state and 6 for the collector, on 6.5 cores. Session resumption would need ticket keys that
+The calculated roofline with all workers connected is about 5 s: 22 s of CPU time for the connections, 4 for the state and 6 for the collector, on 6.5 cores. Session resumption would need ticket keys that
 outlive the process, and dropping ML-KEM would save a quarter of a handshake but weaken the transport. I built neither.
 
 ## The tail is the mark phase, again
@@ -85,18 +85,21 @@ Neither was measured by itself.
 | One byte of each task's ID inside its worker, so that a lookup reads one task instead of half of them | 7% of execution, 10% of a read | yes |
 | Reused buffers for an order's entries and specs, and for a block's task changes | 4 to 11% of execution's allocated bytes; the orders' part was 8% of all in the profile | yes |
 | Loading the workers, tasks, services and slots of 24 facts in stages | 17% of the facts, so 6% of execution | no: it mirrors the layout of five structures |
-| `GOMAXPROCS=6` on eight cores | 416 against 512 ms on set C, and 1,155 against 1,089 on set E | no |
-| `GOGC=600`, to see the latency without collections | 1,439 against 571 ms on set B, in 4.9 GiB | no |
+| `GOMAXPROCS=6` on eight cores | 416 against 512 ms on set C, and 1,155 against 1,089 on set D | no |
+| `GOGC=600`, to see the latency without collections | 1,439 against 571 ms on set B, in 4,864 MiB | no |
 
 The last row failed as an experiment. Execution was slow throughout, probably because the first touch of a page is expensive on these machines.
 
-**What remains.** Execution is still flat: no function has more than 4% by itself, and nearly all of it waits for memory. Between collections, p99 is 220 to 280 ms: a block every 50 ms, 20 to 30 ms of execution on the path, and the network's 83 ms
+**The final runs gained less than set C promised:** p99 was 464, 632 and 521 ms, against 770, 590 and 578 ms for `741d9ee` on the same machines. The release had 788 to 1,258 ms on the machines of the earlier
+figures, so this work may not have moved the tail at all relative to it. The commit before this work was not run on the final machines.
+
+**What remains.** Execution is still flat: no function has more than 6% by itself, and nearly all of it waits for memory. Between collections, p99 is 220 to 280 ms: a block every 50 ms, 20 to 30 ms of execution on the path, and the network's 83 ms
 with the queues of its tunnels. Reaching 160 ms needs both of two redesigns: services that execute in parallel, and tasks and connections that the collector need not follow.
 
 ## A failed write ended a manager
 
-In one run on set E, a manager briefly reached the limit of 20,000 open files. The write of an event segment failed, and the process exited. A full disk would have done the same. The writer now retries
-(`TestWriterRetriesAfterAFailure`). That run is the second figure of set E above, so it had only three managers.
+In one run on set D, a manager briefly reached the limit of 20,000 open files. The write of an event segment failed, and the process exited. A full disk would have done the same. The writer now retries
+(`TestWriterRetriesAfterAFailure`). That run is the second figure of set D above, so it had only three managers.
 
 ## Other mixes
 
@@ -104,7 +107,7 @@ Profiles at peak load, in single runs of 8 s on a heavily loaded machine:
 
 | mix | finding |
 | --- | --- |
-| `large-services` | Each of the 100 reads a second lists a service of thousands of tasks, on every manager. Building those pages took 2.3 s of CPU time for each 0.7 s of execution, and half of that was the lookup of tasks, which the fingerprints have since shortened. |
+| `large-services` | Each of the 100 reads a second lists a service of thousands of tasks, on every manager. Building those pages took 2.3 s of CPU time for each 0.7 s of execution, and half of that was the lookup of tasks, which the fingerprints have since shortened. On separate machines the final build has an effect p99 of 172 ms. |
 | `small-services` | 394 to 408 MiB. The largest item is the service records, at 14 MB. The rest of the excess is the collector's headroom of 192 MiB. |
 | `large-specs` | 547 to 613 MiB. Each 16 KiB spec is held encoded (47 MB with other encodings) and decoded (29 MB), and the collector's headroom doubles that. |
 
