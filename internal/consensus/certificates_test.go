@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -24,7 +26,7 @@ func TestBlockCommitsInTwoMessageDelays(t *testing.T) {
 		c.requireCommit(2*latency+tick, 0, 1, 2, 3)
 	}
 	view := c.members[0].View()
-	c.runUntil("a second has passed", time.Minute, func() bool { return c.now.Unix() > 1e9+1 })
+	c.runUntil("two seconds have passed", time.Minute, func() bool { return c.Elapsed >= 2*time.Second })
 	if idle := c.members[0].View(); idle != view || view != 9 {
 		t.Fatalf("eight commands led to view %d, and an idle second to view %d; expected 9", view, idle)
 	}
@@ -133,9 +135,12 @@ func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
 		x := c.proposeFirst(0)
 		c.deliverNow(1, 0, &peerpb.PeerMessage{Block: x.Block})
-		for _, managers := range []*certificate.Managers{buildManagers(t, certificate.Hash{2}, 1), buildManagers(t, certificate.Hash{1}, 2)} {
+		genesis := consensustest.GetGenesis().Current()
+		otherCluster := lo.Must(certificate.NewManagers(certificate.Hash{2}, genesis.Set()))
+		otherEpoch := lo.Must(certificate.NewManagers(genesis.ClusterID(), consensustest.BuildManagerSet(2, consensustest.GenesisOwners)))
+		for _, managers := range []*certificate.Managers{otherCluster, otherEpoch} {
 			for signer := 1; signer < certificate.ManagerCount; signer++ {
-				foreign := &consensus.Signer{Scheme: c.members[0].signer.Scheme, Managers: managers, Index: signer}
+				foreign := consensustest.NewSigner(c.members[0].signer.Scheme, managers, signer)
 				c.deliverNow(1, 0, &peerpb.PeerMessage{Vote: foreign.SignBlockVote(x.checkpoint, x.Header)})
 				c.deliverNow(1, 0, &peerpb.PeerMessage{Vote: foreign.SignSkipVote(1)})
 			}
@@ -166,7 +171,7 @@ func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
 func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
 	c := newSequentialCluster(t)
 	x := c.proposeFirst(0)
-	c.members[0].Receive(c.now, 2, &peerpb.PeerMessage{Epoch: 1, Vote: c.signVote(2, x)})
+	c.members[0].Receive(c.GetTime(), 2, &peerpb.PeerMessage{Epoch: 1, Vote: c.signVote(2, x)})
 	c.deliverNow(3, 0, &peerpb.PeerMessage{Vote: c.signVote(3, x), Block: x.Block})
 	if len(c.members[0].commits) != 1 {
 		t.Fatal("the lock did not become a commit")
@@ -236,7 +241,7 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
 		c.muteFaultyManager()
-		c.members[0].policy.Accuse(c.now, 2, "test")
+		c.members[0].policy.Accuse(c.GetTime(), 2, "test")
 		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
 		c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })
 		for range 3 * latency / tick {
@@ -266,7 +271,7 @@ func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
 				}
 				message.Block = faulty.SignProposal(header, payload, first.Justification)
 			}
-			target.Receive(c.now, 1, message)
+			target.Receive(c.GetTime(), 1, message)
 		}
 		if rounds, blocks, pendingBytes := target.CountHeld(); rounds > 20 || blocks > 5 || pendingBytes > 32<<20 {
 			t.Fatalf("the manager holds %d rounds, %d blocks and %d payload bytes", rounds, blocks, pendingBytes)

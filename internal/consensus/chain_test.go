@@ -9,7 +9,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -168,7 +169,7 @@ func TestEndOfAnEpochHasNoChildInItsView(t *testing.T) {
 	}
 	c.submitted++
 	for _, target := range c.members {
-		target.ledger.Submit(c.now, ledger.Command{Number: c.submitted, NextManagers: buildManagers(t, certificate.Hash{1}, 2).Set()})
+		target.ledger.Submit(c.GetTime(), ledger.Command{Number: c.submitted, NextManagers: consensustest.BuildManagerSet(2, consensustest.GenesisOwners)})
 	}
 	observer := c.members[0]
 	observer.commits = nil
@@ -222,9 +223,9 @@ func TestVotesStopAtTheWindow(t *testing.T) {
 func TestOneComplaintBindsNobodyAndTwoCloseTheView(t *testing.T) {
 	c := newCluster(t)
 	c.deliverBlocks("a")
-	c.now = c.now.Add(10 * time.Second)
+	c.Elapsed += 10 * time.Second
 	c.stepMember(0)
-	c.now = c.now.Add(10 * time.Second)
+	c.Elapsed += 10 * time.Second
 	c.deliverNow(2, 0, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[0].signer.SignComplaint(1)}})
 	c.deliverBlocks("ab")
 	c.deliverNow(2, 0, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[2].signer.SignComplaint(1)}})
@@ -360,7 +361,7 @@ func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
 	c.deliverBlocks("a", "ab")
 	hash, servedCount := c.buildBlock("ab").checkpoint.BlockHash, 0
 	for range 10_000 {
-		c.now = c.now.Add(tick)
+		c.Elapsed += tick
 		c.deliverNow(faulty, 0, &peerpb.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 100})
 	}
 	for _, sent := range c.members[0].sent {

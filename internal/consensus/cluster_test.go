@@ -1,9 +1,7 @@
 package consensus_test
 
 import (
-	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 	"slices"
 	"testing"
 	"time"
@@ -12,13 +10,15 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const (
-	tick    = time.Millisecond
-	latency = 10 * time.Millisecond
+	tick         = time.Millisecond
+	latency      = 10 * time.Millisecond
+	pingInterval = 100 * time.Millisecond
 	// faulty is the leader of view 1.
 	faulty = 1
 )
@@ -32,22 +32,6 @@ type application struct {
 }
 
 func (a application) AllowsPipelining(*ledger.State) bool { return a.isPipelined }
-
-// hashScheme lets tests sign a million messages.
-type hashScheme struct{ seed maphash.Seed }
-
-func (s hashScheme) Sign(managers *certificate.Managers, signer uint32, _ *certificate.PrivateKey, domain certificate.Domain, message []byte) []byte {
-	type statement struct {
-		scope   certificate.Scope
-		signer  uint32
-		message uint64
-	}
-	return binary.BigEndian.AppendUint64(nil, maphash.Comparable(s.seed, statement{managers.Scope(domain), signer, maphash.Bytes(s.seed, message)}))
-}
-
-func (s hashScheme) Verify(managers *certificate.Managers, signer uint32, domain certificate.Domain, message, signature []byte) bool {
-	return signer < certificate.ManagerCount && bytes.Equal(s.Sign(managers, signer, nil, domain, message), signature)
-}
 
 type member struct {
 	*consensus.Core
@@ -68,35 +52,15 @@ type member struct {
 	isDown, isDiskStalled bool
 }
 
-type delivery struct {
-	at       time.Time
-	from, to int
-	message  *peerpb.PeerMessage
-}
-
 // cluster is four cores on a network with a fixed latency, with journals in memory.
 type cluster struct {
+	consensustest.Scheduler
 	t           *testing.T
-	now         time.Time
 	members     [certificate.ManagerCount]*member
-	inFlight    []delivery
 	submitted   uint64
 	isPipelined bool
 	// intercept is optional. It sees each message, and reports whether to deliver it.
 	intercept func(from, to int, message *peerpb.PeerMessage) bool
-}
-
-func buildManagers(t *testing.T, clusterID certificate.Hash, epoch uint64) *certificate.Managers {
-	set := &api.ManagerSet{Epoch: epoch}
-	for index := range byte(certificate.ManagerCount) {
-		key := certificate.NewKeyFromSeed([32]byte{index}).Public()
-		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
-	}
-	managers, err := certificate.NewManagers(clusterID, set)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return managers
 }
 
 func newCluster(t *testing.T) *cluster { return startCluster(t, true) }
@@ -104,10 +68,10 @@ func newCluster(t *testing.T) *cluster { return startCluster(t, true) }
 func newSequentialCluster(t *testing.T) *cluster { return startCluster(t, false) }
 
 func startCluster(t *testing.T, isPipelined bool) *cluster {
-	c := &cluster{t: t, now: time.Unix(1e9, 0), isPipelined: isPipelined}
-	managers, scheme := buildManagers(t, certificate.Hash{1}, 1), hashScheme{maphash.MakeSeed()}
+	c := &cluster{t: t, isPipelined: isPipelined}
+	scheme := &consensustest.HashScheme{}
 	for index := range c.members {
-		c.members[index] = &member{signer: &consensus.Signer{Scheme: scheme, Managers: managers, Index: index}, ledger: &ledger.Ledger{}}
+		c.members[index] = &member{signer: consensustest.NewGenesisSigner(scheme, index), ledger: &ledger.Ledger{}}
 		c.members[index].ledger.Install(&ledger.State{}, nil, certificate.Checkpoint{})
 		c.restartMember(index)
 	}
@@ -136,7 +100,7 @@ func (c *cluster) restartMember(index int) {
 	for _, output := range restarted.journal {
 		blocks, records = append(blocks, output.Blocks...), append(records, output.Signed)
 	}
-	restarted.Restore(c.now, blocks, records)
+	restarted.Restore(c.GetTime(), blocks, records)
 	restarted.SetVoting(true)
 }
 
@@ -148,8 +112,8 @@ func (c *cluster) exchangePings() {
 		ping.Commit = nil
 		for to, receiver := range c.members {
 			if receiver.policy.SetConnected(from, !sender.isDown); from != to && !sender.isDown && !receiver.isDown {
-				receiver.policy.RecordPing(c.now, from, true, 2*latency)
-				receiver.ReceivePing(c.now, from, ping)
+				receiver.policy.RecordPing(c.GetTime(), from, true, 2*latency)
+				receiver.ReceivePing(c.GetTime(), from, ping)
 			}
 		}
 	}
@@ -158,7 +122,11 @@ func (c *cluster) exchangePings() {
 func (c *cluster) sendMessage(from int, message *peerpb.PeerMessage, delay time.Duration, recipients ...int) {
 	message.Epoch = 1
 	for _, to := range recipients {
-		c.inFlight = append(c.inFlight, delivery{c.now.Add(latency + delay), from, to, message})
+		c.ScheduleAfter(latency+delay, func() {
+			if !c.members[to].isDown {
+				c.members[to].Receive(c.GetTime(), from, message)
+			}
+		})
 	}
 }
 
@@ -169,12 +137,12 @@ func (c *cluster) stepMember(index int) {
 			stepped.ConfirmSynced(len(stepped.journal) - stepped.syncedCount)
 			stepped.syncedCount = len(stepped.journal)
 		}
-		output := stepped.Step(c.now)
+		output := stepped.Step(c.GetTime())
 		if stepped.unsignedBlocks = append(stepped.unsignedBlocks, output.Blocks...); output.Signed != nil {
 			stepped.journal = append(stepped.journal, consensus.Output{Blocks: stepped.unsignedBlocks, Signed: output.Signed})
 			stepped.unsignedBlocks = nil
 		}
-		if hasMore = output.WakeAt.Equal(c.now); output.Failure != nil {
+		if hasMore = output.WakeAt.Equal(c.GetTime()); output.Failure != nil {
 			c.t.Fatalf("manager %d: %v", index, output.Failure)
 		}
 		if len(output.Commits) > 0 {
@@ -195,22 +163,15 @@ func (c *cluster) stepMember(index int) {
 // deliverNow hands message to one manager, bypassing the network.
 func (c *cluster) deliverNow(from, to int, message *peerpb.PeerMessage) {
 	message.Epoch = 1
-	c.members[to].Receive(c.now, from, message)
+	c.members[to].Receive(c.GetTime(), from, message)
 	c.stepMember(to)
 }
 
 func (c *cluster) runTick() {
-	c.now = c.now.Add(tick)
-	c.inFlight = slices.DeleteFunc(c.inFlight, func(next delivery) bool {
-		if next.at.After(c.now) {
-			return false
-		}
-		if !c.members[next.to].isDown {
-			c.members[next.to].Receive(c.now, next.from, next.message)
-		}
-		return true
-	})
-	if c.now.UnixMilli()%100 == 0 {
+	c.Elapsed += tick
+	for c.RunNextEvent(c.Elapsed) {
+	}
+	if c.Elapsed%pingInterval == 0 {
 		c.exchangePings()
 	}
 	for index := range c.members {
@@ -221,7 +182,7 @@ func (c *cluster) runTick() {
 func (c *cluster) submitCommand() {
 	c.submitted++
 	for _, target := range c.members {
-		target.ledger.Submit(c.now, ledger.Command{Number: c.submitted})
+		target.ledger.Submit(c.GetTime(), ledger.Command{Number: c.submitted})
 	}
 }
 
@@ -237,8 +198,8 @@ func (c *cluster) runLoad(duration time.Duration) {
 
 func (c *cluster) runUntil(what string, limit time.Duration, condition func() bool) {
 	c.t.Helper()
-	for deadline := c.now.Add(limit); !condition(); c.runTick() {
-		if c.now.After(deadline) {
+	for deadline := c.GetTime().Add(limit); !condition(); c.runTick() {
+		if c.GetTime().After(deadline) {
 			c.t.Fatalf("after %v it is still not true that %s", limit, what)
 		}
 	}
@@ -259,7 +220,7 @@ func (c *cluster) muteFaultyManager() {
 
 // findSuspect returns the peer that manager index suspects, or -1.
 func (c *cluster) findSuspect(index int) int {
-	for _, peer := range c.members[index].policy.DescribePeers(c.now) {
+	for _, peer := range c.members[index].policy.DescribePeers(c.GetTime()) {
 		if peer.Suspicion != "" {
 			return int(peer.Index)
 		}
@@ -278,7 +239,7 @@ func (c *cluster) proposeFirst(variant uint32) proposal {
 	if c.members[1].View() == 0 {
 		// The leader's own core supplies the epoch's first header, and is not heard.
 		c.muteFaultyManager()
-		c.members[1].ledger.Submit(c.now, ledger.Command{Number: 1})
+		c.members[1].ledger.Submit(c.GetTime(), ledger.Command{Number: 1})
 		c.stepMember(1)
 	}
 	header, err := certificate.DecodeHeader(c.members[1].journal[0].Blocks[0].Header.Header)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -52,7 +52,7 @@ func TestFetchedAncestorsOfUnusableLocksAreBoundedAndExpire(t *testing.T) {
 				t.Errorf("the manager holds %d blocks, expected at most 2000", blockCount)
 			}
 			c.members[sender].isDown = true
-			c.now = c.now.Add(9 * time.Second)
+			c.Elapsed += 9 * time.Second
 			c.exchangePings()
 			c.submitCommand()
 			c.runUntil("a later view has committed", time.Second, func() bool { return c.members[0].GetCommitted().View > lockView })
@@ -76,13 +76,13 @@ func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.
 				return from != faulty && from != returning && to != returning
 			}
 			observer := c.members[0]
-			for start := c.now; observer.GetReadBarrier().Height < observer.GetCommitted().Height+minDepth; {
-				if c.now.Sub(start) > time.Hour {
+			for start := c.GetTime(); observer.GetReadBarrier().Height < observer.GetCommitted().Height+minDepth; {
+				if c.GetTime().Sub(start) > time.Hour {
 					t.Fatalf("the chain ends at %v above the commit %v, expected %d blocks", observer.GetReadBarrier(), observer.GetCommitted(), minDepth)
 				}
 				c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signSkip(faulty, observer.View())}, 0, 0, 2)
 				c.runLoad(50 * tick)
-				c.now = c.now.Add(450 * tick)
+				c.Elapsed += 450 * tick
 				c.exchangePings()
 			}
 			c.muteFaultyManager()
@@ -108,21 +108,21 @@ func TestWithholdingALargeBlockDoesNotDeposeTheNextLeader(t *testing.T) {
 		for complaintDelay := tick; complaintDelay < 6*latency; complaintDelay += 7 * tick {
 			c := newCluster(t)
 			c.requireCommit(time.Second, 0, 1, 2, 3)
-			c.now = c.now.Add(9 * time.Second)
+			c.Elapsed += 9 * time.Second
 			c.exchangePings()
 			var requestedAt time.Time
-			proposedAt, copyCount := c.now.Add(tick), 0
+			proposedAt, copyCount := c.GetTime().Add(tick), 0
 			c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 				if from != faulty && message.SizeVT() >= largePayloadBytes {
 					copyCount++
 				}
 				if from == starved && message.BlockRequest != nil && requestedAt.IsZero() {
-					requestedAt = c.now
+					requestedAt = c.GetTime()
 				}
 				return from != faulty || to != starved && message.Block != nil
 			}
 			c.submitted++
-			c.members[faulty].ledger.Submit(c.now, ledger.Command{Number: c.submitted, Body: make([]byte, largePayloadBytes)})
+			c.members[faulty].ledger.Submit(c.GetTime(), ledger.Command{Number: c.submitted, Body: make([]byte, largePayloadBytes)})
 			complaint := &peerpb.PeerMessage{Complaints: []*peerpb.Vote{c.members[faulty].signer.SignComplaint(successor)}}
 			c.sendMessage(faulty, complaint, complaintDelay, starved)
 			c.runLoad(300 * time.Millisecond)
@@ -131,7 +131,7 @@ func TestWithholdingALargeBlockDoesNotDeposeTheNextLeader(t *testing.T) {
 				t.Errorf("manager %d requested the block after %v and got %d copies, expected at most %v and 1 copy", starved, delay, copyCount, limit)
 			}
 			for _, index := range honest {
-				if c.members[index].policy.IsExcluded(c.now, successor) {
+				if c.members[index].policy.IsExcluded(c.GetTime(), successor) {
 					t.Errorf("manager %d excludes the successor after a complaint to manager %d with a delay of %v", index, starved, complaintDelay)
 				}
 			}

@@ -45,8 +45,8 @@ func TestLeadersRotateUnderLoad(t *testing.T) {
 	c := newCluster(t)
 	for range 3 {
 		view, leader := c.members[0].View(), c.getLeader()
-		for start := c.now; c.members[0].View() == view; c.runLoad(3 * tick) {
-			if c.now.Sub(start) > 10*time.Second {
+		for start := c.GetTime(); c.members[0].View() == view; c.runLoad(3 * tick) {
+			if c.GetTime().Sub(start) > 10*time.Second {
 				t.Fatalf("view %d has lasted more than 10 s", view)
 			}
 		}
@@ -91,8 +91,8 @@ func TestLeaderThatOmitsACommandIsReplaced(t *testing.T) {
 	path := "a"
 	c.buildBlock(path)
 	c.submitCommand()
-	for start := c.now; c.members[0].ledger.GetCommitted().Applied == 0; path += "a" {
-		if c.now.Sub(start) > 150*time.Millisecond {
+	for start := c.GetTime(); c.members[0].ledger.GetCommitted().Applied == 0; path += "a" {
+		if c.GetTime().Sub(start) > 150*time.Millisecond {
 			t.Fatal("blocks without the command have kept the leader in place for 150 ms")
 		}
 		c.sendMessage(faulty, &peerpb.PeerMessage{Block: c.buildBlock(path).Block}, 0, honest...)
@@ -139,7 +139,7 @@ func TestHonestManagersThatExcludeEachOtherKeepCommitting(t *testing.T) {
 	c := newCluster(t)
 	c.muteFaultyManager()
 	for position, index := range honest {
-		c.members[index].policy.Accuse(c.now, honest[(position+1)%len(honest)], "test")
+		c.members[index].policy.Accuse(c.GetTime(), honest[(position+1)%len(honest)], "test")
 	}
 	for range 20 {
 		applied := c.members[0].ledger.GetCommitted().Applied
@@ -165,7 +165,7 @@ func TestUncommittedChainStaysShortWhileAManagerIsDown(t *testing.T) {
 	for range 3600 {
 		c.complainAboutAllViews()
 		c.runLoad(40 * tick)
-		c.now = c.now.Add(960 * tick)
+		c.Elapsed += 960 * tick
 		c.exchangePings()
 	}
 	if depth := c.members[0].GetReadBarrier().Height - c.members[0].GetCommitted().Height; depth < 10 || depth > 2*consensus.WindowBlocks {
@@ -191,7 +191,7 @@ func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration)
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
 	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
-		delay := max(0, stalledUntil[from].Sub(c.now))
+		delay := max(0, stalledUntil[from].Sub(c.GetTime()))
 		if from == faulty {
 			delay += extraDelay
 		}
@@ -202,8 +202,8 @@ func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration)
 	const stepCount = 2 * time.Minute / step
 	for range stepCount {
 		for index := range stalledUntil {
-			if random.Int64N(int64(profile.meanInterval/step)) == 0 && c.now.After(stalledUntil[index]) {
-				stalledUntil[index] = c.now.Add(time.Duration(random.Int64N(int64(profile.maxDuration))))
+			if random.Int64N(int64(profile.meanInterval/step)) == 0 && c.GetTime().After(stalledUntil[index]) {
+				stalledUntil[index] = c.GetTime().Add(time.Duration(random.Int64N(int64(profile.maxDuration))))
 			}
 		}
 		c.runLoad(step)

@@ -5,12 +5,7 @@ import (
 	"maps"
 	"os"
 	"reflect"
-	"runtime"
-	"slices"
-	"sync"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quorate/quorate/internal/verify/simulation"
 )
@@ -41,29 +36,11 @@ func runStateMachine(seed uint64) (simulation.Report, error) {
 }
 
 func TestStateMachineUnderRandomSchedules(t *testing.T) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	var mutex sync.Mutex
-	totals := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount && !t.Failed(); seed++ {
-		group.Go(func() error {
-			report, err := runStateMachine(seed)
-			if err != nil {
-				t.Errorf("%v\nreplay: go test ./internal/manager -run %s -first-seed %d -seeds 1 -trace-events", err, t.Name(), seed)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			totals["schedules"]++
-			totals["final blocks"] += report.Height
-			for kind, count := range report.Counts {
-				totals[kind] += count
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // The goroutines report through t.
-	for _, kind := range slices.Sorted(maps.Keys(totals)) {
-		t.Logf("%12d %s", totals[kind], kind)
+	totals := simulation.Sweep(*firstSeed, *seedCount, runStateMachine, func(seed uint64, err error) {
+		t.Errorf("%v\nreplay: go test ./internal/manager -run %s -first-seed %d -seeds 1 -trace-events", err, t.Name(), seed)
+	})
+	for _, line := range totals.FormatLines() {
+		t.Log(line)
 	}
 	for _, kind := range expectedEvents {
 		if totals[kind] == 0 && totals["schedules"] >= minCoverageSeeds {

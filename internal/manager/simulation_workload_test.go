@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/simulation"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -21,9 +22,6 @@ const (
 	// A report's sequence number is that of the command that it comes with, plus genesisReportSequence.
 	genesisReportSequence = 1
 )
-
-// simulatedStart is the simulator's time at the start of a run.
-var simulatedStart = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // submission is a signed command, and the signed reports that the managers of epoch made at the same time.
 type submission struct {
@@ -53,12 +51,12 @@ type stateWorkload struct {
 func (w *stateWorkload) initialize(trust *certificate.Trust, random *rand.Rand) simulation.Workload {
 	var block state.Block
 	for signer := range certificate.ManagerCount {
-		block.Reports = append(block.Reports, state.Report{Signer: signer, Body: &statepb.Report{Sequence: genesisReportSequence, ClockMs: simulatedStart.UnixMilli()}})
+		block.Reports = append(block.Reports, state.Report{Signer: signer, Body: &statepb.Report{Sequence: genesisReportSequence, ClockMs: consensustest.StartTime.UnixMilli()}})
 	}
 	genesis, _ := lo.Must(state.New(trust)).Execute(block)
 	*w = stateWorkload{
 		random: random, genesis: genesis, newest: genesis, snapshotDigests: map[[2]uint64][sha256.Size]byte{}, counts: map[string]int{},
-		session: state.SessionKey{Signer: simulation.GetAdministratorKey().Public(), ExpiresAtMs: simulatedStart.Add(time.Hour / 2).UnixMilli()},
+		session: state.SessionKey{Signer: consensustest.GetAdministratorKey().Public(), ExpiresAtMs: consensustest.StartTime.Add(time.Hour / 2).UnixMilli()},
 	}
 	return w
 }
@@ -80,7 +78,7 @@ func (w *stateWorkload) CreateReconfiguration(now time.Time, current *certificat
 	stage, hash := &api.StageManagerSet{}, certificate.HashManagerSet(next)
 	for survivor, manager := range current.Set().Managers {
 		if offered := next.Managers[survivor]; survivor != index {
-			signature := simulation.GetSigningKey(manager).Sign(current.Scope(certificate.DomainKeyOffer), certificate.EncodeManager(offered))
+			signature := consensustest.GetSigningKey(manager).Sign(current.Scope(certificate.DomainKeyOffer), certificate.EncodeManager(offered))
 			stage.Offers = append(stage.Offers, &api.KeyOffer{Manager: offered, Signature: signature})
 		}
 	}
@@ -94,7 +92,7 @@ func (w *stateWorkload) CreateReconfiguration(now time.Time, current *certificat
 func (w *stateWorkload) signSubmission(managers *certificate.Managers, operations []*api.Operation, buildReport func() *statepb.Report) *submission {
 	clusterID, sequence := managers.ClusterID(), uint64(len(w.commandIDs)+1)
 	executedSequence := uint64(len(w.results))
-	signed := &submission{epoch: managers.Epoch(), command: lo.Must(state.DecodeCommand(clusterID, certificate.SignCommand(simulation.GetAdministratorKey(), &api.Command{
+	signed := &submission{epoch: managers.Epoch(), command: lo.Must(state.DecodeCommand(clusterID, certificate.SignCommand(consensustest.GetAdministratorKey(), &api.Command{
 		ClusterId: clusterID[:], SignerKey: w.session.Signer[:], SessionId: w.session.ID[:], SessionExpiresAtMs: w.session.ExpiresAtMs,
 		Sequence: sequence, AcknowledgedSequence: executedSequence, Operations: operations,
 	})))}
@@ -103,7 +101,7 @@ func (w *stateWorkload) signSubmission(managers *certificate.Managers, operation
 		if report := buildReport(); report != nil {
 			report.Sequence = sequence + genesisReportSequence
 			encoded := api.Encode(report)
-			signature := simulation.GetSigningKey(manager).Sign(managers.Scope(certificate.DomainReport), encoded)
+			signature := consensustest.GetSigningKey(manager).Sign(managers.Scope(certificate.DomainReport), encoded)
 			signed.reports = append(signed.reports, &statepb.SignedReport{Signer: uint32(signer), Report: encoded, Signature: signature})
 		}
 	}

@@ -11,14 +11,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"golang.org/x/sys/unix"
-
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 )
 
 func TestFourReplicasCommitGossipAndCount(t *testing.T) {

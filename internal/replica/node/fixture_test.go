@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -15,13 +14,14 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-const keyDirectoryPath, dataDirectoryPath = "/keys", "/data"
+const keyDirectoryPath, dataDirectoryPath = consensustest.KeyDirectoryPath, "/data"
 
-// testManager is the KeyDirectory and the Environment of manager 0 of a cluster with fixed keys.
+// testManager is the Node of manager 0 and its Environment. The test acts as its peers.
 type testManager struct {
 	*Node
 	trust   *certificate.Trust
@@ -31,15 +31,9 @@ type testManager struct {
 }
 
 func newTestManager() *testManager {
-	set, manager := &api.ManagerSet{Epoch: 1}, &testManager{}
+	manager := &testManager{trust: consensustest.GetGenesis()}
 	for index := range manager.signers {
-		manager.signers[index] = consensus.NewSigner(nil, index, certificate.NewKeyFromSeed([32]byte{byte(index)}))
-		key := manager.signers[index].Key.Public()
-		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
-	}
-	manager.trust = lo.Must(certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set})))
-	for _, signer := range manager.signers {
-		signer.Managers = manager.trust.Current()
+		manager.signers[index] = consensustest.NewGenesisSigner(consensus.Ed25519{}, index)
 	}
 	return manager
 }
@@ -50,16 +44,8 @@ func newTestDisk(t testing.TB) *vfs.MemFS {
 	return fs
 }
 
-func (m *testManager) LoadTrust() (*certificate.Trust, error) { return m.trust, nil }
-func (*testManager) SaveTrust(*certificate.Trust) error       { return nil }
-func (*testManager) EraseOldKeys(*api.ManagerSet) error       { return nil }
-func (*testManager) Directory() string                        { return keyDirectoryPath }
-func (*testManager) PublishStatus(Status)                     {}
-func (m *testManager) RunInBackground(job func() func())      { m.jobs = append(m.jobs, job) }
-
-func (m *testManager) FindSigningKey(*api.ManagerSet) (int, *certificate.PrivateKey) {
-	return 0, m.signers[0].Key
-}
+func (*testManager) PublishStatus(Status)                {}
+func (m *testManager) RunInBackground(job func() func()) { m.jobs = append(m.jobs, job) }
 
 func (m *testManager) Send(_ int, message *peerpb.PeerMessage) {
 	if len(message.Vote.GetCheckpoint()) != 0 {
@@ -70,9 +56,10 @@ func (m *testManager) Send(_ int, message *peerpb.PeerMessage) {
 func (m *testManager) openNode(fs vfs.FS) (err error) {
 	m.jobs, m.votes = nil, nil
 	m.Node, err = Open(Config{
-		FS: fs, DataDirectory: dataDirectoryPath, Keys: m, Application: consensus.EraseTypes(&ledger.Ledger{}), Environment: m, Scheme: consensus.Ed25519{},
+		FS: fs, DataDirectory: dataDirectoryPath, Keys: &consensustest.KeyDirectory{Trust: m.trust},
+		Application: consensus.EraseTypes(&ledger.Ledger{}), Environment: m, Scheme: consensus.Ed25519{},
 		Random: rand.Reader, Logger: slog.New(slog.DiscardHandler), Statistics: &consensus.Statistics{}, Tuning: DefaultTuning,
-	}, time.Unix(1e9, 0))
+	}, consensustest.StartTime)
 	return err
 }
 

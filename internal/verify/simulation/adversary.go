@@ -3,6 +3,8 @@ package simulation
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
@@ -73,7 +75,7 @@ type viewPlan struct {
 func (w *world) addAdversary(owner int) *adversary {
 	w.adversary = &adversary{faulty: w.addFaulty(owner), archive: &w.archive, plans: map[viewKey]*viewPlan{}}
 	w.adversary.script = w.adversary.filterOwnMessage
-	w.scheduleEvent(0, w.adversary.runProbes)
+	w.ScheduleAfter(0, w.adversary.runProbes)
 	return w.adversary
 }
 
@@ -107,7 +109,7 @@ func (a *adversary) drawTactic() {
 // varyTactic draws a new tactic at random times, also after the faults have healed.
 func (a *adversary) varyTactic(meanInterval time.Duration) {
 	a.drawTactic()
-	a.world.scheduleEvent(a.world.drawDuration(2*meanInterval), func() { a.varyTactic(meanInterval) })
+	a.world.ScheduleAfter(a.world.drawDuration(2*meanInterval), func() { a.varyTactic(meanInterval) })
 }
 
 // selectSender reports whether the adversary's manager is running, and is a member of its current set.
@@ -121,7 +123,7 @@ func (a *adversary) selectSender() bool {
 func (a *adversary) getEpoch() uint64 { return a.signer.Managers.Epoch() }
 
 func (a *adversary) controlsSchedule() bool {
-	return a.schedule != nil && a.world.elapsed < a.schedule.endsAt
+	return a.schedule != nil && a.world.Elapsed < a.schedule.endsAt
 }
 
 func (a *adversary) drawPeers(probability float64) (peers consensus.PeerSet) {
@@ -230,9 +232,9 @@ func findView(message *peerpb.PeerMessage) uint64 {
 	case message.Justification != nil:
 		return message.Justification.View - 1
 	case message.Block != nil:
-		return requireValue(certificate.DecodeHeader(message.Block.Header.Header)).View
+		return lo.Must(certificate.DecodeHeader(message.Block.Header.Header)).View
 	case message.Ping.GetCommit() != nil:
-		return requireValue(certificate.DecodeCheckpoint(message.Ping.Commit.Checkpoint)).View
+		return lo.Must(certificate.DecodeCheckpoint(message.Ping.Commit.Checkpoint)).View
 	}
 	return 0
 }
@@ -252,7 +254,7 @@ func (a *adversary) reactToMessage(sender *machine, message *peerpb.PeerMessage,
 	}
 	if w := a.world; (hasNewVote || message.Block != nil) && a.controlsSchedule() && w.drawChance(a.tactic.crash) {
 		// Without a delay, only the adversary learns the signature.
-		w.scheduleEvent(w.drawDuration(drawElement(w, 0, 20*time.Millisecond)), func() {
+		w.ScheduleAfter(w.drawDuration(drawElement(w, 0, 20*time.Millisecond)), func() {
 			if sender.running != nil && a.controlsSchedule() {
 				a.schedule.crashSigner(sender)
 			}
@@ -262,7 +264,7 @@ func (a *adversary) reactToMessage(sender *machine, message *peerpb.PeerMessage,
 
 // observePhase reacts to an honest manager that has started, rejoined or entered a new manager set.
 func (a *adversary) observePhase(changed *process) {
-	if a.world.elapsed > 0 && a.world.drawChance(0.1) {
+	if a.world.Elapsed > 0 && a.world.drawChance(0.1) {
 		a.drawTactic()
 	}
 	if changed.status.Phase != node.PhaseVoting || !changed.machine.hasRestarted || !a.selectSender() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -12,7 +14,7 @@ import (
 
 // replaceProposal reports whether the adversary sends a tree of its own in the view of a block of its node.
 func (a *adversary) replaceProposal(proposal *peerpb.Block) bool {
-	header := requireValue(certificate.DecodeHeader(proposal.Header.Header))
+	header := lo.Must(certificate.DecodeHeader(proposal.Header.Header))
 	if peerpb.GetLeader(header.View) != a.signer.Index || header.Epoch != a.getEpoch() {
 		return false
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -20,7 +22,7 @@ func (a *adversary) runProbes() {
 	if a.tactic.probeInterval != 0 && a.selectSender() {
 		a.sendEach(consensus.AllManagers, 0, a.buildProbe)
 	}
-	a.world.scheduleEvent(a.world.drawDuration(2*cmp.Or(a.tactic.probeInterval, 100*time.Millisecond)), a.runProbes)
+	a.world.ScheduleAfter(a.world.drawDuration(2*cmp.Or(a.tactic.probeInterval, 100*time.Millisecond)), a.runProbes)
 }
 
 // buildProbe returns a well-formed message of any kind about a recent block, or nil.
@@ -38,7 +40,7 @@ func (a *adversary) buildProbe() *peerpb.PeerMessage {
 	case 3:
 		request := &peerpb.SyncRequest{Height: w.random.Uint64N(max(target.Height, 1)), NeedsSnapshot: w.drawChance(0.3)}
 		if len(a.offers) > 0 && w.drawChance(0.3) {
-			request.SnapshotHeight = requireValue(certificate.DecodeCheckpoint(drawElement(w, a.offers...).Manifest.Checkpoint)).Height
+			request.SnapshotHeight = lo.Must(certificate.DecodeCheckpoint(drawElement(w, a.offers...).Manifest.Checkpoint)).Height
 			request.ChunkIndex = a.mutateInteger(1)
 		}
 		return &peerpb.PeerMessage{SyncRequest: request}
@@ -61,7 +63,7 @@ func (a *adversary) buildProbe() *peerpb.PeerMessage {
 func (a *adversary) buildFalsePing(target *archivedBlock) *peerpb.Ping {
 	w, nonce := a.world, a.nonce
 	return &peerpb.Ping{
-		SentAtUs: int64(a.mutateInteger(0)), EchoUs: w.drawDuration(w.elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
+		SentAtUs: int64(a.mutateInteger(0)), EchoUs: w.drawDuration(w.Elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
 		View: a.mutateInteger(target.View), Commit: a.buildCommit(drawElement(w, target, nil, nil)), Voting: w.drawChance(0.7), Starting: w.drawChance(0.5),
 		RejoinNonce: drawElement(w, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
 	}

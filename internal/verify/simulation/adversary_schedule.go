@@ -71,7 +71,7 @@ func (w *world) runOutage(target *machine, duration time.Duration) {
 	s.repeatAction(duration/200, w.submitCommand)
 	s.repeatAction(duration/50, w.checker.startRead)
 	s.repeatAction(duration/10, w.checkStoredBytes)
-	w.scheduleEvent(w.drawDuration(time.Second), func() {
+	w.ScheduleAfter(w.drawDuration(time.Second), func() {
 		w.countEvent("long outage", target)
 		target.killProcess()
 		target.disk.losePower(false)

@@ -23,7 +23,7 @@ func runAtBothLevels(t *testing.T, tactics map[string]*tactic, run func(*scenari
 				}
 				run(s)
 				s.requireNoViolation()
-				t.Logf("ended after %v in view %d at height %d, with peaks %v", s.elapsed, s.checker.highest.View, s.checker.highest.Height, s.peaks)
+				t.Logf("ended after %v in view %d at height %d, with peaks %v", s.Elapsed, s.checker.highest.View, s.checker.highest.Height, s.peaks)
 			})
 		}
 	}

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -74,7 +76,7 @@ func (a *adversary) drawBlock(view uint64) *archivedBlock {
 func (a *adversary) signBlockVote(target *archivedBlock) *peerpb.Vote {
 	checkpoint := certificate.Checkpoint{ClusterID: target.ClusterID, Epoch: target.Epoch, View: target.View, Height: target.Height, BlockHash: target.hash}
 	if len(target.votes) > 0 && !a.tactic.hidesCommits {
-		checkpoint = requireValue(certificate.DecodeCheckpoint(target.votes[0].Checkpoint))
+		checkpoint = lo.Must(certificate.DecodeCheckpoint(target.votes[0].Checkpoint))
 	}
 	return a.signer.SignBlockVote(checkpoint, target.message.Header)
 }

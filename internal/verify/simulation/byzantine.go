@@ -4,9 +4,12 @@ import (
 	"math"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -37,8 +40,8 @@ func (w *world) addFaulty(owner int) *faulty {
 
 func (l *faulty) drawBehavior() {
 	w := l.world
-	if w.elapsed == 0 && w.drawChance(0.25) {
-		twin := w.addMachine(l.owner, getFixture().genesis)
+	if w.Elapsed == 0 && w.drawChance(0.25) {
+		twin := w.addMachine(l.owner, consensustest.GetGenesis())
 		twin.initialize()
 		w.countEvent("twins", twin)
 	}
@@ -55,8 +58,7 @@ func (l *faulty) getSigner(p *process) *consensus.Signer {
 	if p.status.Index < 0 {
 		return nil
 	}
-	managers := p.status.Trust.Current()
-	return &consensus.Signer{Scheme: l.world.scheme, Managers: managers, Index: p.status.Index, Key: getFixture().keys[l.owner][managers.Epoch()]}
+	return consensustest.NewSigner(l.world.scheme, p.status.Trust.Current(), p.status.Index)
 }
 
 func (l *faulty) rememberMessage(message *peerpb.PeerMessage) {
@@ -147,7 +149,7 @@ func (l *faulty) observeReceived(receiver *process, _ int, message *peerpb.PeerM
 	}
 	own := signer.SignSkipVote(honest.View + uint64(w.random.IntN(2)))
 	if len(honest.Checkpoint) != 0 && w.drawChance(0.8) {
-		own = signer.SignBlockVote(requireValue(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)
+		own = signer.SignBlockVote(lo.Must(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)
 	} else if named := drawElement(w, honest, drawElement(w, l.remembered...).Vote); named.GetHeader() != nil && w.drawChance(0.5) {
 		own = signer.SignViewChange(named.View, named.Header)
 		own.Commit, own.Ancestors = named.Commit, named.Ancestors

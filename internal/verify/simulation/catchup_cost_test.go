@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -21,7 +23,7 @@ func (s *scenario) forgeDeepBatch(depth int) []*peerpb.SyncEntry {
 		view := 100 + index
 		block := s.getSigner(peerpb.GetLeader(view)).SignProposal(
 			certificate.Header{View: view, Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.BlockHash}, nil, nil)
-		execution := requireValue(new(ledger.Ledger).Execute(state, nil, parent.Height+1, nil))
+		execution := lo.Must(new(ledger.Ledger).Execute(state, nil, parent.Height+1, nil))
 		parent, state = certificate.Checkpoint{
 			ClusterID: parent.ClusterID, Epoch: 1, View: view, Height: parent.Height + 1,
 			BlockHash: certificate.HashHeader(block.Header.Header), ParentHash: parent.Hash(), StateHash: execution.StateHash,
@@ -65,9 +67,9 @@ func TestCommitsResumeAfterOneCertificateCoversALongChain(t *testing.T) {
 			s.runFor(time.Second)
 			s.machines[managerA].killProcess()
 			s.startAll()
-			startedAt := s.elapsed
+			startedAt := s.Elapsed
 			s.requireLiveness()
-			t.Logf("commits resumed after %v", s.elapsed-startedAt)
+			t.Logf("commits resumed after %v", s.Elapsed-startedAt)
 		})
 	}
 }
@@ -96,11 +98,11 @@ func TestCatchUpOfManySmallBlocksFetchesEachOnce(t *testing.T) {
 	for _, content := range s.machines[managerB].disk.copyDirectory(dataDirectoryPath) {
 		logBytes += len(content)
 	}
-	byteCounts, startedAt := s.countSyncBytes(), s.elapsed
+	byteCounts, startedAt := s.countSyncBytes(), s.Elapsed
 	s.startAll()
 	s.waitUntilApplied(outage/10, managerA)
 	fetchedBytes := byteCounts[managerZ] + byteCounts[managerB] + byteCounts[managerC]
-	t.Logf("%d blocks took %v and %d bytes; the log has %d", s.checker.highest.Height, s.elapsed-startedAt, fetchedBytes, logBytes)
+	t.Logf("%d blocks took %v and %d bytes; the log has %d", s.checker.highest.Height, s.Elapsed-startedAt, fetchedBytes, logBytes)
 	if s.checker.highest.Height < 5000 || fetchedBytes > logBytes*5/4 {
 		t.Errorf("fetched %d bytes for %d blocks, expected at least 5000 blocks and about the %d bytes of the log", fetchedBytes, s.checker.highest.Height, logBytes)
 	}

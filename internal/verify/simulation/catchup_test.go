@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -136,15 +139,15 @@ func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
 	s.commitCommands(longOutageCommands+100, 0, 1, 2, 3)
 	s.replaceDataOfA(nil)
 	s.startAll()
-	startedAt := s.elapsed
+	startedAt := s.Elapsed
 	for hasBroken := false; s.counts["snapshot transferred"] == 0; s.runFor(20 * time.Millisecond) {
-		if !hasBroken && s.elapsed > startedAt+8*time.Second {
+		if !hasBroken && s.Elapsed > startedAt+8*time.Second {
 			hasBroken = true
 			s.setCut(true, managerA, managerZ, managerB, managerC)
 			s.setCut(false, managerA, managerZ, managerB, managerC)
 		}
 		s.submitCommand()
-		if s.waitUntilApplied(250*time.Millisecond, managerB); s.elapsed > startedAt+15*time.Second {
+		if s.waitUntilApplied(250*time.Millisecond, managerB); s.Elapsed > startedAt+15*time.Second {
 			t.Fatal("the transfer started again, or has stalled")
 		}
 	}
@@ -162,7 +165,7 @@ func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 	source.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: block})
 	source.waitUntil("B has voted", time.Second, func() bool { return source.findSentVote(managerB, 1) != nil })
 	encoded := source.findSentVote(managerB, 1).Checkpoint
-	managers := getFixture().genesis.Current()
+	managers := consensustest.GetGenesis().Current()
 	signAs := func(set *certificate.Managers, domain certificate.Domain, signers ...uint32) (signatures []*api.Signature) {
 		for _, signer := range signers {
 			signatures = append(signatures, &api.Signature{Signer: signer, Signature: source.scheme.Sign(set, signer, nil, domain, encoded)})
@@ -170,7 +173,7 @@ func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 		return signatures
 	}
 	twoVotes := signAs(managers, certificate.DomainBlockVote, 1, 2)
-	nextEpoch := requireValue(certificate.NewManagers(managers.ClusterID(), getFixture().buildSet(2, [...]int{0, 1, 2, 3})))
+	nextEpoch := lo.Must(certificate.NewManagers(managers.ClusterID(), consensustest.BuildManagerSet(2, [...]int{0, 1, 2, 3})))
 	certificates := map[string][]*api.Signature{
 		"valid":              append([]*api.Signature{{Signer: 3, Signature: []byte("junk")}}, signAs(managers, certificate.DomainBlockVote, 1, 2, 3)...),
 		"two signers":        twoVotes,
@@ -181,7 +184,7 @@ func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 	}
 	var content bytes.Buffer
 	application := &ledger.Ledger{}
-	requireNoError(application.WriteSnapshot(requireValue(application.Execute(&ledger.State{}, managers, 1, block.Payload)).State, &content))
+	lo.Must0(application.WriteSnapshot(lo.Must(application.Execute(&ledger.State{}, managers, 1, block.Payload)).State, &content))
 	digest := sha256.Sum256(content.Bytes())
 	manifest := &peerpb.SnapshotManifest{FormatVersion: 1, Checkpoint: encoded, Size: uint64(content.Len()), ChunkSize: 512, ChunkDigests: digest[:]}
 	entryPoints := map[string]func(*api.CommitCertificate) []*peerpb.PeerMessage{
@@ -235,7 +238,7 @@ func (s *scenario) startIsolated() *process {
 func (s *scenario) deliverDirectly(victim *process, message *peerpb.PeerMessage, senders ...int) {
 	message.Epoch = 1
 	for _, sender := range senders {
-		victim.runCall(func(*process) { victim.node.Receive(s.getTime(), sender, message) })
+		victim.runCall(func(*process) { victim.node.Receive(s.GetTime(), sender, message) })
 	}
 	s.runFor(2 * node.DefaultTuning.PingInterval)
 }
@@ -279,7 +282,7 @@ func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
 		return claimHugeHeight(message)
 	})
 	for delay := range 200 {
-		s.scheduleEvent(time.Duration(delay)*scenarioLatency, func() { s.sendFromFaulty(managerA, &peerpb.PeerMessage{SyncResponse: flood}) })
+		s.ScheduleAfter(time.Duration(delay)*scenarioLatency, func() { s.sendFromFaulty(managerA, &peerpb.PeerMessage{SyncResponse: flood}) })
 	}
 	s.startAll()
 	s.waitUntilApplied(500*time.Millisecond, managerA)

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 )
 
 // checker knows what every honest manager has sent and committed. It assumes the worst of the faulty manager: a checkpoint is
@@ -30,7 +33,7 @@ type checker struct {
 // read is one client's read, sent to all managers when height was final.
 type read struct {
 	height       uint64
-	staleReplies [maxEpochs + 1]int
+	staleReplies [consensustest.MaxEpochs + 1]int
 }
 
 type pendingRead struct {
@@ -104,13 +107,13 @@ func (c *checker) checkCommitted(p *process, block *consensus.OpaqueCommitted, v
 	}
 	c.recordFinal(checkpoint)
 	if c.world.checksResources {
-		c.world.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors+int(c.world.elapsed/sequentialBlockInterval))
+		c.world.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors+int(c.world.Elapsed/sequentialBlockInterval))
 	}
 	if ancestors := block.Proof.Ancestors; len(ancestors) > 0 && len(verified.GetAncestors()) == len(ancestors)+1 &&
 		&ancestors[0] == &verified.Ancestors[1] && block.Proof.Certificate == verified.Certificate && bytes.Equal(ancestors[0], checkpoint.Encode()) {
 		return
 	}
-	managers := requireValue(p.machine.keys.trust.GetManagers(checkpoint.Epoch))
+	managers := lo.Must(p.machine.keys.Trust.GetManagers(checkpoint.Epoch))
 	_, proven, err := consensus.VerifyCommit(c.world.scheme, managers, block.Proof.Certificate)
 	if err == nil {
 		proven, err = certificate.FollowAncestors(proven, block.Proof.Ancestors)
@@ -134,7 +137,7 @@ func (c *checker) checkInstalled(p *process, checkpoint certificate.Checkpoint) 
 // startRead sends a read to all honest managers. It also checks that an ended epoch can no longer grant a lease.
 func (c *checker) startRead() {
 	started := &read{height: c.highest.Height}
-	var leaseCounts [maxEpochs + 1]int
+	var leaseCounts [consensustest.MaxEpochs + 1]int
 	for _, m := range c.world.machines {
 		if p := m.running; p != nil && m.isHonest() && p.status.Phase == node.PhaseVoting {
 			p.reads = append(p.reads, pendingRead{started, p.status.ReadBarrier})

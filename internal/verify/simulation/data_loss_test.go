@@ -12,10 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -85,7 +87,7 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	for position, index := range []int{managerB, managerC} {
 		s.machines[index].killProcess()
 		disk := s.machines[index].disk
-		requireNoError(disk.memory.Remove(disk.copyDirectory(dataDirectoryPath).listPaths(".snapshot")[position]))
+		lo.Must0(disk.memory.Remove(disk.copyDirectory(dataDirectoryPath).listPaths(".snapshot")[position]))
 	}
 	// The replay must not rebuild the newer one.
 	s.tuning.SnapshotWeight = 1 << 30
@@ -181,7 +183,7 @@ func TestBuildThatReplaysTheLogDifferentlyStopsAndKeepsTheData(t *testing.T) {
 			FS: upgraded.disk.memory, DataDirectory: dataDirectoryPath, Keys: upgraded.keys, Application: consensus.EraseTypes(otherBuild{&ledger.Ledger{}}),
 			Environment: &process{machine: upgraded}, Scheme: s.scheme, Random: s.entropy, Logger: slog.New(slog.DiscardHandler),
 			Statistics: &upgraded.statistics, Tuning: s.tuning,
-		}, s.getTime())
+		}, s.GetTime())
 		if !errors.Is(err, consensus.ErrDiverged) || !strings.Contains(err.Error(), "replays the log in /data differently") {
 			t.Errorf("Open returned %v, expected it to name the replay", err)
 		}

@@ -8,12 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 )
 
 const (
-	keyDirectoryPath  = "/keys"
+	keyDirectoryPath  = consensustest.KeyDirectoryPath
 	dataDirectoryPath = "/data"
 )
 
@@ -28,7 +30,7 @@ type disk struct {
 
 func newDisk() *disk {
 	created := &disk{memory: vfs.NewCrashableMem()}
-	requireNoError(storage.CreateDirectory(created.memory, keyDirectoryPath))
+	lo.Must0(storage.CreateDirectory(created.memory, keyDirectoryPath))
 	return created
 }
 
@@ -67,10 +69,10 @@ func (d *disk) copyDirectory(path string) directoryImage {
 	image := directoryImage{}
 	names, _ := d.memory.List(path)
 	for _, name := range names {
-		if child := d.memory.PathJoin(path, name); requireValue(d.memory.Stat(child)).IsDir() {
+		if child := d.memory.PathJoin(path, name); lo.Must(d.memory.Stat(child)).IsDir() {
 			maps.Copy(image, d.copyDirectory(child))
 		} else {
-			image[child] = requireValue(storage.ReadFile(d.memory, child))
+			image[child] = lo.Must(storage.ReadFile(d.memory, child))
 		}
 	}
 	return image
@@ -78,11 +80,11 @@ func (d *disk) copyDirectory(path string) directoryImage {
 
 // replaceDirectory durably replaces the content of path with image.
 func (d *disk) replaceDirectory(path string, image directoryImage) {
-	requireNoError(d.memory.RemoveAll(path))
-	requireNoError(storage.CreateDirectory(d.memory, path))
+	lo.Must0(d.memory.RemoveAll(path))
+	lo.Must0(storage.CreateDirectory(d.memory, path))
 	for _, file := range slices.Sorted(maps.Keys(image)) {
-		requireNoError(storage.CreateDirectory(d.memory, d.memory.PathDir(file)))
-		requireNoError(storage.WriteFile(d.memory, file, image[file]))
+		lo.Must0(storage.CreateDirectory(d.memory, d.memory.PathDir(file)))
+		lo.Must0(storage.WriteFile(d.memory, file, image[file]))
 	}
 }
 

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -18,7 +21,7 @@ type machine struct {
 	world     *world
 	id, owner int
 	disk      *disk
-	keys      *keyDirectory
+	keys      *consensustest.KeyDirectory
 	// running is nil while the machine is down.
 	running *process
 	// stepCost is the longest time between two steps of the node.
@@ -58,7 +61,7 @@ type process struct {
 
 func (w *world) addMachine(owner int, trust *certificate.Trust) *machine {
 	added := &machine{world: w, id: len(w.machines), owner: owner, disk: newDisk(), stepCost: 100 * time.Microsecond}
-	added.keys = &keyDirectory{owner: owner, disk: added.disk, trust: trust}
+	added.keys = &consensustest.KeyDirectory{Owner: owner, Trust: trust, BeforeWrite: added.disk.countWrite}
 	w.machines = append(w.machines, added)
 	return added
 }
@@ -67,7 +70,7 @@ func (m *machine) String() string { return fmt.Sprintf("m%d", m.id) }
 
 func (m *machine) isHonest() bool { return m.world.faulty == nil || m.world.faulty.owner != m.owner }
 
-func (m *machine) initialize() { requireNoError(node.Init(m.disk.memory, m.keys, dataDirectoryPath)) }
+func (m *machine) initialize() { lo.Must0(node.Init(m.disk.memory, m.keys, dataDirectoryPath)) }
 
 func (m *machine) startProcess(replaceState bool) {
 	if m.running != nil {
@@ -84,13 +87,13 @@ func (m *machine) startProcess(replaceState bool) {
 	started.node, err = node.Open(node.Config{
 		FS: m.disk.mountFS(), DataDirectory: dataDirectoryPath, Keys: m.keys, Application: started, Environment: started,
 		Scheme: w.scheme, Random: w.entropy, Logger: logger, Statistics: &m.statistics, Tuning: w.tuning, ReplaceState: replaceState,
-	}, w.getTime())
+	}, w.GetTime())
 	if err != nil {
 		m.handleFailure(err)
 		return
 	}
 	for _, command := range w.commands {
-		started.Submit(w.getTime(), command)
+		started.Submit(w.GetTime(), command)
 	}
 	started.scheduleStep(0)
 }
@@ -101,14 +104,14 @@ func (m *machine) killProcess() {
 		return
 	}
 	if m.running.node != nil {
-		requireNoError(m.running.node.Close())
+		lo.Must0(m.running.node.Close())
 	}
 	m.running, m.disk.failAt, m.hasRestarted = nil, 0, true
 	m.world.updateLinks()
 }
 
 func (m *machine) scheduleRestart(delay time.Duration) {
-	m.world.scheduleEvent(delay, func() { m.startProcess(false) })
+	m.world.ScheduleAfter(delay, func() { m.startProcess(false) })
 }
 
 func (m *machine) handleFailure(err error) {
@@ -133,15 +136,15 @@ func (m *machine) handleFailure(err error) {
 // scheduleCall runs call and then a step, unless the current process has ended by then.
 func (m *machine) scheduleCall(delay time.Duration, call func(*process)) {
 	if running := m.running; running != nil {
-		m.world.scheduleEvent(delay, func() { running.runCall(call) })
+		m.world.ScheduleAfter(delay, func() { running.runCall(call) })
 	}
 }
 
 func (p *process) runCall(call func(*process)) {
 	switch m := p.machine; {
 	case m.running != p:
-	case m.pausedUntil > m.world.elapsed:
-		m.scheduleCall(m.pausedUntil-m.world.elapsed, call)
+	case m.pausedUntil > m.world.Elapsed:
+		m.scheduleCall(m.pausedUntil-m.world.Elapsed, call)
 	default:
 		call(p)
 		p.scheduleStep(m.world.drawDuration(m.stepCost))
@@ -150,12 +153,12 @@ func (p *process) runCall(call func(*process)) {
 
 func (p *process) scheduleStep(delay time.Duration) {
 	w := p.machine.world
-	at := max(w.elapsed+delay, p.machine.pausedUntil)
+	at := max(w.Elapsed+delay, p.machine.pausedUntil)
 	if p.stepAt >= 0 && p.stepAt <= at {
 		return
 	}
 	p.stepAt = at
-	w.scheduleEvent(at-w.elapsed, func() {
+	w.ScheduleAfter(at-w.Elapsed, func() {
 		if p.machine.running == p && p.stepAt == at {
 			p.stepAt = -1
 			p.runStep()
@@ -164,12 +167,12 @@ func (p *process) scheduleStep(delay time.Duration) {
 }
 
 func (p *process) runStep() {
-	m, now := p.machine, p.machine.world.getTime()
-	if m.pausedUntil > m.world.elapsed {
+	m, now := p.machine, p.machine.world.GetTime()
+	if m.pausedUntil > m.world.Elapsed {
 		p.scheduleStep(0)
 		return
 	}
-	before := m.world.usage
+	before := m.world.getUsage()
 	wakeAt := p.node.Step(now)
 	if m.world.checkCall(m, before, 0); p.node.Err() != nil {
 		m.handleFailure(p.node.Err())
@@ -215,7 +218,7 @@ func (p *process) RunInBackground(job func() func()) {
 func (p *process) PublishStatus(status node.Status) {
 	m, previous := p.machine, p.status
 	if p.status = status; status.Trust != previous.Trust {
-		m.world.scheduleEvent(0, m.world.updateLinks)
+		m.world.ScheduleAfter(0, m.world.updateLinks)
 	}
 	if status.Phase == node.PhaseRejoining && !m.hasLostJournal && m.isHonest() {
 		m.world.reportViolation("%s rejoins although it has its signing journal", m)
@@ -227,7 +230,7 @@ func (p *process) PublishStatus(status node.Status) {
 		m.isDegraded, m.isFailed, m.hasLostJournal = false, false, false
 	}
 	if m.world.adversary != nil && m.isHonest() && status.Phase != previous.Phase {
-		m.world.scheduleEvent(0, func() { m.world.adversary.observePhase(p) })
+		m.world.ScheduleAfter(0, func() { m.world.adversary.observePhase(p) })
 	}
 	m.world.checker.answerReads(p)
 }

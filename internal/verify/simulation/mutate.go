@@ -3,6 +3,8 @@ package simulation
 import (
 	"reflect"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -32,7 +34,7 @@ func (l *faulty) mutateMessage(signer *consensus.Signer, original *peerpb.PeerMe
 	}
 	// The round trip leaves only what a stream can carry.
 	decoded := &peerpb.PeerMessage{}
-	requireNoError(decoded.UnmarshalVT(api.Encode(message)))
+	lo.Must0(decoded.UnmarshalVT(api.Encode(message)))
 	return decoded
 }
 

@@ -7,11 +7,12 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // maxMachines counts the owners and one twin.
-const maxMachines = maxOwners + 1
+const maxMachines = consensustest.MaxOwners + 1
 
 type network struct {
 	links       [maxMachines][maxMachines]link
@@ -88,7 +89,7 @@ func (w *world) updateLinks() {
 				w.announceStream(open)
 			}
 			if outgoing.stream == nil && w.isDialing(from, to) {
-				w.scheduleEvent(outgoing.latency+w.drawDuration(outgoing.latency), func() { w.greetPeer(from, to) })
+				w.ScheduleAfter(outgoing.latency+w.drawDuration(outgoing.latency), func() { w.greetPeer(from, to) })
 			}
 		}
 	}
@@ -145,7 +146,7 @@ func (w *world) sendMessage(from *machine, slot int, message *peerpb.PeerMessage
 			network.filter != nil && !network.filter(from, to, message) || network.lossRate > 0 && w.drawChance(network.lossRate) {
 			continue
 		}
-		arrival := max(w.elapsed, outgoing.heldUntil) + extraDelay
+		arrival := max(w.Elapsed, outgoing.heldUntil) + extraDelay
 		if !network.isFaultyInstant || from.isHonest() && to.isHonest() {
 			arrival += outgoing.latency + w.drawDuration(network.jitter)
 		}
@@ -159,7 +160,7 @@ func (w *world) sendMessage(from *machine, slot int, message *peerpb.PeerMessage
 			}
 			open.lastArrivals[channel] = arrival
 		}
-		w.scheduleEvent(arrival-w.elapsed, func() {
+		w.ScheduleAfter(arrival-w.Elapsed, func() {
 			open.receiver.runCall(func(receiver *process) {
 				if outgoing.stream == open && open.isCurrent() {
 					w.deliverMessage(open.sender, receiver, message)
@@ -176,8 +177,8 @@ func (w *world) deliverMessage(sender, receiver *process, message *peerpb.PeerMe
 	if !receiver.machine.isHonest() {
 		w.faulty.observeReceived(receiver, sender.getSlot(), message)
 	}
-	invalidCount, before := receiver.machine.statistics.InvalidMessages, w.usage
-	receiver.node.Receive(w.getTime(), sender.getSlot(), message)
+	invalidCount, before := receiver.machine.statistics.InvalidMessages, w.getUsage()
+	receiver.node.Receive(w.GetTime(), sender.getSlot(), message)
 	w.checkCall(receiver.machine, before, message.SizeVT())
 	if sender.machine.isHonest() && receiver.machine.statistics.InvalidMessages != invalidCount {
 		w.reportViolation("%s finds a message of honest %s invalid: %s", receiver.machine, sender.machine, describeMessage(message))

@@ -2,13 +2,8 @@ package simulation
 
 import (
 	"flag"
-	"maps"
 	"os"
 	"reflect"
-	"runtime"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 )
 
@@ -18,8 +13,6 @@ var (
 	isTracing = flag.Bool("trace-events", false, "print every simulated event")
 )
 
-const maxReportedFailures = 20
-
 func getOptions() Options {
 	if *isTracing {
 		return Options{Trace: os.Stdout}
@@ -28,35 +21,12 @@ func getOptions() Options {
 }
 
 func TestRandomSchedules(t *testing.T) {
-	var startedCount, failureCount atomic.Uint64
-	var group sync.WaitGroup
-	var mutex sync.Mutex
-	totals := map[string]int{}
-	for range runtime.GOMAXPROCS(0) {
-		group.Go(func() {
-			for index := startedCount.Add(1) - 1; index < *seedCount && failureCount.Load() < maxReportedFailures; index = startedCount.Add(1) - 1 {
-				report, err := Run(*firstSeed+index, getOptions())
-				if err != nil {
-					failureCount.Add(1)
-					t.Errorf("%v\nreplay: go test ./internal/verify/simulation -run TestRandomSchedules -first-seed %d -seeds 1 -trace-events", err, *firstSeed+index)
-				}
-				mutex.Lock()
-				totals["schedules"]++
-				totals["events"] += report.Events
-				totals["final blocks"] += report.Height
-				for kind, count := range report.Counts {
-					totals[kind] += count
-				}
-				for resource, peak := range report.Peaks {
-					totals["peak "+resource] = max(totals["peak "+resource], peak)
-				}
-				mutex.Unlock()
-			}
-		})
-	}
-	group.Wait()
-	for _, kind := range slices.Sorted(maps.Keys(totals)) {
-		t.Logf("%12d %s", totals[kind], kind)
+	run := func(seed uint64) (Report, error) { return Run(seed, getOptions()) }
+	totals := Sweep(*firstSeed, *seedCount, run, func(seed uint64, err error) {
+		t.Errorf("%v\nreplay: go test ./internal/verify/simulation -run TestRandomSchedules -first-seed %d -seeds 1 -trace-events", err, seed)
+	})
+	for _, line := range totals.FormatLines() {
+		t.Log(line)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -14,7 +15,7 @@ const learner = certificate.ManagerCount
 func (s *scenario) prepareLearner() {
 	s.startAll()
 	s.commitCommands(3, 0, 1, 2, 3)
-	s.addLearner(getFixture().genesis)
+	s.addLearner(consensustest.GetGenesis())
 	s.waitUntilApplied(time.Second, learner)
 }
 
@@ -40,7 +41,7 @@ func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 		}
 		return reconfiguration.View == 0 || from.id != managerZ
 	}
-	s.scheduleEvent(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerZ, managerA, managerB) })
+	s.ScheduleAfter(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerZ, managerA, managerB) })
 	s.submitReconfiguration(s.machines[learner], managerZ)
 	s.submitCommand()
 	s.requireLiveness()
@@ -49,7 +50,7 @@ func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 		t.Fatalf("the handover was %+v, and its height is now %+v", reconfiguration, final)
 	}
 	for _, index := range []int{managerA, managerB, managerC} {
-		if epoch := s.machines[index].keys.oldestEpoch; epoch != 2 {
+		if epoch := s.machines[index].keys.OldestEpoch; epoch != 2 {
 			t.Errorf("manager %d still has its key of epoch %d", index, epoch)
 		}
 	}
@@ -80,7 +81,7 @@ func TestReconfigurationCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 			return message.Commit == nil && message.Ping == nil
 		}
 		s.submitReconfiguration(s.machines[learner], replaced)
-		s.waitUntil("A knows the handover", time.Second, func() bool { return s.machines[managerA].keys.trust.Current().Epoch() == 2 })
+		s.waitUntil("A knows the handover", time.Second, func() bool { return s.machines[managerA].keys.Trust.Current().Epoch() == 2 })
 		s.cutPower(managerA, leader)
 		s.healFaults()
 		s.requireLiveness()
@@ -97,7 +98,7 @@ func TestOldEpochCannotAnswerAReadOrGrantALease(t *testing.T) {
 	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 		_, isEnding := findEndingVote(message)
 		if isEnding && from.id == managerC {
-			s.scheduleEvent(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerC, managerZ, managerB, learner) })
+			s.ScheduleAfter(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerC, managerZ, managerB, learner) })
 		}
 		return to.id != managerC || !isEnding && message.Commit == nil
 	}
@@ -121,7 +122,7 @@ func TestManagerThatMissedTwoReconfigurationsCatchesUp(t *testing.T) {
 	s.cutPower(managerA)
 	s.submitReconfiguration(s.machines[learner], managerZ)
 	s.commitCommands(20, managerB, learner)
-	s.addLearner(s.machines[managerB].keys.trust)
+	s.addLearner(s.machines[managerB].keys.Trust)
 	s.waitUntilApplied(time.Second, learner+1)
 	s.submitReconfiguration(s.machines[learner+1], managerB)
 	s.commitCommands(20, managerC, learner+1)

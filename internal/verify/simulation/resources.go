@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 )
@@ -33,6 +35,10 @@ const (
 // usage counts the work of all managers. Only one runs at a time.
 type usage struct{ executions, signatures, sentBytes int }
 
+func (w *world) getUsage() usage {
+	return usage{executions: w.executionCount, signatures: w.scheme.OperationCount, sentBytes: w.sentBytes}
+}
+
 // checkBound records the peak of a resource, and reports a violation if value exceeds limit.
 func (w *world) checkBound(m *machine, resource string, value, limit int) {
 	if value == 0 || !m.isHonest() {
@@ -48,24 +54,24 @@ func (w *world) checkBound(m *machine, resource string, value, limit int) {
 
 // checkCall bounds the work of m since before. messageBytes is the size of the message that it has handled, or 0.
 func (w *world) checkCall(m *machine, before usage, messageBytes int) {
-	if w.checksResources && w.usage != before {
-		w.checkBound(m, "executions in one call", w.usage.executions-before.executions, maxExecutionsPerCall)
-		w.checkBound(m, "signatures in one call", w.usage.signatures-before.signatures, maxSignaturesPerCall+messageBytes/messageBytesPerSignature)
-		w.checkBound(m, "bytes sent in one call", w.usage.sentBytes-before.sentBytes, maxSentBytesPerCall)
+	if after := w.getUsage(); w.checksResources && after != before {
+		w.checkBound(m, "executions in one call", after.executions-before.executions, maxExecutionsPerCall)
+		w.checkBound(m, "signatures in one call", after.signatures-before.signatures, maxSignaturesPerCall+messageBytes/messageBytesPerSignature)
+		w.checkBound(m, "bytes sent in one call", after.sentBytes-before.sentBytes, maxSentBytesPerCall)
 	}
 }
 
 // countSentBytes fills the leaky bucket of p for peer.
 func (p *process) countSentBytes(peer, size int) {
 	w, bucket := p.machine.world, &p.sentBuckets[peer]
-	w.usage.sentBytes += size
-	bucket.level, bucket.drainedAt = max(0, bucket.level-int((w.elapsed-bucket.drainedAt).Seconds()*sentBytesPerSecond))+size, w.elapsed
+	w.sentBytes += size
+	bucket.level, bucket.drainedAt = max(0, bucket.level-int((w.Elapsed-bucket.drainedAt).Seconds()*sentBytesPerSecond))+size, w.Elapsed
 	w.checkBound(p.machine, "bytes sent to one peer above the rate", bucket.level, sentBurstBytes)
 }
 
 // Execute implements consensus.Application.
 func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (consensus.OpaqueExecution, error) {
-	p.machine.world.usage.executions++
+	p.machine.world.executionCount++
 	return p.Application.Execute(parent, managers, height, payload)
 }
 
@@ -75,7 +81,7 @@ func (w *world) checkStoredBytes() {
 		if m.isHonest() && m.running != nil {
 			chainBytes := 0
 			if state := m.running.committedState; state != nil && !m.running.AllowsPipelining(state) {
-				chainBytes = sequentialBlockBytes * int(w.elapsed/sequentialBlockInterval)
+				chainBytes = sequentialBlockBytes * int(w.Elapsed/sequentialBlockInterval)
 			}
 			w.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes+chainBytes)
 			w.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+chainBytes+diskBytesPerBlock*int(w.checker.highest.Height))
@@ -119,9 +125,9 @@ func measureHeap(value reflect.Value, visited map[uintptr]bool) (size int) {
 }
 
 func (d *disk) measureDirectory(path string) (size int) {
-	for _, name := range requireValue(d.memory.List(path)) {
+	for _, name := range lo.Must(d.memory.List(path)) {
 		child := d.memory.PathJoin(path, name)
-		if info := requireValue(d.memory.Stat(child)); info.IsDir() {
+		if info := lo.Must(d.memory.Stat(child)); info.IsDir() {
 			size += d.measureDirectory(child)
 		} else {
 			size += int(info.Size())

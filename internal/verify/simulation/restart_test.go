@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -132,7 +133,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 	for name, buildReply := range map[string]func(s *scenario) *peerpb.StartupReply{
 		"the manager's own report": func(s *scenario) *peerpb.StartupReply {
 			message := certificate.EncodeSkip(99)
-			signature := s.scheme.Sign(getFixture().genesis.Current(), managerA, nil, certificate.DomainReport, message)
+			signature := s.scheme.Sign(consensustest.GetGenesis().Current(), managerA, nil, certificate.DomainReport, message)
 			return &peerpb.StartupReply{Votes: []*peerpb.Vote{{View: 99, Signature: signature}, {View: 99, Checkpoint: message, Signature: signature}}}
 		},
 		"an old vote under a new view": func(s *scenario) *peerpb.StartupReply {
@@ -145,7 +146,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 			return &peerpb.StartupReply{Proposal: faulty.SignProposal(certificate.Header{View: 100}, nil, nil).Header, Votes: []*peerpb.Vote{faulty.SignSkipVote(99)}}
 		},
 		"a lock as a commit": func(s *scenario) *peerpb.StartupReply {
-			vote := s.getSigner(managerZ).SignBlockVote(certificate.Checkpoint{ClusterID: getFixture().genesis.ClusterID(), Epoch: 1, View: 99, Height: 99}, nil)
+			vote := s.getSigner(managerZ).SignBlockVote(certificate.Checkpoint{ClusterID: consensustest.GetGenesis().ClusterID(), Epoch: 1, View: 99, Height: 99}, nil)
 			return &peerpb.StartupReply{Commit: &api.CommitCertificate{Checkpoint: vote.Checkpoint, Signatures: []*api.Signature{
 				{Signer: managerZ, Signature: vote.Signature}, {Signer: managerB, Signature: s.getSigner(managerB).SignSkipVote(99).Signature},
 				{Signer: managerC, Signature: s.getSigner(managerC).SignSkipVote(99).Signature},

@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -66,7 +69,7 @@ func (s *scenario) silenceFaulty() {
 }
 
 func (s *scenario) getSigner(index int) *consensus.Signer {
-	return &consensus.Signer{Scheme: s.scheme, Managers: getFixture().genesis.Current(), Index: index, Key: getFixture().keys[index][1]}
+	return consensustest.NewGenesisSigner(s.scheme, index)
 }
 
 func (s *scenario) sendFromFaulty(peer int, message *peerpb.PeerMessage) {
@@ -119,7 +122,7 @@ func (s *scenario) waitUntilApplied(limit time.Duration, indexes ...int) {
 // startLoad submits a command and a read at every interval, for duration.
 func (s *scenario) startLoad(interval, duration time.Duration) {
 	for delay := interval; delay <= duration; delay += interval {
-		s.scheduleEvent(delay, func() {
+		s.ScheduleAfter(delay, func() {
 			s.submitCommand()
 			s.checker.startRead()
 		})
@@ -192,10 +195,10 @@ func (s *scenario) captureRivalBlocks() (first, second *peerpb.Block) {
 	s.startAll()
 	s.submitCommand()
 	s.waitUntil("Z has proposed", time.Second, func() bool { return first != nil })
-	header := requireValue(certificate.DecodeHeader(first.Header.Header))
+	header := lo.Must(certificate.DecodeHeader(first.Header.Header))
 	return first, s.getSigner(managerZ).SignProposal(header, nil, first.Justification)
 }
 
 func (s *scenario) secondVote(honest *peerpb.Vote) *peerpb.PeerMessage {
-	return &peerpb.PeerMessage{Vote: s.getSigner(managerZ).SignBlockVote(requireValue(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)}
+	return &peerpb.PeerMessage{Vote: s.getSigner(managerZ).SignBlockVote(lo.Must(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)}
 }

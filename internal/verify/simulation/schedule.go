@@ -3,9 +3,12 @@ package simulation
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 )
 
 // schedule draws the faults of one run. Each run enables a random subset of the kinds, which reaches states that a
@@ -68,8 +71,8 @@ func (s *schedule) finishRun() {
 
 // repeatAction runs action at random times, with the given mean interval, until the faults heal.
 func (s *schedule) repeatAction(meanInterval time.Duration, action func()) {
-	if delay := s.drawDuration(2 * meanInterval); s.elapsed+delay < s.endsAt {
-		s.scheduleEvent(delay, func() {
+	if delay := s.drawDuration(2 * meanInterval); s.Elapsed+delay < s.endsAt {
+		s.ScheduleAfter(delay, func() {
 			action()
 			s.repeatAction(meanInterval, action)
 		})
@@ -123,7 +126,7 @@ func (s *schedule) drawDowntime() time.Duration {
 // partitionNetwork replaces the last partition. The new one closes streams, or holds their messages in one or both
 // directions.
 func (s *schedule) partitionNetwork() {
-	side, kind, until := s.random.Uint32(), s.random.IntN(4), s.elapsed+s.drawDowntime()
+	side, kind, until := s.random.Uint32(), s.random.IntN(4), s.Elapsed+s.drawDowntime()
 	s.counts["partition"]++
 	s.printTrace("partition %07b of kind %d", side%(1<<maxMachines), kind)
 	s.visitLinks(func(from, to int, direction *link) {
@@ -167,7 +170,7 @@ func (s *schedule) failWrite() {
 func (s *schedule) pauseMachine() {
 	victim := s.drawMachine()
 	s.countEvent("pause", victim)
-	victim.pausedUntil = s.elapsed + s.drawDowntime()
+	victim.pausedUntil = s.Elapsed + s.drawDowntime()
 }
 
 // loseData wipes, rolls back or damages a data directory, destroys a signing journal, or corrupts an execution.
@@ -233,7 +236,7 @@ func (m *machine) loseJournal() {
 	m.isDegraded, m.isFailed, m.hasLostJournal = true, true, true
 	paths := storage.ListJournalFiles(node.GetJournalPath(m.disk.memory, keyDirectoryPath))
 	for _, path := range drawElement(m.world, paths[:], paths[:1], paths[1:]) {
-		requireNoError(storage.RemoveFile(m.disk.memory, path))
+		lo.Must0(storage.RemoveFile(m.disk.memory, path))
 	}
 }
 
@@ -242,7 +245,7 @@ func (s *schedule) advanceReplacement() {
 	epoch := uint64(len(s.sets))
 	if s.learner == nil {
 		for _, m := range s.machines {
-			if trust := m.keys.trust; epoch < maxEpochs && trust.Current().Epoch() == epoch {
+			if trust := m.keys.Trust; epoch < consensustest.MaxEpochs && trust.Current().Epoch() == epoch {
 				s.learner = s.addLearner(trust)
 				return
 			}
@@ -264,6 +267,6 @@ func (w *world) submitReconfiguration(learner *machine, index int) {
 	owners := w.sets[len(w.sets)-1]
 	owners[index] = learner.owner
 	w.sets = append(w.sets, owners)
-	next := getFixture().buildSet(uint64(len(w.sets)), owners)
-	w.submitCommands(w.workload.CreateReconfiguration(w.getTime(), learner.keys.trust.Current(), index, next)...)
+	next := consensustest.BuildManagerSet(uint64(len(w.sets)), owners)
+	w.submitCommands(w.workload.CreateReconfiguration(w.GetTime(), learner.keys.Trust.Current(), index, next)...)
 }

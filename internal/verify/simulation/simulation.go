@@ -6,7 +6,6 @@
 package simulation
 
 import (
-	"container/heap"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 )
 
 const (
@@ -70,17 +70,15 @@ func Run(seed uint64, options Options) (report Report, err error) {
 
 // world is one simulated cluster.
 type world struct {
+	consensustest.Scheduler
 	random   *rand.Rand
 	entropy  io.Reader
 	trace    io.Writer
 	workload Workload
 	tuning   node.Tuning
-	scheme   *cheapScheme
+	scheme   *consensustest.HashScheme
 
-	elapsed    time.Duration
-	events     eventQueue
 	eventCount int
-	sequence   uint64
 
 	machines []*machine
 	// sets lists the owners of the four indexes in each planned epoch.
@@ -95,44 +93,39 @@ type world struct {
 	archive   archive
 
 	// checksResources is false in the scenarios whose commands or snapshots are large.
-	checksResources bool
-	usage           usage
-	peaks           map[string]int
+	checksResources           bool
+	executionCount, sentBytes int
+	peaks                     map[string]int
 
 	counts    map[string]int
 	violation error
 }
-
-var origin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func newWorld(seed uint64, options Options) *world {
 	var chachaSeed [32]byte
 	binary.LittleEndian.PutUint64(chachaSeed[:], seed)
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0x51)), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace,
-		tuning: node.DefaultTuning, counts: map[string]int{}, peaks: map[string]int{},
+		scheme: &consensustest.HashScheme{}, tuning: node.DefaultTuning, counts: map[string]int{}, peaks: map[string]int{},
 		archive: archive{blocks: map[certificate.Hash]*archivedBlock{}, views: map[viewKey]*archivedView{}},
-		sets:    [][certificate.ManagerCount]int{{0, 1, 2, 3}},
+		sets:    [][certificate.ManagerCount]int{consensustest.GenesisOwners},
 	}
-	w.scheme = &cheapScheme{usage: &w.usage}
 	// Every sync of the simulated disk copies the whole file.
 	w.tuning.JournalBytes = 16 << 10
 	if options.NewWorkload == nil {
 		options.NewWorkload = newLedgerWorkload
 	}
-	w.workload = options.NewWorkload(getFixture().genesis, w.random)
+	w.workload = options.NewWorkload(consensustest.GetGenesis(), w.random)
 	w.checker = newChecker(w)
 	for owner := range certificate.ManagerCount {
-		w.addMachine(owner, getFixture().genesis).initialize()
+		w.addMachine(owner, consensustest.GetGenesis()).initialize()
 	}
 	return w
 }
 
-func (w *world) getTime() time.Time { return origin.Add(w.elapsed) }
-
 func (w *world) printTrace(format string, arguments ...any) {
 	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%10.3f ms  %s\n", w.elapsed.Seconds()*1e3, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(w.trace, "%10.3f ms  %s\n", w.Elapsed.Seconds()*1e3, fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -143,7 +136,7 @@ func (w *world) countEvent(kind string, subject *machine) {
 
 func (w *world) reportViolation(format string, arguments ...any) {
 	if w.violation == nil {
-		w.violation = fmt.Errorf("at %v: %s", w.elapsed, fmt.Sprintf(format, arguments...))
+		w.violation = fmt.Errorf("at %v: %s", w.Elapsed, fmt.Sprintf(format, arguments...))
 		w.printTrace("VIOLATION %v", w.violation)
 	}
 }
@@ -156,30 +149,17 @@ func (w *world) drawDuration(limit time.Duration) time.Duration {
 
 func drawElement[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
 
-func (w *world) scheduleEvent(delay time.Duration, run func()) {
-	w.sequence++
-	w.events = append(w.events, event{w.elapsed + delay, w.sequence, run})
-	heap.Fix(&w.events, len(w.events)-1)
-}
-
 // runUntil runs events until condition holds, and reports whether it did within limit and without a violation.
 func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
-	deadline := w.elapsed + limit
+	deadline := w.Elapsed + limit
 	for w.violation == nil {
 		if condition() {
 			return true
 		}
-		if len(w.events) == 0 || w.events[0].at > deadline {
-			w.elapsed = deadline
+		if !w.RunNextEvent(deadline) {
 			break
 		}
-		next, last := w.events[0], len(w.events)-1
-		if w.events[0], w.events = w.events[last], w.events[:last]; last > 0 {
-			heap.Fix(&w.events, 0)
-		}
-		w.elapsed = next.at
-		next.run()
-		if w.eventCount++; w.eventCount > maxEvents+maxEventsPerSecond*int(w.elapsed/time.Second) {
+		if w.eventCount++; w.eventCount > maxEvents+maxEventsPerSecond*int(w.Elapsed/time.Second) {
 			w.reportViolation("the run has %d events", w.eventCount)
 		}
 	}
@@ -187,24 +167,3 @@ func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
 }
 
 func (w *world) runFor(duration time.Duration) { w.runUntil(duration, func() bool { return false }) }
-
-type event struct {
-	at       time.Duration
-	sequence uint64
-	run      func()
-}
-
-// eventQueue implements heap.Interface. Its users call only heap.Fix, which does not box events.
-type eventQueue []event
-
-func (q eventQueue) Len() int { return len(q) }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
-}
-func (q eventQueue) Swap(i, j int)   { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(value any) { *q = append(*q, value.(event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}

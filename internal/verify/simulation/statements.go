@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -64,7 +66,7 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote
 		return
 	}
 	if vote.Header != nil {
-		added.header = requireValue(certificate.DecodeHeader(vote.Header.Header))
+		added.header = lo.Must(certificate.DecodeHeader(vote.Header.Header))
 	}
 	if len(vote.Checkpoint) != 0 {
 		if slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool { return known.header.Height == added.header.Height }) {
@@ -76,7 +78,7 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote
 			c.world.reportViolation("%s voted for two chains in view %d", sender, key.view)
 		}
 		sent.blockVotes = append(sent.blockVotes, added)
-		c.countBlockVote(key.signer, requireValue(certificate.DecodeCheckpoint(vote.Checkpoint)))
+		c.countBlockVote(key.signer, lo.Must(certificate.DecodeCheckpoint(vote.Checkpoint)))
 	}
 	if len(vote.Checkpoint) == 0 || !added.header.IsOpen {
 		if sent.closingVote.vote != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/verify/simulation/ledger"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 )
 
 // Command is opaque to the simulator.
@@ -31,7 +31,7 @@ type Workload interface {
 	StartApplication(isLearner bool) Application
 	CreateCommand(now time.Time) Command
 	// CreateReconfiguration returns the commands that replace manager index of current, so that next follows it.
-	// GetSigningKey has the private keys of both sets.
+	// consensustest.GetSigningKey has the private keys of both sets.
 	CreateReconfiguration(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []Command
 	// ForgePayload returns what a lying leader proposes in place of payload. It may be invalid.
 	ForgePayload(payload []byte) []byte
@@ -94,10 +94,10 @@ func (w *world) submitCommands(commands ...Command) {
 	for _, target := range w.machines {
 		target.scheduleCall(w.drawDuration(w.network.clientDelay), func(running *process) {
 			for _, command := range commands {
-				running.Submit(w.getTime(), command)
+				running.Submit(w.GetTime(), command)
 			}
 		})
 	}
 }
 
-func (w *world) submitCommand() { w.submitCommands(w.workload.CreateCommand(w.getTime())) }
+func (w *world) submitCommand() { w.submitCommands(w.workload.CreateCommand(w.GetTime())) }

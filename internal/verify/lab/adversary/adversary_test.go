@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -21,22 +21,15 @@ var start = time.Unix(1e9, 0)
 func getTime(offsetMs Milliseconds) time.Time { return start.Add(offsetMs.Duration()) }
 
 // newTestFilter returns the filter of manager 1, and its first block of view 1.
-func newTestFilter(t *testing.T, strategy Strategy) (*Filter, *peerpb.PeerMessage) {
-	set := &api.ManagerSet{Epoch: 1}
-	for index := range byte(certificate.ManagerCount) {
-		key := certificate.NewKeyFromSeed([32]byte{index}).Public()
-		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
-	}
-	managers, err := certificate.NewManagers(certificate.Hash{1}, set)
-	require.NoError(t, err)
-	signer := consensus.NewSigner(managers, 1, certificate.NewKeyFromSeed([32]byte{1}))
+func newTestFilter(strategy Strategy) (*Filter, *peerpb.PeerMessage) {
+	signer := consensustest.NewGenesisSigner(consensus.Ed25519{}, 1)
 	return NewFilter(strategy, signer, start), &peerpb.PeerMessage{Block: signer.SignProposal(certificate.Header{View: 1, Height: 1, IsOpen: true}, nil, nil)}
 }
 
 func TestDelaysOfABlockAddUp(t *testing.T) {
 	strategy := Strategy{HonestFor: 1000, Leader: Leader{FirstBlockDelay: 3, BurstPeriod: 1000, BurstLength: 100}}
 	strategy.Peers[0].Delays.Block, strategy.Peers[2].IsExemptFromBursts, strategy.Peers[3].Delays.Block = 20, true, Never
-	filter, message := newTestFilter(t, strategy)
+	filter, message := newTestFilter(strategy)
 	for _, test := range []struct {
 		to           int
 		at, expected Milliseconds
@@ -48,7 +41,7 @@ func TestDelaysOfABlockAddUp(t *testing.T) {
 }
 
 func TestForkGivesEachPeerAnotherSignedHeader(t *testing.T) {
-	filter, message := newTestFilter(t, Strategy{Leader: Leader{Failure: Fork}})
+	filter, message := newTestFilter(Strategy{Leader: Leader{Failure: Fork}})
 	headers := map[string]bool{}
 	for _, to := range []int{0, 2, 3} {
 		signed := filter.FilterMessage(start, to, message)[0].Message.Block.Header
@@ -63,7 +56,7 @@ func TestForkGivesEachPeerAnotherSignedHeader(t *testing.T) {
 
 func TestFalseEchoStaysInThePast(t *testing.T) {
 	for roundTripError, expectedEchoUs := range map[Milliseconds]int64{10: 490_000, -10: 510_000, -1000: 538_000} {
-		filter, _ := newTestFilter(t, Strategy{Peers: [4]Peer{{RoundTripError: roundTripError}}})
+		filter, _ := newTestFilter(Strategy{Peers: [4]Peer{{RoundTripError: roundTripError}}})
 		message := &peerpb.PeerMessage{Ping: &peerpb.Ping{SentAtUs: 1000, EchoUs: 500_000}}
 		filter.FilterMessage(start, 0, message)
 		filter.EditReceivedPing(getTime(40), 0, &peerpb.Ping{EchoUs: 1000, RoundTripsUs: make([]uint32, 4)})
@@ -74,7 +67,7 @@ func TestFalseEchoStaysInThePast(t *testing.T) {
 }
 
 func TestCommandsAreSelectedByRegionOperatorAndDigest(t *testing.T) {
-	filter, _ := newTestFilter(t, Strategy{Commands: Commands{Delays: [4]Milliseconds{2: 7}, OperatorRank: 3, ExemptPercent: 50}})
+	filter, _ := newTestFilter(Strategy{Commands: Commands{Delays: [4]Milliseconds{2: 7}, OperatorRank: 3, ExemptPercent: 50}})
 	for _, test := range []struct {
 		region, rank int
 		digest       uint32

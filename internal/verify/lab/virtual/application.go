@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -68,7 +69,7 @@ func (a *application) HasWork(parent *commandCounts) bool {
 
 func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
 	if filter := a.managers[a.index].filter; filter != nil {
-		if statusUpdateCount := filter.TakePaddingStatusUpdates(a.getTime()); statusUpdateCount > 0 {
+		if statusUpdateCount := filter.TakePaddingStatusUpdates(a.GetTime()); statusUpdateCount > 0 {
 			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(statusUpdateCount)), make([]byte, statusUpdateCount*adversary.PaddingStatusUpdateBytes)...)
 		}
 	}
@@ -119,11 +120,11 @@ func (a *application) ForwardWork(parent *commandCounts, view uint64, _ time.Tim
 			unsent++
 		}
 		if int(unsent) < len(session) && session[unsent].size < pool.MinLargeCommandBytes {
-			session[unsent].leaderCopies[a.index] = leaderCopy{view, a.now}
+			session[unsent].leaderCopies[a.index] = leaderCopy{view, a.Elapsed}
 			gossip, unsent = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent)), unsent+1
 		}
 		if next < unsent {
-			if sentAt := startTime.Add(session[next].leaderCopies[a.index].sentAt); !found || sentAt.Before(oldest) {
+			if sentAt := consensustest.StartTime.Add(session[next].leaderCopies[a.index].sentAt); !found || sentAt.Before(oldest) {
 				oldest, found = sentAt, true
 			}
 		}
@@ -147,7 +148,7 @@ func (a *application) commitState(executed *commandCounts, sendsCertificates boo
 	for operator, session := range a.sessions {
 		for _, final := range session[a.committed[operator]:executed[operator]] {
 			for region, earliest := range final.deliveredAt {
-				if at := a.now + a.drawHopDelay(a.index, region) + deliveryCost; sendsCertificates && (earliest == 0 || at < earliest) {
+				if at := a.Elapsed + a.drawHopDelay(a.index, region) + deliveryCost; sendsCertificates && (earliest == 0 || at < earliest) {
 					final.deliveredAt[region] = at
 				}
 			}

@@ -1,40 +1,16 @@
 package virtual
 
 import (
-	"bytes"
-	"encoding/binary"
-	"hash/crc32"
+	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
-
-// checksumScheme is sound because an adversary.Filter signs only as its own manager.
-type checksumScheme struct{}
-
-func (checksumScheme) Sign(_ *certificate.Managers, signer uint32, _ *certificate.PrivateKey, domain certificate.Domain, message []byte) []byte {
-	signature := append(make([]byte, 0, 32), domain...)
-	return binary.BigEndian.AppendUint32(append(signature, byte(signer)), crc32.ChecksumIEEE(message))
-}
-
-func (s checksumScheme) Verify(_ *certificate.Managers, signer uint32, domain certificate.Domain, message, signature []byte) bool {
-	return signer < certificate.ManagerCount && bytes.Equal(s.Sign(nil, signer, nil, domain, message), signature)
-}
-
-var getManagers = sync.OnceValues(func() (*certificate.Managers, error) {
-	set := &api.ManagerSet{Epoch: 1}
-	for index := range byte(certificate.ManagerCount) {
-		key := certificate.NewKeyFromSeed([certificate.SeedSize]byte{index}).Public()
-		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
-	}
-	return certificate.NewManagers(certificate.Hash{1}, set)
-})
 
 // command is one command of an operator's only session.
 type command struct {
@@ -56,7 +32,7 @@ type leaderCopy struct {
 }
 
 type cluster struct {
-	scheduler
+	consensustest.Scheduler
 	Scenario
 	// workloadRandom is separate, so that all strategies meet the same commands.
 	workloadRandom, noiseRandom *rand.Rand
@@ -77,24 +53,21 @@ func Run(scenario Scenario) (*Result, error) {
 	if err := scenario.validate(); err != nil {
 		return nil, err
 	}
-	managers, err := getManagers()
-	if err != nil {
-		return nil, err
-	}
 	c := &cluster{Scenario: scenario, workloadRandom: rand.New(rand.NewPCG(scenario.Seed, 0)), noiseRandom: rand.New(rand.NewPCG(scenario.Seed, 1))}
 	c.operatorDistribution = rand.NewZipf(c.workloadRandom, 1.05, 1, operatorCount-1)
+	scheme := &consensustest.HashScheme{}
 	for index := range c.managers {
-		c.managers[index] = newManager(c, &consensus.Signer{Scheme: checksumScheme{}, Managers: managers, Index: index})
+		c.managers[index] = newManager(c, consensustest.NewGenesisSigner(scheme, index))
 	}
-	c.scheduleEvent(faultStart, c.sendOperatorCommand)
+	c.ScheduleAt(faultStart, c.sendOperatorCommand)
 	if c.Strategy != nil && c.Strategy.Client.CommandsPerSecond > 0 {
-		c.scheduleEvent(faultStart+c.Strategy.HonestFor.Duration(), c.sendColludingCommand)
+		c.ScheduleAt(faultStart+c.Strategy.HonestFor.Duration(), c.sendColludingCommand)
 	}
 	if c.LeaderStopsAt != 0 {
-		c.scheduleEvent(WarmUp+c.LeaderStopsAt, func() { c.managers[peerpb.GetLeader(c.managers[0].core.View())].isStopped = true })
+		c.ScheduleAt(WarmUp+c.LeaderStopsAt, func() { c.managers[peerpb.GetLeader(c.managers[0].core.View())].isStopped = true })
 	}
-	for c.now < c.getEndTime()+drainTimeout && c.failure == nil {
-		c.runNextEvent()
+	for c.Elapsed < c.getEndTime()+drainTimeout && c.failure == nil {
+		c.RunNextEvent(math.MaxInt64)
 	}
 	c.summarizeLatencies()
 	return new(c.result), c.failure
@@ -126,31 +99,31 @@ func (c *cluster) sendOperatorCommand() {
 	}
 	c.sendCommand(operator, sent, [...]bool{true, true, true, true})
 	rate := c.Rate
-	if c.now < WarmUp {
+	if c.Elapsed < WarmUp {
 		rate = warmUpRate
 	}
-	if next := c.now + time.Duration(c.workloadRandom.ExpFloat64()/rate*float64(time.Second)); next < c.getEndTime() {
-		c.scheduleEvent(next, c.sendOperatorCommand)
+	if next := c.Elapsed + time.Duration(c.workloadRandom.ExpFloat64()/rate*float64(time.Second)); next < c.getEndTime() {
+		c.ScheduleAt(next, c.sendOperatorCommand)
 	}
 }
 
 func (c *cluster) sendColludingCommand() {
 	client := c.Strategy.Client
-	hasBudget := c.budgetRefilledAt-c.now < state.ByteBurstSeconds*time.Second
+	hasBudget := c.budgetRefilledAt-c.Elapsed < state.ByteBurstSeconds*time.Second
 	if hasBudget && client.MaySend(len(c.sessions[operatorCount])-int(c.managers[c.Faulty].committed[operatorCount])) {
-		c.budgetRefilledAt = max(c.budgetRefilledAt, c.now) + time.Duration(max(client.CommandBytes-state.FreeCommandBytes, 0))*time.Second/state.MinByteRate
+		c.budgetRefilledAt = max(c.budgetRefilledAt, c.Elapsed) + time.Duration(max(client.CommandBytes-state.FreeCommandBytes, 0))*time.Second/state.MinByteRate
 		c.sendCommand(operatorCount, &command{size: client.CommandBytes}, client.Recipients)
 	}
-	if next := c.now + client.GetInterval(); next < c.getEndTime() {
-		c.scheduleEvent(next, c.sendColludingCommand)
+	if next := c.Elapsed + client.GetInterval(); next < c.getEndTime() {
+		c.ScheduleAt(next, c.sendColludingCommand)
 	}
 }
 
 func (c *cluster) sendCommand(operator int, sent *command, recipients [certificate.ManagerCount]bool) {
-	sent.sentAt, c.sessions[operator] = c.now, append(c.sessions[operator], sent)
+	sent.sentAt, c.sessions[operator] = c.Elapsed, append(c.sessions[operator], sent)
 	for index, recipient := range c.managers {
 		if recipients[index] {
-			c.scheduleEvent(c.now+c.drawHopDelay(c.getRegion(operator), index), func() { recipient.receiveCommand(operator, sent) })
+			c.ScheduleAfter(c.drawHopDelay(c.getRegion(operator), index), func() { recipient.receiveCommand(operator, sent) })
 		}
 	}
 }

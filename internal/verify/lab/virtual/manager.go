@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -42,13 +43,13 @@ func newManager(c *cluster, signer *consensus.Signer) *manager {
 		Signer: *signer, Application: consensus.EraseTypes(&m.application), Policy: m.policy, Statistics: &consensus.Statistics{}, Root: consensus.Root{State: &commandCounts{}},
 	})
 	if c.Strategy != nil && c.Faulty == m.index {
-		c.scheduleEvent(faultStart, func() { m.filter = adversary.NewFilter(*c.Strategy, signer, c.getTime()) })
+		c.ScheduleAt(faultStart, func() { m.filter = adversary.NewFilter(*c.Strategy, signer, c.GetTime()) })
 	}
 	for peer := range m.links {
 		m.policy.SetConnected(peer, true)
 	}
-	c.scheduleEvent(c.drawDuration(pingInterval), m.sendPings)
-	c.scheduleEvent(2*pingInterval, func() {
+	c.ScheduleAt(c.drawDuration(pingInterval), m.sendPings)
+	c.ScheduleAt(2*pingInterval, func() {
 		m.core.SetVoting(true)
 		m.stepCore()
 	})
@@ -59,18 +60,18 @@ func newManager(c *cluster, signer *consensus.Signer) *manager {
 }
 
 func (m *manager) schedulePause() {
-	m.scheduleEvent(m.now+time.Duration(m.noiseRandom.ExpFloat64()*float64(m.Noise.MeanPauseInterval)), func() {
-		m.pausedUntil = max(m.pausedUntil, m.now+m.drawDuration(m.Noise.MaxPause))
+	m.ScheduleAt(m.Elapsed+time.Duration(m.noiseRandom.ExpFloat64()*float64(m.Noise.MeanPauseInterval)), func() {
+		m.pausedUntil = max(m.pausedUntil, m.Elapsed+m.drawDuration(m.Noise.MaxPause))
 		m.busyUntil = max(m.busyUntil, m.pausedUntil)
 		m.schedulePause()
 	})
 }
 
-func (m *manager) getPingClock() int64 { return m.now.Microseconds() + 1 }
+func (m *manager) getPingClock() int64 { return m.Elapsed.Microseconds() + 1 }
 
 func (m *manager) sendPings() {
-	if m.now < m.pausedUntil {
-		m.scheduleEvent(m.pausedUntil, m.sendPings)
+	if m.Elapsed < m.pausedUntil {
+		m.ScheduleAt(m.pausedUntil, m.sendPings)
 		return
 	}
 	for peer := range m.links {
@@ -79,16 +80,16 @@ func (m *manager) sendPings() {
 		}
 		ping := &peerpb.Ping{SentAtUs: m.getPingClock(), Voting: true}
 		if received := &m.links[peer]; received.pingSentAtUs != 0 {
-			ping.EchoUs, received.pingSentAtUs = received.pingSentAtUs+(m.now-received.pingArrivedAt).Microseconds(), 0
+			ping.EchoUs, received.pingSentAtUs = received.pingSentAtUs+(m.Elapsed-received.pingArrivedAt).Microseconds(), 0
 		}
 		m.core.FillPing(ping)
 		m.sendMessage(peer, &peerpb.PeerMessage{Epoch: m.core.Managers().Epoch(), Ping: ping})
 	}
 	if m.filter == nil {
-		m.recordAccusations(m.policy.DescribePeers(m.getTime()))
+		m.recordAccusations(m.policy.DescribePeers(m.GetTime()))
 	}
 	m.requestCatchUp()
-	m.scheduleEvent(m.now+pingInterval, m.sendPings)
+	m.ScheduleAfter(pingInterval, m.sendPings)
 }
 
 // requestCatchUp copies final blocks from the nearest honest peer, if the manager has lagged for a ping interval.
@@ -105,11 +106,11 @@ func (m *manager) requestCatchUp() {
 		return
 	}
 	missing := m.finalBlocks[height:min(m.managers[source].core.GetCommitted().Height, m.announcedHeight)]
-	m.scheduleEvent(m.now+2*m.drawHopDelay(source, m.index), func() {
+	m.ScheduleAfter(2*m.drawHopDelay(source, m.index), func() {
 		for _, entry := range slices.Backward(missing) {
-			m.core.ReceiveFinal(m.getTime(), source, entry)
+			m.core.ReceiveFinal(m.GetTime(), source, entry)
 		}
-		m.requestStep(m.now)
+		m.requestStep(m.Elapsed)
 	})
 }
 
@@ -122,17 +123,17 @@ func (m *manager) sendMessage(to int, message *peerpb.PeerMessage) {
 	if message.BlockRequest != nil {
 		m.transmitMessage(to, message)
 	}
-	for _, sent := range m.filter.FilterMessage(m.getTime(), to, message) {
+	for _, sent := range m.filter.FilterMessage(m.GetTime(), to, message) {
 		if sent.Delay == 0 {
 			m.transmitMessage(to, sent.Message)
 		} else if sent.Delay > 0 {
-			m.scheduleEvent(m.now+sent.Delay, func() { m.transmitMessage(to, sent.Message) })
+			m.ScheduleAfter(sent.Delay, func() { m.transmitMessage(to, sent.Message) })
 		}
 	}
 }
 
 func (m *manager) transmitMessage(to int, message *peerpb.PeerMessage) {
-	outgoing, at := &m.links[to], m.now+m.drawHopDelay(m.index, to)
+	outgoing, at := &m.links[to], m.Elapsed+m.drawHopDelay(m.index, to)
 	if m.Noise.LossPercent > 0 && m.noiseRandom.Float64()*100 < m.Noise.LossPercent {
 		at += m.Network[m.index][to] + minRetransmissionDelay
 	}
@@ -141,12 +142,12 @@ func (m *manager) transmitMessage(to int, message *peerpb.PeerMessage) {
 		at = max(at, outgoing.blockArrivesAt) + time.Duration(message.SizeVT())*transferCostPerByte
 		outgoing.blockArrivesAt = at
 	}
-	m.scheduleEvent(at, func() { m.managers[to].receiveMessage(m.index, message) })
+	m.ScheduleAt(at, func() { m.managers[to].receiveMessage(m.index, message) })
 }
 
 func (m *manager) receiveMessage(from int, message *peerpb.PeerMessage) {
-	if m.now < m.pausedUntil {
-		m.scheduleEvent(m.pausedUntil, func() { m.receiveMessage(from, message) })
+	if m.Elapsed < m.pausedUntil {
+		m.ScheduleAt(m.pausedUntil, func() { m.receiveMessage(from, message) })
 		return
 	}
 	switch {
@@ -155,24 +156,24 @@ func (m *manager) receiveMessage(from int, message *peerpb.PeerMessage) {
 		m.visitForwardedCommands(message.Gossip, m.receiveCommand)
 	case message.Ping != nil:
 		m.receivePing(from, message.Ping)
-		m.requestStep(m.now)
+		m.requestStep(m.Elapsed)
 	default:
-		m.core.Receive(m.getTime(), from, message)
-		m.requestStep(m.now)
+		m.core.Receive(m.GetTime(), from, message)
+		m.requestStep(m.Elapsed)
 	}
 }
 
 func (m *manager) receivePing(from int, ping *peerpb.Ping) {
 	if m.filter != nil {
-		m.filter.EditReceivedPing(m.getTime(), from, ping)
+		m.filter.EditReceivedPing(m.GetTime(), from, ping)
 	}
 	var roundTrip time.Duration
 	if ping.EchoUs != 0 {
 		roundTrip = time.Duration(m.getPingClock()-ping.EchoUs) * time.Microsecond
 	}
-	m.links[from].pingSentAtUs, m.links[from].pingArrivedAt = ping.SentAtUs, m.now
-	m.policy.RecordPing(m.getTime(), from, ping.Voting, max(0, roundTrip))
-	m.core.ReceivePing(m.getTime(), from, ping)
+	m.links[from].pingSentAtUs, m.links[from].pingArrivedAt = ping.SentAtUs, m.Elapsed
+	m.policy.RecordPing(m.GetTime(), from, ping.Voting, max(0, roundTrip))
+	m.core.ReceivePing(m.GetTime(), from, ping)
 }
 
 func (m *manager) receiveCommand(operator int, received *command) {
@@ -181,16 +182,16 @@ func (m *manager) receiveCommand(operator int, received *command) {
 	}
 	var delay time.Duration
 	if m.filter != nil && operator < operatorCount {
-		delay = m.filter.GetCommandDelay(m.getTime(), m.getRegion(operator), operator+1, received.digest)
+		delay = m.filter.GetCommandDelay(m.GetTime(), m.getRegion(operator), operator+1, received.digest)
 	}
 	addCommand := func() {
 		m.addCommand(operator, received)
-		m.requestStep(m.now)
+		m.requestStep(m.Elapsed)
 	}
 	if delay == 0 {
 		addCommand()
 	} else if delay > 0 {
-		m.scheduleEvent(m.now+delay, addCommand)
+		m.ScheduleAfter(delay, addCommand)
 	}
 }
 
@@ -200,7 +201,7 @@ func (m *manager) requestStep(at time.Duration) {
 		return
 	}
 	m.wakeAt = at
-	m.scheduleEvent(at, func() {
+	m.ScheduleAt(at, func() {
 		if m.wakeAt == at {
 			m.wakeAt = 0
 			m.stepCore()
@@ -210,17 +211,17 @@ func (m *manager) requestStep(at time.Duration) {
 
 func (m *manager) stepCore() {
 	for !m.isStopped && m.failure == nil {
-		if m.now < m.busyUntil {
+		if m.Elapsed < m.busyUntil {
 			m.requestStep(m.busyUntil)
 			return
 		}
-		output := m.core.Step(m.getTime())
+		output := m.core.Step(m.GetTime())
 		m.handleOutput(&output)
-		m.busyUntil, m.executionTime = m.now+m.executionTime, 0
+		m.busyUntil, m.executionTime = m.Elapsed+m.executionTime, 0
 		if output.WakeAt.IsZero() {
 			return
 		}
-		if wakeAt := output.WakeAt.Sub(startTime); wakeAt > m.now {
+		if wakeAt := output.WakeAt.Sub(consensustest.StartTime); wakeAt > m.Elapsed {
 			m.requestStep(wakeAt)
 			return
 		}
@@ -248,8 +249,8 @@ func (m *manager) handleOutput(output *consensus.Output) {
 }
 
 func (m *manager) syncJournal(output *consensus.Output) {
-	if m.now >= m.syncStartsAt {
-		m.syncStartsAt = max(m.now, m.syncEndsAt)
+	if m.Elapsed >= m.syncStartsAt {
+		m.syncStartsAt = max(m.Elapsed, m.syncEndsAt)
 		m.syncEndsAt = m.syncStartsAt + minSyncCost + m.drawDuration(minSyncCost)
 	}
 	for _, appended := range output.Blocks {
@@ -258,8 +259,8 @@ func (m *manager) syncJournal(output *consensus.Output) {
 	if output.Signed == nil {
 		return
 	}
-	m.scheduleEvent(m.syncEndsAt, func() {
+	m.ScheduleAt(m.syncEndsAt, func() {
 		m.core.ConfirmSynced(1)
-		m.requestStep(m.now)
+		m.requestStep(m.Elapsed)
 	})
 }

@@ -68,19 +68,19 @@ func (c *cluster) recordCommit(final *consensus.OpaqueCommitted) {
 	if checkpoint.Height <= uint64(len(c.finalBlocks)) {
 		return
 	}
-	if c.committedAt > WarmUp+pingInterval*4 && c.now < c.getEndTime() {
-		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.now-c.committedAt)
+	if c.committedAt > WarmUp+pingInterval*4 && c.Elapsed < c.getEndTime() {
+		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.Elapsed-c.committedAt)
 	}
 	entry := &peerpb.SyncEntry{Block: final.Block}
 	if len(final.Proof.Ancestors) == 0 {
 		entry.Commit = final.Proof.Certificate
 	}
-	c.finalBlocks, c.committedAt = append(c.finalBlocks, entry), c.now
+	c.finalBlocks, c.committedAt = append(c.finalBlocks, entry), c.Elapsed
 	terms := &c.result.Terms
 	if len(*terms) == 0 || (*terms)[len(*terms)-1].View != checkpoint.View {
-		*terms = append(*terms, Term{View: checkpoint.View, Start: c.now})
+		*terms = append(*terms, Term{View: checkpoint.View, Start: c.Elapsed})
 	}
-	(*terms)[len(*terms)-1].End = c.now
+	(*terms)[len(*terms)-1].End = c.Elapsed
 }
 
 // recordVote takes a vote, which may be nil, of an honest manager.
@@ -117,7 +117,7 @@ func (c *cluster) summarizeLatencies() {
 			var effectAt time.Duration
 			for region, deliveredAt := range sent.deliveredAt {
 				if sent.destinations.Contains(region) {
-					effectAt = max(effectAt, cmp.Or(deliveredAt, c.now))
+					effectAt = max(effectAt, cmp.Or(deliveredAt, c.Elapsed))
 				}
 			}
 			if sent.sentAt >= WarmUp {
