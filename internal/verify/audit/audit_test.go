@@ -92,6 +92,13 @@ type corruption struct {
 	corrupt               func(*record)
 }
 
+// addTaskEvent appends a task event that names cause, at the height of its result.
+func addTaskEvent(r *record, cause *command) *api.Event {
+	event := &api.Event{Height: cause.Result.Height, Signer: cause.Client, CommandId: cause.ID[:], Task: &api.TaskEvent{}}
+	r.Events = append(r.Events, event)
+	return event
+}
+
 func findLast[T any](items []T, matches func(T) bool) T {
 	for _, item := range slices.Backward(items) {
 		if matches(item) {
@@ -189,6 +196,17 @@ var corruptions = []corruption{
 		repeated := r.Events[0].CloneVT()
 		repeated.Height++
 		r.Events = append(r.Events, repeated)
+	}},
+	{"second execution marked as a task event", "P4 audit trail", "but event", func(r *record) {
+		repeated := r.Events[0].CloneVT()
+		repeated.Height, repeated.Task = repeated.Height+1, &api.TaskEvent{}
+		r.Events = append(r.Events, repeated)
+	}},
+	{"task event before its command", "P4 audit trail", "caused task event", func(r *record) {
+		addTaskEvent(r, findApplied(r, "session-0")).Height--
+	}},
+	{"task event of a rejected command", "P4 audit trail", "caused task event", func(r *record) {
+		addTaskEvent(r, findLast(r.Commands, func(sent *command) bool { return sent.Status == client.StatusRejected }))
 	}},
 	{"result without an event", "P4 audit trail", "has 0 events", func(r *record) { r.Events = r.Events[:len(r.Events)/2] }},
 	{"unresolved command", "P5 outcomes", "still unknown", func(r *record) {

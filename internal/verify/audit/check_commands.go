@@ -78,8 +78,12 @@ func (c *checker) checkEvents() {
 			c.reportf("event %d (%q of %q by %q) is of command %x, for which no client has a result",
 				event.Number, event.Action, event.Target, event.Signer, event.CommandId)
 		case sent == nil:
-		case event.Task != nil:
-			// The event is an effect of the command, in the same block or a later one.
+		case event.Task != nil && event.Code == api.ResultCode_RESULT_CODE_UNSPECIFIED:
+			// A task event is an effect of an applied command, in the same block or a later one.
+			if event.Height < sent.Result.Height || sent.Result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+				c.reportf("%s has %v at height %d, but caused task event %d at height %d",
+					sent.describe(), sent.Result.Code, sent.Result.Height, event.Number, event.Height)
+			}
 		case event.Height != sent.Result.Height || event.Code != sent.Result.Code:
 			c.reportf("%s has %v at height %d, but event %d has %v at height %d",
 				sent.describe(), sent.Result.Code, sent.Result.Height, event.Number, event.Code, event.Height)
