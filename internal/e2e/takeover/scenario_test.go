@@ -126,7 +126,7 @@ func (s *scenario) populate() {
 	s.operatorKey = certificate.GenerateKey()
 	operatorKey := s.operatorKey.Public()
 	s.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "deployer", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
-	deployer, replicas := s.Dial(client.Config{Key: s.operatorKey, Trust: s.Trust}), uint32(secretReplicas)
+	deployer, replicas := s.dialStolenManager(client.Config{Key: s.operatorKey, Trust: s.Trust}), uint32(secretReplicas)
 	require.NoError(t, deployer.DeployService(ctx, &api.ServiceSpec{Name: secretService, Replicas: &replicas, Task: &api.TaskSpec{
 		Image: "postgres", Env: []string{"MARKER=" + s.environmentValue}, Secrets: []*api.SecretReference{{Name: secretName}},
 	}}).Err)
@@ -139,9 +139,32 @@ func (s *scenario) populate() {
 	s.joinToken, outcome = s.Client.CreateJoinToken(ctx, client.JoinTokenOptions{Name: "fleet", Lifetime: time.Hour, Uses: 100})
 	require.NoError(t, outcome.Err)
 	s.joinedWorkerKey = certificate.GenerateKey()
-	_, outcome = client.JoinWorker(ctx, s.joinToken, newWorkerSpec("joined", s.joinedWorkerKey), client.WithReadyTimeout(testcluster.Timeout))
-	require.NoError(t, outcome.Err)
+	s.joinWorker()
 	s.Apply(&api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: "joined", Force: true}}})
+}
+
+// joinWorker enrols a worker with the join token. client.JoinWorker would close its client after the receipt, possibly
+// before the stolen manager has received the command. This client stays open, and sends once that manager is connected.
+func (s *scenario) joinWorker() {
+	config, err := client.ParseJoinToken(s.joinToken)
+	require.NoError(s.t, err)
+	joining := s.dialStolenManager(config)
+	join := &api.JoinWorker{Spec: newWorkerSpec("joined", s.joinedWorkerKey)}
+	require.NoError(s.t, joining.Execute(s.t.Context(), &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: join}}).Err)
+}
+
+// dialStolenManager returns a client whose connected managers include the stolen one. Dial waits only for any three.
+func (s *scenario) dialStolenManager(config client.Config) *client.Client {
+	s.t.Helper()
+	connected := s.Dial(config)
+	s.WaitUntil(func(ctx context.Context) error {
+		// A join token may not read the status, but that refusal also comes over an open stream.
+		if err := connected.GetManagerStatuses(ctx)[stolenIndex].Err; err != nil && !strings.Contains(err.Error(), "is not the key of an operator") {
+			return err
+		}
+		return nil
+	})
+	return connected
 }
 
 func newWorkerSpec(name string, key *certificate.PrivateKey) *api.WorkerSpec {
