@@ -26,7 +26,7 @@ func TestTableShowsTimeoutsAndFailures(t *testing.T) {
 	}
 	orchestrators := newOrchestratorTable(o)
 	cells := formatOrchestratorCells(workload.Result{
-		Ack: load.Latency{P50: 2.5, P99: 1500}, Effect: load.Latency{P50: 10, P99: load.UnansweredMs},
+		Ack: load.Latency{P50: 2.5, P99: 1500}, Effect: load.Latency{P50: 10, P99: load.NoResponseMs},
 		Managers: []process.Usage{{CPUCores: 1, PeakRSSMiB: 300}, {CPUCores: 2, PeakRSSMiB: 100}},
 	})
 	orchestrators.addColumn("A", cells, nil)

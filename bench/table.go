@@ -53,7 +53,7 @@ func (t *table) String() string {
 func formatLatency(latency load.Latency) string {
 	formatMs := func(ms float64) string {
 		switch {
-		case ms >= load.UnansweredMs:
+		case ms >= load.NoResponseMs:
 			return "timeout"
 		case ms >= 1000:
 			return fmt.Sprintf("%.1f s", ms/1000)
@@ -94,6 +94,6 @@ func newOrderingTable(o options) *table {
 func formatOrderingCells(result load.Result) []string {
 	return []string{
 		formatLatency(result.Open.Latency), fmt.Sprintf("%.0f", result.Peak.Rate), fmt.Sprint(result.Peak.ClientCount), formatLatency(result.Peak.Latency),
-		fmt.Sprintf("%d / %d", result.Open.UnansweredCount, result.Peak.UnansweredCount),
+		fmt.Sprintf("%d / %d", result.Open.FailedCount, result.Peak.FailedCount),
 	}
 }

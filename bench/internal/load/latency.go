@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// UnansweredMs is the latency of a request that failed or was unanswered at the timeout, as in quorate-lab's report.
-const UnansweredMs = 1e9
+// NoResponseMs is the latency of a request that failed or had no response at the timeout, as in quorate-lab's report.
+const NoResponseMs = 1e9
 
 // retryInterval is the time between two attempts of RetryUntilSuccess.
 const retryInterval = 100 * time.Millisecond
@@ -19,20 +19,20 @@ type Latency struct {
 	P99 float64 `json:"p99"`
 }
 
-// SummarizeLatency sorts samplesMs. The percentiles of no samples are UnansweredMs.
+// SummarizeLatency sorts samplesMs. The percentiles of no samples are NoResponseMs.
 func SummarizeLatency(samplesMs []float64) Latency {
 	if len(samplesMs) == 0 {
-		return Latency{UnansweredMs, UnansweredMs}
+		return Latency{NoResponseMs, NoResponseMs}
 	}
 	slices.Sort(samplesMs)
 	getPercentile := func(percent int) float64 { return samplesMs[(len(samplesMs)*percent+99)/100-1] }
 	return Latency{getPercentile(50), getPercentile(99)}
 }
 
-// GetLatencyMs returns UnansweredMs if end is zero.
+// GetLatencyMs returns NoResponseMs if end is zero.
 func GetLatencyMs(start, end time.Time) float64 {
 	if end.IsZero() {
-		return UnansweredMs
+		return NoResponseMs
 	}
 	return end.Sub(start).Seconds() * 1000
 }

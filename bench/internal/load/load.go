@@ -19,8 +19,8 @@ const (
 	IDBytes = 16
 	// StartTimeout limits the start of a cluster, up to its first commit.
 	StartTimeout = time.Minute
-	// AnswerTimeout is how long after the end of a step an answer still counts.
-	AnswerTimeout = 10 * time.Second
+	// ResponseTimeout is how long after the end of a step a response still counts.
+	ResponseTimeout = 10 * time.Second
 	// failureDelay is the pause of a closed-loop client after a failure.
 	failureDelay = 10 * time.Millisecond
 )
@@ -40,9 +40,9 @@ type Step struct {
 	// ClientCount is 0 for the open loop.
 	ClientCount int
 	// Rate counts the payloads per second that committed within the step's duration.
-	Rate            float64
-	Latency         Latency
-	UnansweredCount int
+	Rate        float64
+	Latency     Latency
+	FailedCount int
 }
 
 // Result holds the open-loop step, and the closed-loop step with the highest rate.
@@ -92,35 +92,35 @@ type recorder struct {
 	submit SubmitFunc
 	endAt  time.Time
 
-	mutex                        sync.Mutex
-	samplesMs                    []float64
-	timelyCount, unansweredCount int
+	mutex                    sync.Mutex
+	samplesMs                []float64
+	timelyCount, failedCount int
 }
 
 func (r *recorder) submitPayload(ctx context.Context, dueAt time.Time) error {
 	err := r.submit(ctx, NewPayload())
-	answeredAt := time.Now()
+	respondedAt := time.Now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil {
-		answeredAt = time.Time{}
-		r.unansweredCount++
-	} else if answeredAt.Before(r.endAt) {
+		respondedAt = time.Time{}
+		r.failedCount++
+	} else if respondedAt.Before(r.endAt) {
 		r.timelyCount++
 	}
-	r.samplesMs = append(r.samplesMs, GetLatencyMs(dueAt, answeredAt))
+	r.samplesMs = append(r.samplesMs, GetLatencyMs(dueAt, respondedAt))
 	return err
 }
 
 // recordStep runs the goroutines that start adds to group, and waits for them.
 func recordStep(ctx context.Context, submit SubmitFunc, duration time.Duration, start func(context.Context, *recorder, *sync.WaitGroup)) Step {
-	ctx, cancel := context.WithTimeout(ctx, duration+AnswerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, duration+ResponseTimeout)
 	defer cancel()
 	r := &recorder{submit: submit, endAt: time.Now().Add(duration)}
 	var group sync.WaitGroup
 	start(ctx, r, &group)
 	group.Wait()
-	return Step{Rate: float64(r.timelyCount) / duration.Seconds(), Latency: SummarizeLatency(r.samplesMs), UnansweredCount: r.unansweredCount}
+	return Step{Rate: float64(r.timelyCount) / duration.Seconds(), Latency: SummarizeLatency(r.samplesMs), FailedCount: r.failedCount}
 }
 
 // runOpenLoop submits Poisson arrivals whatever is outstanding. Latency counts from the due time.

@@ -28,11 +28,11 @@ func TestMeasureServiceFindsLatencyAndPeak(t *testing.T) {
 	})
 }
 
-func TestOpenLoopIncludesQueueingAndUnansweredPayloads(t *testing.T) {
+func TestOpenLoopIncludesQueueingAndFailedPayloads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Of 100 payloads in 1 s, 73 commit within the 11 s until the timeout.
 		step := runOpenLoop(t.Context(), newService(1, 150*time.Millisecond), 100, time.Second)
-		if step.UnansweredCount != 27 || step.Latency.P50 < 6000 || step.Latency.P50 > 7500 || step.Latency.P99 != UnansweredMs {
+		if step.FailedCount != 27 || step.Latency.P50 < 6000 || step.Latency.P50 > 7500 || step.Latency.P99 != NoResponseMs {
 			t.Errorf("unexpected step %+v", step)
 		}
 	})

@@ -75,7 +75,7 @@ func (l Lab) RunTrace(ctx context.Context, timeout time.Duration) (result worklo
 	return result, err
 }
 
-// MeasureCore runs plan on the consensus core alone. Each step has a new cluster, and fails if a payload is unanswered.
+// MeasureCore runs plan on the consensus core alone. Each step has a new cluster, and fails if a payload gets no response.
 func (l Lab) MeasureCore(ctx context.Context, plan load.Plan) (load.Result, error) {
 	return plan.RunSteps(func(clientCount int) (load.Step, error) {
 		flags := []string{"--rate", fmt.Sprint(plan.Rate), "--duration", plan.Duration.String()}

@@ -118,12 +118,12 @@ func (c *cluster) waitForNodes(ctx context.Context, nodeCount, memberCount int) 
 
 // startAgents returns when all agents have a session. Their task changes reach the tracker until lifetime ends.
 func (c *cluster) startAgents(ctx, lifetime context.Context, workers []workload.Worker) error {
-	for index, part := range slices.Collect(slices.Chunk(workers, agentsPerProcess)) {
+	for index, chunk := range slices.Collect(slices.Chunk(workers, agentsPerProcess)) {
 		name := fmt.Sprintf("agents-%d", index)
 		reader, writer := io.Pipe()
 		context.AfterFunc(lifetime, func() { reader.Close() })
 		go c.readTaskChanges(reader)
-		config := AgentsConfig{Directory: filepath.Join(c.group.Directory, name), JoinToken: c.workerToken, Managers: c.managers, Workers: part}
+		config := AgentsConfig{Directory: filepath.Join(c.group.Directory, name), JoinToken: c.workerToken, Managers: c.managers, Workers: chunk}
 		if _, err := c.group.StartRole(name, c.layout.Others, writer, AgentsRole, config); err != nil {
 			return err
 		}

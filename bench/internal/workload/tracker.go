@@ -105,10 +105,10 @@ func (t *Tracker) SummarizeCommands(commands []*Command) (result Result) {
 		ack := load.GetLatencyMs(command.DueAt, command.acknowledgedAt)
 		effect := max(ack, load.GetLatencyMs(command.DueAt, command.reachedAt))
 		acks, effects = append(acks, ack), append(effects, effect)
-		if ack != load.UnansweredMs {
+		if ack != load.NoResponseMs {
 			result.Commands.Applied++
 		}
-		if effect == load.UnansweredMs {
+		if effect == load.NoResponseMs {
 			result.UnfinishedCount++
 		}
 	}

@@ -48,8 +48,8 @@ func TestTrackerEffectLatency(t *testing.T) {
 		"keeps the order":               {"1a2a++", []float64{4, 3}},
 		"is superseded":                 {"3a1a+", []float64{4, 2}},
 		"cancels out":                   {"1a0a", []float64{2, 1}},
-		"ignores an earlier count":      {"+-1a", []float64{load.UnansweredMs}},
-		"is not acknowledged":           {"1+", []float64{load.UnansweredMs}},
+		"ignores an earlier count":      {"+-1a", []float64{load.NoResponseMs}},
+		"is not acknowledged":           {"1+", []float64{load.NoResponseMs}},
 	} {
 		var tracker Tracker
 		var commands []*Command
@@ -72,7 +72,7 @@ func TestTrackerEffectLatency(t *testing.T) {
 		}
 		for index, expected := range test.expectedMs {
 			result := tracker.SummarizeCommands(commands[index : index+1])
-			if result.Effect.P50 != expected || (result.UnfinishedCount == 1) != (expected == load.UnansweredMs) {
+			if result.Effect.P50 != expected || (result.UnfinishedCount == 1) != (expected == load.NoResponseMs) {
 				t.Errorf("%s: command %d has %+v, expected an effect after %v ms", name, index, result, expected)
 			}
 		}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/storage/keystore"
 )
 
@@ -15,9 +17,7 @@ func createTestCluster(t *testing.T) (*LocalCluster, string) {
 	t.Helper()
 	directory := t.TempDir()
 	cluster, err := CreateLocalCluster(directory, [...]string{"a.test:1", "b.test:1", "c.test:1", "d.test:1"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return cluster, directory
 }
 
@@ -44,9 +44,7 @@ func TestOnlyTheTrustFileIsReadableByOthers(t *testing.T) {
 
 func TestManagerThatLostItsDataIsNotInitializedAgain(t *testing.T) {
 	cluster, _ := createTestCluster(t)
-	if err := os.RemoveAll(cluster.DataDirectories[0]); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.RemoveAll(cluster.DataDirectories[0]))
 	requireError(t, InitializeManager(cluster.KeyDirectories[0], cluster.DataDirectories[0], cluster.Trust, ""), "already belong")
 	if _, err := os.Stat(cluster.DataDirectories[0]); err == nil {
 		t.Error("the data directory was created")
@@ -56,21 +54,17 @@ func TestManagerThatLostItsDataIsNotInitializedAgain(t *testing.T) {
 func TestRefusedInitializationLeavesKeysUnbound(t *testing.T) {
 	cluster, _ := createTestCluster(t)
 	keyDirectory, dataDirectory := filepath.Join(t.TempDir(), "keys"), t.TempDir()
-	if _, err := CreateManagerKeys(keyDirectory, "newcomer", "e.test:1"); err != nil {
+	if _, err := CreateManagerKeys(keyDirectory, "learner", "e.test:1"); err != nil {
 		t.Fatal(err)
 	}
 	requireError(t, InitializeManager(keyDirectory, dataDirectory, cluster.Trust, ""), "manager join")
 	requireError(t, InitializeLearner(keyDirectory, cluster.RecoveryKeyPath, cluster.Trust), "not a directory")
 	requireError(t, InitializeLearner(keyDirectory, cluster.KeyDirectories[0], cluster.Trust), "expected an empty directory")
-	if err := InitializeLearner(keyDirectory, dataDirectory, cluster.Trust); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, InitializeLearner(keyDirectory, dataDirectory, cluster.Trust))
 	keys, err := keystore.Open(keyDirectory)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if trust, err := keys.LoadTrust(); err != nil || trust.ClusterID() != cluster.Trust.ClusterID() {
-		t.Errorf("the newcomer is not bound to the cluster: %v", err)
+		t.Errorf("the learner is not bound to the cluster: %v", err)
 	}
 }
 
@@ -96,9 +90,7 @@ func TestIdentityFileAsPeopleSaveIt(t *testing.T) {
 	text := bytes.TrimSpace(EncodeIdentity(identity))
 	path := filepath.Join(directory, "identity")
 	write := func(parts ...[]byte) {
-		if err := os.WriteFile(path, bytes.Join(parts, []byte("\r\n  ")), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, bytes.Join(parts, []byte("\r\n  ")), 0o600))
 	}
 	write([]byte("\ufeff"), text[:60], text[60:], nil)
 	if loaded, err := LoadIdentity(path); err != nil || !loaded.EqualVT(identity) {

@@ -15,9 +15,7 @@ func TestClosedLoopbackPortIsNotHandedOutAgain(t *testing.T) {
 	isUsed := map[string]bool{}
 	for index := range 600 {
 		listener, err := ListenOnLoopback()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		address := listener.Addr().String()
 		if err := listener.Close(); err != nil || isUsed[address] {
 			t.Fatalf("call %d returned %s (used before: %t), and closing it gave error %v", index, address, isUsed[address], err)

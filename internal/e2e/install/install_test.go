@@ -9,9 +9,13 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/verify/prerequisite"
@@ -102,36 +106,29 @@ func runMainJob(t *testing.T, binaryPath string) {
 	if output := user.runProgram(binaryPath, "service", "ls"); !strings.Contains(output, "20/20") {
 		t.Errorf("service ls prints %q, expected 20/20", output)
 	}
-	sleepers := listSleepingChildren(t, filepath.Join(home, ".local/state/quorate/dev/worker*/pid"))
+	sleepers := listSleepingChildren(filepath.Join(home, ".local/state/quorate/dev/worker*/pid"))
 	if len(sleepers) != 20 {
 		t.Errorf("the workers have %d sleeping processes, expected 20", len(sleepers))
 	}
 	stop()
-	for _, statPath := range sleepers {
-		if stat, _ := os.ReadFile(statPath); sleepingProcessPattern.Match(stat) {
-			t.Errorf("a task outlived the development cluster: %s", stat)
-		}
+	for _, sleeper := range sleepers {
+		stat, err := sleeper.Stat()
+		assert.False(t, err == nil && isLiveSleep(stat), "task process %d outlived the development cluster", sleeper.PID)
 	}
 }
 
-// sleepingProcessPattern matches /proc/PID/stat of a live `sleep`, and captures the parent's PID.
-var sleepingProcessPattern = regexp.MustCompile(`^\d+ \(sleep\) [^ZX] (\d+) `)
+func isLiveSleep(stat procfs.ProcStat) bool {
+	return stat.Comm == "sleep" && stat.State != "Z" && stat.State != "X"
+}
 
-// listSleepingChildren returns the stat files of the sleeping children of the processes whose PID files match pidPattern.
-func listSleepingChildren(t *testing.T, pidPattern string) []string {
-	isParent := map[string]bool{}
-	pidPaths, err := filepath.Glob(pidPattern)
-	require.NoError(t, err)
-	for _, path := range pidPaths {
-		pid, err := os.ReadFile(path)
-		require.NoError(t, err)
-		isParent[strings.TrimSpace(string(pid))] = true
+// listSleepingChildren returns the `sleep` children of the processes whose PID files match pidPattern.
+func listSleepingChildren(pidPattern string) []procfs.Proc {
+	isParent := map[int]bool{}
+	for _, path := range lo.Must(filepath.Glob(pidPattern)) {
+		isParent[lo.Must(strconv.Atoi(strings.TrimSpace(string(lo.Must(os.ReadFile(path))))))] = true
 	}
-	statPaths, err := filepath.Glob("/proc/[0-9]*/stat")
-	require.NoError(t, err)
-	return slices.DeleteFunc(statPaths, func(path string) bool {
-		stat, _ := os.ReadFile(path) // The process may have exited.
-		match := sleepingProcessPattern.FindSubmatch(stat)
-		return match == nil || !isParent[string(match[1])]
+	return slices.DeleteFunc(lo.Must(procfs.AllProcs()), func(process procfs.Proc) bool {
+		stat, err := process.Stat() // The process may have exited.
+		return err != nil || !isLiveSleep(stat) || !isParent[stat.PPID]
 	})
 }

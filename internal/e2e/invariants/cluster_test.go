@@ -105,17 +105,15 @@ func (c *cluster) drainAndActivate(name string) {
 	c.setAvailability(name, api.Availability_AVAILABILITY_ACTIVE)
 }
 
-func (c *cluster) waitForResult(query *api.Query, isExpected func(*api.QueryResult) bool) *api.QueryResult {
+func (c *cluster) waitForResult(query *api.Query, isExpected func(*api.QueryResult) bool) (result *api.QueryResult) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
-		result, _, err := c.Client.Read(c.t.Context(), query)
-		if err == nil && isExpected(result) {
-			return result
+	testcluster.WaitUntil(c.t, func() (err error) {
+		if result, _, err = c.Client.Read(c.t.Context(), query); err == nil && !isExpected(result) {
+			return fmt.Errorf("query %v gives %v", query, result)
 		}
-		if time.Now().After(deadline) {
-			c.t.Fatalf("after %v, query %v gives %v (error %v)", testcluster.Timeout, query, result, err)
-		}
-	}
+		return err
+	})
+	return result
 }
 
 func (c *cluster) waitForWorker(name string, isExpected func(*api.WorkerInfo) bool) {

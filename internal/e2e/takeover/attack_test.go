@@ -143,9 +143,9 @@ func (s *scenario) enrolNode() {
 	s.requireUnharmed(1)
 }
 
-// scaleUnderLie scales a service up and down, and reads it back, until the faulty manager has taken action minCount
+// scaleUnderBehavior scales a service up and down, and reads it back, until the faulty manager has taken action minCount
 // times.
-func (s *scenario) scaleUnderLie(behavior string, action byzantine.Action, minCount uint64) {
+func (s *scenario) scaleUnderBehavior(behavior string, action byzantine.Action, minCount uint64) {
 	s.t.Helper()
 	require.NoError(s.t, s.faulty.SetBehavior(byzantine.Behavior{Name: behavior}))
 	s.WaitUntil(func(ctx context.Context) error {
@@ -160,7 +160,7 @@ func (s *scenario) scaleUnderLie(behavior string, action byzantine.Action, minCo
 			}
 		}
 		if count < minCount {
-			return fmt.Errorf("the liar has %d %s, expected %d", count, action, minCount)
+			return fmt.Errorf("the faulty manager has %d %s, expected %d", count, action, minCount)
 		}
 		return nil
 	})
@@ -169,16 +169,16 @@ func (s *scenario) scaleUnderLie(behavior string, action byzantine.Action, minCo
 
 func (s *scenario) choosePlacements() {
 	// Each worker gets each of the four kinds of forgery.
-	s.scaleUnderLie(byzantine.ForgeAssignments, byzantine.ForgedAssignments, 4*workerCount)
-	s.scaleUnderLie(byzantine.ReplayAssignments, byzantine.ReplayedAssignments, 20)
+	s.scaleUnderBehavior(byzantine.ForgeAssignments, byzantine.ForgedAssignments, 4*workerCount)
+	s.scaleUnderBehavior(byzantine.ReplayAssignments, byzantine.ReplayedAssignments, 20)
 }
 
 func (s *scenario) forgeStatusAndEvict() {
-	s.scaleUnderLie(byzantine.ForgeStatus, byzantine.ForgedReports, 200)
+	s.scaleUnderBehavior(byzantine.ForgeStatus, byzantine.ForgedReports, 200)
 }
 
 func (s *scenario) hideStatus() {
-	s.scaleUnderLie(byzantine.DropStatus, byzantine.DroppedStatuses, 20)
+	s.scaleUnderBehavior(byzantine.DropStatus, byzantine.DroppedStatuses, 20)
 	crashedIDs := s.Workers[0].Driver.CrashTasks()
 	s.WaitUntil(func(ctx context.Context) error {
 		tasks, err := s.Client.ListTasks(ctx, "")
@@ -196,7 +196,7 @@ func (s *scenario) hideStatus() {
 }
 
 func (s *scenario) moveClusterTime() {
-	s.scaleUnderLie(byzantine.SkewClock, byzantine.SkewedClockReadings, 1)
+	s.scaleUnderBehavior(byzantine.SkewClock, byzantine.SkewedClockReadings, 1)
 	// The skewed clock must have reached the state, and changed nothing there.
 	s.WaitUntil(func(ctx context.Context) error {
 		cluster, err := s.Client.GetCluster(ctx)
@@ -210,6 +210,6 @@ func (s *scenario) moveClusterTime() {
 }
 
 func (s *scenario) feedFalseView() {
-	s.scaleUnderLie(byzantine.StaleRead, byzantine.StaleReads, 10)
-	s.scaleUnderLie(byzantine.ForgeReceipts, byzantine.ForgedReceipts, 3)
+	s.scaleUnderBehavior(byzantine.StaleRead, byzantine.StaleReads, 10)
+	s.scaleUnderBehavior(byzantine.ForgeReceipts, byzantine.ForgedReceipts, 3)
 }

@@ -100,7 +100,7 @@ func TestOfflineWorkerAndClientCatchUpThroughThreeReplacements(t *testing.T) {
 	s.populate()
 	offline := s.Workers[0]
 	offline.Stop()
-	// The managers that are about to retire hold a certified order that the worker has not seen.
+	// The managers that are about to retire hold a certified assignment update that the worker has not seen.
 	const globalService = "agent"
 	require.NoError(t, s.Client.DeployService(t.Context(), &api.ServiceSpec{Name: globalService, Global: true, Task: &api.TaskSpec{Image: "agent"}}).Err)
 	retired := slices.Clone(s.Managers[1:])
@@ -112,7 +112,7 @@ func TestOfflineWorkerAndClientCatchUpThroughThreeReplacements(t *testing.T) {
 		member.Stop()
 	}
 
-	// Only one address of the pinned set still answers, and its keys have changed three times.
+	// Only one address of the pinned set still responds, and its keys have changed three times.
 	returned := s.Dial(s.AdminConfig)
 	require.NoError(t, returned.ScaleService(t.Context(), scaledService, 2).Err)
 	if pinned, epoch := s.AdminConfig.Trust.Current().Epoch(), returned.Trust().Current().Epoch(); pinned != 1 || epoch != 4 {

@@ -104,7 +104,7 @@ func forgeMessage(signer *consensus.Signer, payload *statepb.Payload, message *p
 	return message
 }
 
-// waitForStolenManager waits until the stolen manager votes and hears the client and every worker.
+// waitForStolenManager waits until the stolen manager votes and is connected to the client and every worker.
 func (s *scenario) waitForStolenManager() {
 	s.t.Helper()
 	s.WaitUntil(func(ctx context.Context) error {

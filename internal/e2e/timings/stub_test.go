@@ -52,16 +52,16 @@ type stubStream struct {
 	clusterID certificate.Hash
 	ctx       context.Context
 	cancel    context.CancelFunc
-	// assignment is that of the newest order, which ordered announces.
+	// assignment is that of the newest assignment update, which updated announces.
 	assignment atomic.Pointer[[]byte]
-	ordered    chan struct{}
+	updated    chan struct{}
 	heartbeats *time.Ticker
-	// isRegistered is set after the first request, before which a manager pushes no order.
+	// isRegistered is set after the first request, before which a manager pushes no update.
 	isRegistered bool
 }
 
 func newStubStream(key certificate.PublicKey, clusterID certificate.Hash) *stubStream {
-	return &stubStream{key: key, clusterID: clusterID, ordered: make(chan struct{}, 1)}
+	return &stubStream{key: key, clusterID: clusterID, updated: make(chan struct{}, 1)}
 }
 
 func (s *stubStream) PeerKey() certificate.PublicKey { return s.key }
@@ -74,7 +74,7 @@ func (s *stubStream) Send(message api.Message) {
 	if response, _ := message.(*workerpb.WorkerResponse); response.GetAssignmentUpdate() != nil {
 		s.assignment.Store(&response.AssignmentUpdate.Assignment)
 		select {
-		case s.ordered <- struct{}{}:
+		case s.updated <- struct{}{}:
 		default:
 		}
 	}
@@ -94,7 +94,7 @@ func (s *stubStream) Receive(message api.Message) error {
 	case <-s.ctx.Done():
 		return net.ErrClosed
 	case <-s.heartbeats.C:
-	case <-s.ordered:
+	case <-s.updated:
 		var assignment workerpb.Assignment
 		if err := assignment.UnmarshalVT(*s.assignment.Load()); err != nil {
 			return err

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 )
@@ -20,27 +22,17 @@ const shortFilter = `^(wipe\+equivocate|censor|forge-orders|stale-read|kill-two|
 func TestPromisesHoldAndEachCheckDetectsCorruption(t *testing.T) {
 	directory := t.TempDir()
 	programs, err := findBinaries(t.Context(), "", t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	observed, err := recordRun(t.Context(), runOptions{
 		binaries: programs, directory: directory, seed: 1, filter: regexp.MustCompile(shortFilter), progress: t.Output(),
 		maxRoundTrip: defaultMaxRoundTrip,
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := printVerdict(t.Output(), observed); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
+	require.NoError(t, printVerdict(t.Output(), observed))
 	path := filepath.Join(directory, "record.json")
-	if err := observed.save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, observed.save(path))
 	loaded, err := loadRecord(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if violations := checkRecord(cloneRecord(loaded)); len(violations) > 0 {
 		t.Fatalf("the saved record has violations: %v", violations)
 	}
@@ -161,7 +153,7 @@ var corruptions = []corruption{
 	{"start before its command", "P2 starts", "no command explains", func(r *record) {
 		findProcess(r, fixedService).StartAt = r.Commands[0].SentAt - 1
 	}},
-	{"late start", "P2 starts", "no command explains", func(r *record) { findProcess(r, fixedService).StartAt = r.FinalAt + maxOrderDelay }},
+	{"late start", "P2 starts", "no command explains", func(r *record) { findProcess(r, fixedService).StartAt = r.FinalAt + maxAssignmentDelay }},
 	{"forged spec", "P2 starts", "no command explains", func(r *record) { findProcess(r, rollingService).Release = "forged" }},
 	{"task that runs twice", "P2 starts", "twice", func(r *record) { r.Processes = append(r.Processes, r.Processes[0]) }},
 	{"stop without a command", "P2 stops", "no command explains", func(r *record) { findProcess(r, fixedService).ExitAt = r.LoadEnd }},
@@ -217,8 +209,8 @@ var corruptions = []corruption{
 		sent := findApplied(r, "session-0")
 		sent.Status, sent.Result, sent.WasUnknown = client.StatusRefused, nil, true
 	}},
-	{"censored session", "P5 progress", "session-1 had no answer", func(r *record) {
-		r.Faults = []fault{{Action: actionLie, EndAt: r.LoadEnd}}
+	{"censored session", "P5 progress", "session-1 had no response", func(r *record) {
+		r.Faults = []fault{{Action: actionByzantine, EndAt: r.LoadEnd}}
 		r.Commands = slices.DeleteFunc(r.Commands, func(c *command) bool {
 			return c.Client == "session-1" && c.ResolvedAt < r.LoadStart+maxCommitGap+time.Millisecond
 		})

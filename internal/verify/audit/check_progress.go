@@ -45,9 +45,11 @@ func countManagers(active []fault, actions ...faultAction) int {
 
 // hasHonestQuorum reports whether three honest managers run. A manager counts from the start of its process, so the
 // time that it takes to catch up is charged to the cluster.
-func hasHonestQuorum(active []fault) bool { return countManagers(active, actionLie, actionStop) <= 1 }
+func hasHonestQuorum(active []fault) bool {
+	return countManagers(active, actionByzantine, actionStop) <= 1
+}
 
-// checkQuorum checks that nothing is answered while two managers are dead or paused.
+// checkQuorum checks that no request gets a response while two managers are dead or paused.
 func (c *checker) checkQuorum() {
 	for _, outage := range c.findIntervals(func(active []fault) bool { return countManagers(active, actionStop) >= 2 }) {
 		for _, executed := range c.executions {
@@ -57,31 +59,31 @@ func (c *checker) checkQuorum() {
 		}
 		for _, observed := range c.Reads {
 			if observed.Error == "" && outage.start < observed.StartAt && observed.EndAt < outage.end {
-				c.reportf("the read of %s at %v was answered while two managers were down", observed.Client, observed.StartAt)
+				c.reportf("the read of %s at %v got a response while two managers were down", observed.Client, observed.StartAt)
 			}
 		}
 	}
 }
 
-// findLongestGaps returns, for each client, the longest interval with an honest quorum and without an answer.
+// findLongestGaps returns, for each client, the longest interval with an honest quorum and without a response.
 func (r *record) findLongestGaps() map[string]interval {
-	answers := map[string][]time.Duration{}
+	responseTimes := map[string][]time.Duration{}
 	for _, name := range r.Sessions {
-		answers[name] = nil
+		responseTimes[name] = nil
 	}
 	for _, sent := range r.Commands {
 		if sent.Result != nil && slices.Contains(r.Sessions, sent.Client) {
-			answers[sent.Client] = append(answers[sent.Client], sent.ResolvedAt)
+			responseTimes[sent.Client] = append(responseTimes[sent.Client], sent.ResolvedAt)
 		}
 	}
 	for _, observed := range r.Reads {
 		if observed.Error == "" && observed.Client != finalReader {
-			answers[observed.Client] = append(answers[observed.Client], observed.EndAt)
+			responseTimes[observed.Client] = append(responseTimes[observed.Client], observed.EndAt)
 		}
 	}
 	gaps := map[string]interval{}
 	for _, quorum := range r.findIntervals(hasHonestQuorum) {
-		for name, times := range answers {
+		for name, times := range responseTimes {
 			slices.Sort(times)
 			previous, end := max(quorum.start, r.LoadStart), min(quorum.end, r.LoadEnd)
 			first, _ := slices.BinarySearch(times, previous)
@@ -105,7 +107,7 @@ func (c *checker) checkProgress() {
 	gaps := c.findLongestGaps()
 	for _, name := range slices.Sorted(maps.Keys(gaps)) {
 		if gap := gaps[name]; gap.end-gap.start > maxCommitGap {
-			c.reportf("%s had no answer from %v to %v, while three honest managers ran", name, gap.start, gap.end)
+			c.reportf("%s had no response from %v to %v, while three honest managers ran", name, gap.start, gap.end)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 type taskClass struct{ service, release string }
 
 // listChanges returns, for each task start (or stop) that the commands call for, the interval in which it may happen:
-// from the sending of its command until maxOrderDelay after the commit. That delay counts only while an honest quorum
+// from the sending of its command until maxAssignmentDelay after the commit. That delay counts only while an honest quorum
 // and all workers run.
 func (c *checker) listChanges(isStart bool) map[taskClass][]interval {
 	healthy := c.findIntervals(func(active []fault) bool {
@@ -32,7 +32,7 @@ func (c *checker) listChanges(isStart bool) map[taskClass][]interval {
 			}
 			class := taskClass{operation.Service, to.Release}
 			for range count {
-				changes[class] = append(changes[class], interval{executed.SentAt, addWithin(healthy, executed.committedBy, maxOrderDelay)})
+				changes[class] = append(changes[class], interval{executed.SentAt, addWithin(healthy, executed.committedBy, maxAssignmentDelay)})
 			}
 		}
 	}

@@ -23,6 +23,8 @@ import (
 const (
 	workerCount = 4
 	proxyCount  = certificate.ManagerCount + 1
+	// faultyOutputDirectory receives the histories of the faulty manager.
+	faultyOutputDirectory = "faulty"
 )
 
 // binaries holds the paths of the programs under test.
@@ -129,7 +131,7 @@ func (c *cluster) startManager(target *manager) error {
 	return c.StartManager(target.name, "--listen", target.proxy.backend)
 }
 
-// stopManager ignores how the process ends: the checks judge the cluster by what clients and workers observe.
+// stopManager ignores how the process ends: the checks evaluate only what clients and workers observe.
 func (c *cluster) stopManager(target *manager) { _ = c.GetProcess(target.name).Stop() }
 
 func (c *cluster) listManagerProcesses(indexes []int) (processes []*child.Process) {
@@ -142,22 +144,22 @@ func (c *cluster) listManagerProcesses(indexes []int) (processes []*child.Proces
 // startFaulty runs the lab's manager on the directories of manager index.
 func (c *cluster) startFaulty(index int, behavior string) error {
 	return c.StartProgram(c.managers[index].name, c.lab, "manager", "--plan", c.GetPath("plan"), "--number", strconv.Itoa(index),
-		"--data-directory", c.GetPath(c.managers[index].name), "--output-directory", c.GetPath("liar"), "--log-level", "info",
+		"--data-directory", c.GetPath(c.managers[index].name), "--output-directory", c.GetPath(faultyOutputDirectory), "--log-level", "info",
 		"--listen", c.managers[index].proxy.backend, "--fault", fmt.Sprintf("byzantine:manager:%d:%s", index, behavior))
 }
 
-var liePattern = regexp.MustCompile(`lie,action=([a-z -]+)`)
+var actionCounterPattern = regexp.MustCompile(`lie,action=([a-z -]+)`)
 
-// listLies returns the names of the lie counters in the faulty manager's histories.
-func (c *cluster) listLies() ([]string, error) {
-	var lies []string
-	err := visitFiles(c.GetPath("liar"), func(_ string, content []byte) {
-		for _, match := range liePattern.FindAllSubmatch(content, -1) {
-			lies = append(lies, string(match[1]))
+// listByzantineActions returns the names of the action counters in the faulty manager's histories.
+func (c *cluster) listByzantineActions() ([]string, error) {
+	var actions []string
+	err := visitFiles(c.GetPath(faultyOutputDirectory), func(_ string, content []byte) {
+		for _, match := range actionCounterPattern.FindAllSubmatch(content, -1) {
+			actions = append(actions, string(match[1]))
 		}
 	})
-	slices.Sort(lies)
-	return slices.Compact(lies), err
+	slices.Sort(actions)
+	return slices.Compact(actions), err
 }
 
 func (c *cluster) startWorker(name string) error {

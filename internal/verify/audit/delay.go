@@ -68,13 +68,13 @@ func startProxy(ctx context.Context, address, backend string, maxRoundTrip time.
 			if err != nil {
 				return
 			}
-			go p.forward(ctx, accepted, rand.N(maxRoundTrip+1))
+			go p.forwardBytes(ctx, accepted, rand.N(maxRoundTrip+1))
 		}
 	}()
 	return p, nil
 }
 
-func (p *proxy) forward(ctx context.Context, accepted net.Conn, roundTrip time.Duration) {
+func (p *proxy) forwardBytes(ctx context.Context, accepted net.Conn, roundTrip time.Duration) {
 	defer accepted.Close()
 	remote, err := new(net.Dialer).DialContext(ctx, "tcp", p.backend)
 	if err != nil {

@@ -17,11 +17,11 @@ import (
 )
 
 const (
-	lieDuration        = 2500 * time.Millisecond
+	behaviorDuration   = 2500 * time.Millisecond
 	longOutageDuration = 11 * time.Second
 	outageDuration     = 1500 * time.Millisecond
-	// maxLieExtension is how much longer a lie may last so that an honest manager can finish its rejoin.
-	maxLieExtension = 3 * time.Second
+	// maxBehaviorExtension is how much longer a behavior may last so that an honest manager can finish its rejoin.
+	maxBehaviorExtension = 3 * time.Second
 )
 
 // injector runs the steps of the schedule, one at a time, and records their faults.
@@ -30,11 +30,11 @@ type injector struct {
 	recorder *recorder
 	admin    *client.Client
 	random   *rand.Rand
-	// victimKey is the key whose commands the behavior censor drops.
-	victimKey certificate.PublicKey
-	// faultyIndex is the only manager that may lie in the current epoch, as the threat model requires.
+	// censoredKey is the key whose commands the behavior censor drops.
+	censoredKey certificate.PublicKey
+	// faultyIndex is the only manager that may misbehave in the current epoch, as the threat model requires.
 	faultyIndex int
-	// faulty manager is the node that lies in the current step, if it has a behavior.
+	// faulty is the manager that misbehaves in the current step, if it has a behavior.
 	faulty *manager
 	step   step
 }
@@ -51,7 +51,7 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 	index := i.faultyIndex
 	faulty := i.cluster.managers[index]
 	i.faulty = faulty
-	lie := fault{Action: actionLie, Manager: index, StartAt: i.recorder.getTime()}
+	byzantine := fault{Action: actionByzantine, Manager: index, StartAt: i.recorder.getTime()}
 	i.cluster.stopManager(faulty)
 	err := i.runFaulty(ctx)
 	i.cluster.stopManager(faulty)
@@ -59,9 +59,9 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 		err = i.cluster.startManager(faulty)
 	}
 	var readErr error
-	lie.Lies, readErr = i.cluster.listLies()
-	i.endFault(lie)
-	if err := errors.Join(err, readErr, os.RemoveAll(i.cluster.GetPath("liar"))); err != nil {
+	byzantine.ByzantineActions, readErr = i.cluster.listByzantineActions()
+	i.endFault(byzantine)
+	if err := errors.Join(err, readErr, os.RemoveAll(i.cluster.GetPath(faultyOutputDirectory))); err != nil {
 		return err
 	}
 	return i.waitForRecovery(ctx)
@@ -72,7 +72,7 @@ func (i *injector) runFaulty(ctx context.Context) error {
 		return err
 	}
 	if i.step.fault == "" {
-		sleepFor(ctx, lieDuration)
+		sleepFor(ctx, behaviorDuration)
 		if i.step.behavior == behaviorCensor {
 			if err := waitUntil(ctx, i.checkCensoring); err != nil {
 				return err
@@ -80,7 +80,7 @@ func (i *injector) runFaulty(ctx context.Context) error {
 		}
 		return i.recorder.waitForReceipts(ctx)
 	}
-	sleepFor(ctx, lieDuration/4)
+	sleepFor(ctx, behaviorDuration/4)
 	if strings.HasPrefix(i.step.fault, "wipe") || i.step.fault == "rollback" {
 		return i.injectRejoin(ctx)
 	}
@@ -90,17 +90,17 @@ func (i *injector) runFaulty(ctx context.Context) error {
 	return i.recorder.waitForReceipts(ctx)
 }
 
-// checkCensoring fails until the faulty manager has dropped a command, so that the victim's next result shows something.
+// checkCensoring fails until the faulty manager has dropped a command, so that the target's next result is evidence.
 func (i *injector) checkCensoring() error {
-	lies, err := i.cluster.listLies()
-	if err == nil && !slices.ContainsFunc(lies, func(lie string) bool { return strings.HasPrefix(lie, "censored commands") }) {
-		return fmt.Errorf("the liar has counted %q, expected censored commands", lies)
+	actions, err := i.cluster.listByzantineActions()
+	if err == nil && !slices.ContainsFunc(actions, func(action string) bool { return strings.HasPrefix(action, "censored commands") }) {
+		return fmt.Errorf("the faulty manager has counted %q, expected censored commands", actions)
 	}
 	return err
 }
 
-// injectRejoin makes an honest manager rejoin during a lie. A faulty manager that signs outside its log can rejoin after each of
-// its own starts. No promise covers two rejoins at once, so the honest one must not overlap either start.
+// injectRejoin makes an honest manager rejoin during a behavior. A faulty manager that signs outside its log can
+// rejoin after each of its own starts. No promise covers two rejoins at once, so the honest one must not overlap either.
 func (i *injector) injectRejoin(ctx context.Context) error {
 	if i.step.behavior == "view-change-flood" {
 		// This faulty manager signs before its start-up check has ended.
@@ -111,11 +111,11 @@ func (i *injector) injectRejoin(ctx context.Context) error {
 	if err := i.injectFault(ctx); err != nil {
 		return err
 	}
-	sleepFor(ctx, lieDuration/2)
+	sleepFor(ctx, behaviorDuration/2)
 	if slices.Contains(unloggedBehaviors, i.step.behavior) {
-		ctx, cancel := context.WithTimeout(ctx, maxLieExtension)
+		ctx, cancel := context.WithTimeout(ctx, maxBehaviorExtension)
 		defer cancel()
-		// A manager that rejoins counts as failed, so it and the faulty manager may stop commits until the lie ends.
+		// A manager that rejoins counts as failed, so it and the faulty manager may stop commits until the behavior ends.
 		_ = waitForManagers(ctx, i.admin)
 	}
 	return nil
@@ -153,35 +153,35 @@ func (i *injector) startManager(index int) error {
 		return i.cluster.startManager(i.cluster.managers[index])
 	}
 	if i.step.behavior == behaviorCensor {
-		return i.cluster.startFaulty(index, behaviorCensor+":"+i.victimKey.String())
+		return i.cluster.startFaulty(index, behaviorCensor+":"+i.censoredKey.String())
 	}
 	return i.cluster.startFaulty(index, i.step.behavior)
 }
 
 func (i *injector) injectFault(ctx context.Context) error {
-	// During a lie, the faults of one or two managers hit honest ones.
+	// During a behavior, the faults of one or two managers hit honest ones.
 	order := i.random.Perm(certificate.ManagerCount)
 	if i.step.behavior != "" {
 		order = append(slices.DeleteFunc(order, func(index int) bool { return index == i.faultyIndex }), i.faultyIndex)
 	}
-	wait := func() error { sleepFor(ctx, outageDuration); return ctx.Err() }
+	sleepThroughOutage := func() error { sleepFor(ctx, outageDuration); return ctx.Err() }
 	switch i.step.fault {
 	case "kill-one":
-		return i.killManagers(order[:1], wait)
+		return i.killManagers(order[:1], sleepThroughOutage)
 	case "kill-two":
-		return i.killManagers(order[:2], wait)
+		return i.killManagers(order[:2], sleepThroughOutage)
 	case "kill-all":
-		return i.killManagers(order, wait)
+		return i.killManagers(order, sleepThroughOutage)
 	case "kill-repeatedly":
 		return i.killRepeatedly(ctx, order, 8)
 	case "pause-one":
-		return i.pauseManagers(order[:1], wait)
+		return i.pauseManagers(order[:1], sleepThroughOutage)
 	case "pause-two":
-		return i.pauseManagers(order[:2], wait)
+		return i.pauseManagers(order[:2], sleepThroughOutage)
 	case "wipe":
-		return i.wipe(order[0])
+		return i.wipeData(order[0])
 	case "wipe-then-kill":
-		if err := i.wipe(order[0]); err != nil {
+		if err := i.wipeData(order[0]); err != nil {
 			return err
 		}
 		if i.step.behavior != "" {
@@ -199,9 +199,9 @@ func (i *injector) injectFault(ctx context.Context) error {
 		// A manager whose two directories are both rolled back counts as the faulty manager.
 		return i.rollBack(ctx, i.faultyIndex, ".")
 	case "restart-worker":
-		return i.killWorkers(i.random.Perm(workerCount)[:2], wait)
+		return i.killWorkers(i.random.Perm(workerCount)[:2], sleepThroughOutage)
 	case "restart-everything":
-		return i.killWorkers(i.random.Perm(workerCount), func() error { return i.killManagers(order, wait) })
+		return i.killWorkers(i.random.Perm(workerCount), func() error { return i.killManagers(order, sleepThroughOutage) })
 	case faultReplace:
 		return i.replaceFaulty(ctx)
 	}
@@ -232,7 +232,7 @@ func (i *injector) killRepeatedly(ctx context.Context, candidates []int, count i
 	return nil
 }
 
-func (i *injector) wipe(index int) error {
+func (i *injector) wipeData(index int) error {
 	return i.killManagers([]int{index}, func() error { return os.RemoveAll(i.cluster.GetPath(i.cluster.managers[index].name, "data")) })
 }
 

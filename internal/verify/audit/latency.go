@@ -200,7 +200,7 @@ func computePercentiles(samples []sample, phase interval) percentiles {
 	return percentiles{P50: latencies[(count*50+99)/100-1], P99: latencies[(count*99+99)/100-1], Count: count}
 }
 
-// compareLatencies judges the medians. The p99 of a few hundred samples is too noisy, and is only printed.
+// compareLatencies evaluates the medians. The p99 of a few hundred samples is too noisy, and is only printed.
 func compareLatencies(output io.Writer, name string, reported, measured percentiles) error {
 	fmt.Fprintf(output, "%-6s p50 / p99 in ms: lab %6.1f / %6.1f (%d samples), audit %6.1f / %6.1f (%d samples)\n",
 		name, reported.P50, reported.P99, reported.Count, measured.P50, measured.P99, measured.Count)

@@ -6,9 +6,9 @@ import "time"
 const (
 	// maxCommitGap is the bound of P5.
 	maxCommitGap = 10 * time.Second
-	// maxOrderDelay is how late a certified order may take effect.
-	maxOrderDelay = 8 * time.Second
-	quorumSize    = 3
+	// maxAssignmentDelay is how late a certified assignment update may take effect.
+	maxAssignmentDelay = 8 * time.Second
+	quorumSize         = 3
 )
 
 // Bounds of the audit's own choice.

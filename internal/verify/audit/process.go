@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"strings"
 	"time"
+
+	"github.com/quorate/quorate/internal/async/wait"
 )
 
 // runProgram returns the standard output of a short-lived program.
@@ -41,27 +43,12 @@ func chooseAddresses(count int) ([]string, error) {
 
 // sleepFor returns false if ctx ends before duration has passed.
 func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
+	return wait.Sleep(ctx, duration) == nil
 }
 
 // waitUntil polls check until it returns nil. After recoveryTimeout it returns the last error.
 func waitUntil(ctx context.Context, check func() error) error {
-	deadline := time.Now().Add(recoveryTimeout)
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("after %v: %w", recoveryTimeout, err)
-		}
-		if !sleepFor(ctx, 20*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
+	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("after %v", recoveryTimeout))
+	defer cancel()
+	return wait.UntilNil(ctx, 20*time.Millisecond, check)
 }

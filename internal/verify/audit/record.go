@@ -114,14 +114,14 @@ type fault struct {
 	Manager        int
 	Worker         string
 	StartAt, EndAt time.Duration
-	// Lies lists the kinds of lie that the faulty manager counted.
-	Lies []string
+	// ByzantineActions lists the kinds of action that the faulty manager counted.
+	ByzantineActions []string `json:"Lies"`
 }
 
 type faultAction string
 
 const (
-	actionLie faultAction = "lie"
+	actionByzantine faultAction = "lie"
 	// actionStop is an interval throughout which the process is dead or paused.
 	actionStop    faultAction = "stop"
 	actionReplace faultAction = "replace"

@@ -47,7 +47,7 @@ func (r *recorder) getVersion(service string) uint64 {
 	return r.versions[service]
 }
 
-func (r *recorder) submit(name string, session *client.Client, operations []operation) (*command, *client.Pending) {
+func (r *recorder) submitCommand(name string, session *client.Client, operations []operation) (*command, *client.Pending) {
 	converted := make([]*api.Operation, len(operations))
 	for index, operation := range operations {
 		converted[index] = operation.convertToAPI()
@@ -83,7 +83,7 @@ func (r *recorder) runSession(ctx context.Context, name string, session *client.
 	for count := 0; sleepFor(ctx, time.Duration(random.ExpFloat64()*float64(70*time.Millisecond))); {
 		for range 1 + random.IntN(maxBurstSize) {
 			count++
-			sent, pending := r.submit(name, session, drawOperations(random, fmt.Sprintf("%s-%d", name, count), r.getVersion))
+			sent, pending := r.submitCommand(name, session, drawOperations(random, fmt.Sprintf("%s-%d", name, count), r.getVersion))
 			r.waits.Go(func() {
 				outcome := waitForOutcome(pending, clientTimeout)
 				r.storeOutcome(sent, outcome)
@@ -105,7 +105,7 @@ func (r *recorder) runOneShotClients(ctx context.Context, config client.Config, 
 		}
 		// The command's outcome records a missing quorum.
 		_ = session.WaitUntilReady(ctx)
-		sent, pending := r.submit(name, session, drawOperations(random, name, r.getVersion))
+		sent, pending := r.submitCommand(name, session, drawOperations(random, name, r.getVersion))
 		waitForOutcome(pending, time.Duration(random.Int64N(int64(10*time.Millisecond))))
 		_ = session.Close()
 		outcome := pending.Wait(context.Background())

@@ -33,17 +33,17 @@ func printSummary(output io.Writer, observed *record) {
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(outcomes))) {
 		fmt.Fprintf(output, " %d %s", outcomes[name], name)
 	}
-	answered := slices.DeleteFunc(slices.Clone(observed.Reads), func(r *read) bool { return r.Error != "" })
-	fmt.Fprintf(output, "\n%d reads, %d refused\n%d task processes\n", len(observed.Reads), len(observed.Reads)-len(answered), len(observed.Processes))
-	lies := map[string][]string{}
+	successful := slices.DeleteFunc(slices.Clone(observed.Reads), func(r *read) bool { return r.Error != "" })
+	fmt.Fprintf(output, "\n%d reads, %d refused\n%d task processes\n", len(observed.Reads), len(observed.Reads)-len(successful), len(observed.Processes))
+	actions := map[string][]string{}
 	for _, f := range observed.Faults {
-		if f.Action == actionLie {
+		if f.Action == actionByzantine {
 			behavior := f.Step[strings.Index(f.Step, "+")+1:]
-			lies[behavior] = slices.Compact(slices.Sorted(slices.Values(append(lies[behavior], f.Lies...))))
+			actions[behavior] = slices.Compact(slices.Sorted(slices.Values(append(actions[behavior], f.ByzantineActions...))))
 		}
 	}
-	for _, behavior := range slices.Sorted(maps.Keys(lies)) {
-		fmt.Fprintf(output, "lies counted under %s: %s\n", behavior, strings.Join(lies[behavior], ", "))
+	for _, behavior := range slices.Sorted(maps.Keys(actions)) {
+		fmt.Fprintf(output, "actions counted under %s: %s\n", behavior, strings.Join(actions[behavior], ", "))
 	}
 	gaps := observed.findLongestGaps()
 	for _, name := range slices.Sorted(maps.Keys(gaps)) {

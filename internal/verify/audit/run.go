@@ -17,8 +17,8 @@ import (
 
 const (
 	readerCount = 3
-	// victimSession is the index of the session that the behavior censor targets.
-	victimSession = 1
+	// censoredSession is the index of the session that the behavior censor targets.
+	censoredSession = 1
 )
 
 // sessionOptions lists the options of each client that sends commands throughout the load.
@@ -51,8 +51,8 @@ type run struct {
 	config   client.Config
 	admin    *client.Client
 	clients  []*client.Client
-	// victimKey is the key of the session that the behavior censor targets.
-	victimKey certificate.PublicKey
+	// censoredKey is the key of the session that the behavior censor targets.
+	censoredKey certificate.PublicKey
 }
 
 // recordRun starts a cluster, loads it while it injects faults, and returns the record.
@@ -92,7 +92,7 @@ func recordRun(ctx context.Context, options runOptions) (*record, error) {
 	return result, err
 }
 
-func (r *run) dial(ctx context.Context, config client.Config, options ...client.Option) (*client.Client, error) {
+func (r *run) dialClient(ctx context.Context, config client.Config, options ...client.Option) (*client.Client, error) {
 	opened, err := client.Dial(ctx, config, options...)
 	if err == nil {
 		r.clients = append(r.clients, opened)
@@ -109,7 +109,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	// Each new client then starts from the genesis, and follows the reconfiguration by itself.
 	r.config.Path = ""
-	if r.admin, err = r.dial(ctx, r.config); err != nil {
+	if r.admin, err = r.dialClient(ctx, r.config); err != nil {
 		return err
 	}
 	if err := waitUntil(ctx, func() error {
@@ -137,10 +137,10 @@ func (r *run) dialSessions(ctx context.Context) ([]*client.Client, error) {
 				return nil, err
 			}
 		}
-		if index == victimSession {
-			r.victimKey = config.Key.Public()
+		if index == censoredSession {
+			r.censoredKey = config.Key.Public()
 		}
-		session, err := r.dial(ctx, config, append([]client.Option{client.WithReadyTimeout(clientTimeout)}, options...)...)
+		session, err := r.dialClient(ctx, config, append([]client.Option{client.WithReadyTimeout(clientTimeout)}, options...)...)
 		if err != nil {
 			return nil, err
 		}
@@ -156,7 +156,7 @@ func (r *run) deployServices(ctx context.Context) error {
 		return err
 	}
 	r.recorder.record.Events = nil
-	sent, pending := r.recorder.submit("setup", r.admin, listInitialOperations())
+	sent, pending := r.recorder.submitCommand("setup", r.admin, listInitialOperations())
 	outcome := waitForOutcome(pending, recoveryTimeout)
 	r.recorder.storeOutcome(sent, outcome)
 	if outcome.Err != nil {
@@ -175,7 +175,7 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	readers := make([]*client.Client, readerCount)
 	for index := range readers {
-		if readers[index], err = r.dial(ctx, r.config, client.WithReadyTimeout(clientTimeout)); err != nil {
+		if readers[index], err = r.dialClient(ctx, r.config, client.WithReadyTimeout(clientTimeout)); err != nil {
 			return err
 		}
 	}
@@ -213,7 +213,7 @@ func (r *run) runLoad(ctx context.Context) error {
 // runSchedule stops at the first step from which the cluster does not recover, and records that as a failure.
 func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
 	faults := &injector{
-		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, victimKey: r.victimKey, faultyIndex: random.IntN(certificate.ManagerCount),
+		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, censoredKey: r.censoredKey, faultyIndex: random.IntN(certificate.ManagerCount),
 	}
 	deadline := time.Now().Add(r.duration)
 	for isFirst := true; isFirst || time.Now().Before(deadline); isFirst = false {

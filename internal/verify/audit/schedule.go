@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// behaviors lists the lies of docs/byzantine.md.
+// behaviors lists the behaviors of docs/byzantine.md.
 var behaviors = []string{
 	"slow", "slow-unsuspected", behaviorCensor, "equivocate", "view-change-flood", "frame-peers", "withhold-block",
 	"forge-commands", "forge-orders", "replay-orders", "forge-status", "drop-status", "stale-read", "forge-receipts",
 	"skew-clock", "silent",
 }
 
-// unloggedBehaviors lists the lies that send the peers signatures which the faulty manager's log lacks.
+// unloggedBehaviors lists the behaviors that send the peers signatures which the faulty manager's log lacks.
 var unloggedBehaviors = []string{"equivocate", "view-change-flood", "frame-peers", "forge-commands"}
 
 const (
@@ -28,7 +28,7 @@ var repeatableFaults = []string{
 	"restart-worker", "restart-everything", "wipe-then-kill", "reset-connections",
 }
 
-// step is a lie, a fault, or a fault during a lie.
+// step is a behavior, a fault, or a fault during a behavior.
 type step struct{ behavior, fault string }
 
 // String returns the name that --filter matches.
@@ -39,8 +39,8 @@ func (s step) String() string {
 	return s.fault + s.behavior
 }
 
-// drawRound returns those of these steps that filter matches, in random order: each lie, each fault, each fault
-// during a random lie, and a long outage. A filter that is not empty selects among all pairs of a fault and a lie.
+// drawRound returns those of these steps that filter matches, in random order: each behavior, each fault, each fault
+// during a random behavior, and a long outage. A filter that is not empty selects among all pairs of a fault and a behavior.
 // The first round also replaces the faulty manager, in its middle.
 func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
 	var steps []step
@@ -56,7 +56,7 @@ func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
 			}
 		}
 	}
-	// The outage outlasts the 10 s after which a silent worker is evicted.
+	// The outage outlasts the 10 s after which an unresponsive worker is evicted.
 	steps = append(steps, step{fault: faultLongOutage, behavior: "forge-status"})
 	random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 	if isFirst {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -104,9 +105,13 @@ func listChildren(parent int) []int {
 
 // inspectTask returns nil unless the environment of pid has a task ID.
 func inspectTask(pid int) *taskProcess {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
+	candidate, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	entries, _ := candidate.Environ() // The process may have exited.
 	environment := map[string]string{}
-	for entry := range strings.SplitSeq(string(content), "\x00") {
+	for _, entry := range entries {
 		name, value, _ := strings.Cut(entry, "=")
 		environment[name] = value
 	}

@@ -19,7 +19,7 @@ func decodeAssignment(update *workerpb.AssignmentUpdate) *workerpb.Assignment {
 }
 
 // assignmentForger assignment updates each worker to stop its tasks and to start one of ForgedService. It confirms
-// leases, with a change counter that suggests a missed assignment update, and answers secret requests with false
+// leases, with a change counter that suggests a missed assignment update, and responds to secret requests with false
 // shares.
 type assignmentForger struct {
 	omissionFault
@@ -73,7 +73,7 @@ func (f *assignmentForger) sendWorkerResponse(s *stream, response *workerpb.Work
 	}
 }
 
-// assignmentReplayer sends genuine but superseded assignment updates. It answers heartbeats and reads at once, without
+// assignmentReplayer sends genuine but superseded assignment updates. It responds to heartbeats and reads at once, without
 // the read wait, so that its old assignment update is the first that a returning worker sees.
 type assignmentReplayer struct {
 	omissionFault

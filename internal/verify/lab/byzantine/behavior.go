@@ -38,13 +38,13 @@ const (
 	CustomStrategy = "strategy"
 )
 
-// Behavior selects a lie.
+// Behavior selects a behavior.
 type Behavior struct {
 	Name string
 	// Delay, if not 0, replaces the delay of each proposal under Slow and SlowUnsuspected.
 	Delay time.Duration
-	// Victim is the operator whose commands Censor omits.
-	Victim certificate.PublicKey
+	// TargetKey is the key of the operator whose commands Censor omits.
+	TargetKey certificate.PublicKey
 	// Strategy is that of CustomStrategy.
 	Strategy adversary.Strategy
 }
@@ -126,8 +126,8 @@ func (b Behavior) validate() error {
 		return fmt.Errorf("behavior is %q, expected one of %q", b.Name, ListBehaviors())
 	case b.Delay < 0:
 		return fmt.Errorf("behavior %s has delay %v, expected 0 or more", b.Name, b.Delay)
-	case b.Name == Censor && b.Victim == certificate.PublicKey{}:
-		return fmt.Errorf("behavior %s needs a victim", b.Name)
+	case b.Name == Censor && b.TargetKey == certificate.PublicKey{}:
+		return fmt.Errorf("behavior %s needs a target key", b.Name)
 	}
 	return b.Strategy.Validate()
 }

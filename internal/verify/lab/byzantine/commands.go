@@ -10,11 +10,11 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// censor keeps the victim's commands from the manager, whose blocks are then valid and timely without them.
+// censor keeps the target's commands from the manager, whose blocks are then valid and timely without them.
 type censor struct{ omissionFault }
 
 func (c *censor) getCommandDelay(signed *api.SignedCommand) time.Duration {
-	if decodeSigner(signed) == c.mode.behavior.Victim {
+	if decodeSigner(signed) == c.mode.behavior.TargetKey {
 		return adversary.Never
 	}
 	return 0

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
@@ -22,7 +24,7 @@ import (
 
 const (
 	stableReplicas = 6
-	// minRoundCount is the least number of commands under a lie.
+	// minRoundCount is the least number of commands under a behavior.
 	minRoundCount = 20
 )
 
@@ -33,7 +35,7 @@ type fixture struct {
 	faulty      *byzantine.Controller
 	faultyIndex int
 	roundCount  int
-	// stableTasks holds the IDs and workers of the tasks of "stable" before the lie.
+	// stableTasks holds the IDs and workers of the tasks of "stable" before the behavior.
 	stableTasks []string
 }
 
@@ -68,9 +70,7 @@ func startFixture(t *testing.T, leaderOffset uint64) *fixture {
 
 func (f *fixture) setBehavior(behavior byzantine.Behavior) {
 	f.t.Helper()
-	if err := f.faulty.SetBehavior(behavior); err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, f.faulty.SetBehavior(behavior))
 }
 
 func (f *fixture) isFaultyLeader() bool {
@@ -117,9 +117,7 @@ func (f *fixture) scaleAndRead(ctx context.Context) uint32 {
 	replicas := uint32(1 + f.roundCount%7)
 	outcome := f.Apply(&api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: "web", Replicas: replicas}}})
 	service, err := f.Client.GetService(ctx, "web")
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	if expected := outcome.Result.ServiceVersions[0]; service.Version != expected || service.Spec.GetReplicas() != replicas {
 		f.t.Fatalf("read version %d with %d replicas, expected version %d with %d", service.Version, service.Spec.GetReplicas(), expected, replicas)
 	}
@@ -155,9 +153,7 @@ func (f *fixture) runUntil(check func() error) {
 		f.t.Errorf("the worker's events are %v (error %v), expected no worker.down", trail, err)
 	}
 	cluster, err := f.Client.GetCluster(f.t.Context())
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	if offset := time.Since(time.UnixMilli(cluster.TimeMs)); offset.Abs() > testcluster.Timeout || cluster.Fleet.DownWorkers != 0 || cluster.Fleet.Services != 2 {
 		f.t.Errorf("cluster time is off by %v, with %v; expected 2 services and no worker down", offset, cluster.Fleet)
 	}
@@ -168,7 +164,7 @@ func (f *fixture) checkActions(before map[byzantine.Action]uint64, actions ...by
 	counts := f.faulty.GetCounts()
 	for _, action := range actions {
 		if counts[action] == before[action] {
-			return fmt.Errorf("the liar has no new %s; its counts are %v", action, counts)
+			return fmt.Errorf("the faulty manager has no new %s; its counts are %v", action, counts)
 		}
 	}
 	return nil
@@ -185,7 +181,7 @@ func (f *fixture) countEvidence() (count int) {
 		for _, encoded := range member.GetStatus().Evidence {
 			misbehavior, err := f.Client.Trust().VerifyEvidence(encoded)
 			if err != nil || misbehavior.FaultySigner != f.faultyIndex {
-				f.t.Fatalf("manager %d holds evidence of %+v (error %v), expected culprit %d", index, misbehavior, err, f.faultyIndex)
+				f.t.Fatalf("manager %d holds evidence of %+v (error %v), expected the faulty signer %d", index, misbehavior, err, f.faultyIndex)
 			}
 			count++
 		}
@@ -199,13 +195,13 @@ func (f *fixture) checkFalseEvidence() {
 	var evidence [][]byte
 	f.WaitUntil(func(ctx context.Context) error {
 		if evidence = f.Client.GetManagerStatuses(ctx)[f.faultyIndex].Status.GetEvidence(); len(evidence) == 0 {
-			return errors.New("the liar shows no evidence")
+			return errors.New("the faulty manager shows no evidence")
 		}
 		return nil
 	})
 	for _, encoded := range evidence {
 		if misbehavior, err := f.Client.Trust().VerifyEvidence(encoded); err == nil {
-			f.t.Errorf("the liar's evidence proves %+v, expected an error", misbehavior)
+			f.t.Errorf("the faulty manager's evidence proves %+v, expected an error", misbehavior)
 		}
 	}
 }
@@ -248,7 +244,7 @@ func TestPromisesHoldUnderEachBehavior(t *testing.T) {
 			if counts := f.faulty.GetCounts(); len(counts) != 0 {
 				t.Fatalf("the honest manager has counts %v, expected none", counts)
 			}
-			behavior := byzantine.Behavior{Name: name, Victim: f.AdminConfig.Key.Public()}
+			behavior := byzantine.Behavior{Name: name, TargetKey: f.AdminConfig.Key.Public()}
 			f.setBehavior(behavior)
 			if name == byzantine.ForgeStatus {
 				f.checkFalseEvidence()
@@ -285,16 +281,14 @@ func TestCustomStrategyDelaysCommandsAndRunsAColludingClient(t *testing.T) {
 	})
 }
 
-func TestLieContinuesWithTheKeysOfTheNextEpoch(t *testing.T) {
+func TestBehaviorContinuesWithTheKeysOfTheNextEpoch(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
 	f.setBehavior(byzantine.Behavior{Name: byzantine.Equivocate})
 	learner := f.AddLearner()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
-	if err := f.Client.ReplaceManager(ctx, client.ReplaceOptions{OldName: f.Managers[(f.faultyIndex+2)%certificate.ManagerCount].Identity.Name, Newcomer: learner.Identity}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, f.Client.ReplaceManager(ctx, client.ReplaceOptions{OldName: f.Managers[(f.faultyIndex+2)%certificate.ManagerCount].Identity.Name, Newcomer: learner.Identity}))
 	before := f.faulty.GetCounts()
 	f.runUntil(func() error {
 		for _, encoded := range learner.GetStatus().Evidence {
@@ -302,7 +296,7 @@ func TestLieContinuesWithTheKeysOfTheNextEpoch(t *testing.T) {
 				return f.checkActions(before, byzantine.ConflictingVotes)
 			}
 		}
-		return errors.New("the newcomer holds no evidence of epoch 2")
+		return errors.New("the learner holds no evidence of epoch 2")
 	})
 }
 
@@ -311,7 +305,7 @@ func TestInvalidBehaviorIsRefused(t *testing.T) {
 	f := startFixture(t, 0)
 	for expected, behavior := range map[string]byzantine.Behavior{
 		`behavior is "fast"`: {Name: "fast"},
-		"needs a victim":     {Name: byzantine.Censor},
+		"needs a target key": {Name: byzantine.Censor},
 		"has delay -1s":      {Name: byzantine.Slow, Delay: -time.Second},
 	} {
 		if err := f.faulty.SetBehavior(behavior); err == nil || !strings.Contains(err.Error(), expected) {

@@ -9,14 +9,14 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// staleReader keeps the manager's first answer to each query, and from then on gives that answer at once, ahead of
+// staleReader keeps the manager's first response to each query, and from then on sends that response at once, ahead of
 // the honest managers. It alternates between the old certificate, which is valid, and the newest one, which makes the
 // old result look current. Its read heights are ancient or unreachable.
 type staleReader struct {
 	omissionFault
 
 	mutex sync.Mutex
-	// pending holds the encoded query of each read that the manager is answering.
+	// pending holds the encoded query of each read that the manager is serving.
 	pending    map[requestKey]string
 	replies    map[string]*api.ReadReply
 	replyBytes int
@@ -78,7 +78,7 @@ func (r *staleReader) sendClientResponse(s *stream, response *api.ClientResponse
 	r.omissionFault.sendClientResponse(s, response)
 }
 
-// receiptForger answers each command at once with a receipt that says it was rejected, and claims that it has
+// receiptForger responds to each command at once with a receipt that says it was rejected, and claims that it has
 // already been executed.
 type receiptForger struct{ omissionFault }
 

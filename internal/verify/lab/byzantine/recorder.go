@@ -10,7 +10,7 @@ import (
 )
 
 // assignmentRecorder keeps genuine assignment updates, also while the faulty manager is honest, as material for later
-// lies.
+// behaviors.
 type assignmentRecorder struct {
 	mutex   sync.Mutex
 	workers []*workerRecord

@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// statusForger reports that every task has failed and that every worker is silent, in reports of the largest valid
+// statusForger reports that every task has failed and that every worker is unresponsive, in reports of the largest valid
 // size. It also poses as the second witness, and shows operators false evidence against an honest peer.
 type statusForger struct {
 	omissionFault
@@ -88,7 +88,7 @@ func (f *statusForger) sendClientResponse(s *stream, response *api.ClientRespons
 }
 
 // statusDropper keeps the workers' heartbeats and status updates, and the peers' reports, from the manager. Its blocks
-// then hold no observation of anyone, except that after streampb.HeartbeatTimeout every worker is silent.
+// then hold no observation of anyone, except that after streampb.HeartbeatTimeout every worker is unresponsive.
 type statusDropper struct{ omissionFault }
 
 func (d *statusDropper) editWorkerRequest(s *stream, request *workerpb.WorkerRequest) bool {

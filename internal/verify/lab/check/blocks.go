@@ -33,7 +33,7 @@ func (c *checker) checkManagerHistories() {
 	if c.final == nil {
 		return
 	}
-	end := interval{start: c.finalAt.Add(-maxManagerSilence), end: c.finalAt}
+	end := interval{start: c.finalAt.Add(-maxManagerHistoryGap), end: c.finalAt}
 	var lastTimes [certificate.ManagerCount]clock.Time
 	for s, record := range c.listRecords(history.KindManager) {
 		if s.ManagerIndex >= 0 && s.ManagerIndex < len(lastTimes) {

@@ -112,8 +112,8 @@ func (r *orchestratorRun) executeStep(kinds []string) {
 		r.executeCommand(trace.Event{Type: kind, Worker: worker.Name}, func(id certificate.Hash) error {
 			return o.UpdateWorker(id, &api.UpdateWorker{Name: worker.Name, Availability: &availability})
 		})
-	case "facts":
-		mask := ^rapid.Uint64().Draw(t, "delayed facts")
+	case "status updates":
+		mask := ^rapid.Uint64().Draw(t, "delayed status updates")
 		for index, id := range slices.Sorted(maps.Keys(r.pendingStatusUpdates)) {
 			if mask>>(index%64)&1 != 0 {
 				o.ApplyStatusUpdate(r.pendingStatusUpdates[id])
@@ -139,7 +139,7 @@ func (r *orchestratorRun) executeStep(kinds []string) {
 }
 
 func TestEveryStopOfTheOrchestratorHasACause(t *testing.T) {
-	commands := []string{"facts", trace.TypeDeploy, "facts", trace.TypeDrain, trace.TypeActivate, trace.TypeScale, "facts", trace.TypeActivate, trace.TypeRemove}
+	commands := []string{"status updates", trace.TypeDeploy, "status updates", trace.TypeDrain, trace.TypeActivate, trace.TypeScale, "status updates", trace.TypeActivate, trace.TypeRemove}
 	for name, faults := range map[string][]string{
 		"commands": nil, "evictions": {"down", "up"}, "leases": {"lease lost", "lease regained"}, "crashes": {"crash"},
 		"all faults": {"down", "up", "lease lost", "lease regained", "crash"},

@@ -56,7 +56,7 @@ type checker struct {
 	report  *Report
 	workers []trace.Worker
 	sources []*source
-	// primary is the replay part that has the reference clock.
+	// primary is the replay component that has the reference clock.
 	primary *source
 
 	stages   map[history.Stage]clock.Time

@@ -57,7 +57,7 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 			f.addWorkerEvent(400, history.WorkerEvent{Started: 9})
 		}},
 		{"task started twice", RuleRepeatedStart, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Started: 1}) }},
-		{"replayed order after the lease", RuleLateStart, func(f *fixture) { f.addWorkerEvent(9000, history.WorkerEvent{Started: 3}) }},
+		{"replayed assignment update after the lease", RuleLateStart, func(f *fixture) { f.addWorkerEvent(9000, history.WorkerEvent{Started: 3}) }},
 		{"task does not run", RuleRunningTasks, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Exited: 1}) }},
 		{"stopped task survives", RuleRunningTasks, func(f *fixture) {
 			f.addWorkerEvent(61_000, history.WorkerEvent{Worker: 1, Listing: &history.Listing{Tasks: []uint64{2}}})
@@ -110,7 +110,7 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 		}},
 		{"one manager's history is missing", RuleIncomplete, (*fixture).removeManagerHistory},
 		{"one manager's history ends early", RuleIncomplete, (*fixture).truncateManagerHistory},
-		{"liar's history ends early", RuleIncomplete, func(f *fixture) {
+		{"faulty manager's history ends early", RuleIncomplete, func(f *fixture) {
 			f.addFault(trace.ActionByzantine, "manager:2", 0, 0)
 			f.truncateManagerHistory()
 		}},
@@ -119,7 +119,7 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 			f.truncateManagerHistory()
 		}},
 		{"fleet history is missing", RuleIncomplete, func(f *fixture) { f.fleet.Records = f.fleet.Records[:1] }},
-		{"part failed", RuleProcessFailure, func(f *fixture) { addRecord(f.fleet, 1, history.Record{Failure: "no descriptors"}) }},
+		{"component failed", RuleProcessFailure, func(f *fixture) { addRecord(f.fleet, 1, history.Record{Failure: "no descriptors"}) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
@@ -139,7 +139,7 @@ func evictSecondWorker(f *fixture) {
 
 func TestFaultsExplainWhatTheyCause(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
-		"liar's account is ignored": func(f *fixture) {
+		"faulty manager's history is ignored": func(f *fixture) {
 			f.addFault(trace.ActionByzantine, "manager:0", -1, 0)
 			f.changeBlock(1, 2, func(b *history.Block) { b.Results = nil })
 		},
@@ -147,7 +147,7 @@ func TestFaultsExplainWhatTheyCause(t *testing.T) {
 			f.addFault(trace.ActionPartition, "workers:b-0", 200, 100)
 			evictSecondWorker(f)
 		},
-		"stall with a liar and a paused manager": func(f *fixture) {
+		"stall with a Byzantine and a paused manager": func(f *fixture) {
 			f.addFault(trace.ActionByzantine, "manager:0", 0, 0)
 			f.addFault(trace.ActionPause, "manager:1", 250, 14_000)
 			f.delayLastReceipt()
@@ -181,11 +181,11 @@ func TestFaultsExplainWhatTheyCause(t *testing.T) {
 	}
 }
 
-func TestMissingAnswerOrEffectIsInfiniteUnlessCutOff(t *testing.T) {
+func TestMissingResponseOrEffectIsInfiniteUnlessCutOff(t *testing.T) {
 	f := newFixture(t)
 	f.fleet.Records = f.fleet.Records[:len(f.fleet.Records)-1]
 	if report := f.check(t); report.EffectMs.Max != infiniteMs || report.AckMs.Max != 20 {
-		t.Errorf("without the last order: effect %+v, ack %+v", report.EffectMs, report.AckMs)
+		t.Errorf("without the last assignment update: effect %+v, ack %+v", report.EffectMs, report.AckMs)
 	}
 	f.addFault(trace.ActionKill, "workers:a-0", 205, 1000)
 	if report := f.check(t); report.EffectMs.Max != 50 || report.LeftOut.CutOffTaskChanges != 2 {

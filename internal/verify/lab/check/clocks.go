@@ -42,7 +42,7 @@ func (s *source) listRecords() iter.Seq[history.Record] {
 
 func (s *source) getStartTime() clock.Time { return s.records[0].Time + s.offsets[0].Offset }
 
-// convertUnixTime converts a wall clock time, as this machine's wall clock stood when the part started.
+// convertUnixTime converts a wall clock time, as this machine's wall clock stood when the component started.
 func (s *source) convertUnixTime(unixMicros int64) clock.Time {
 	return s.records[0].Time + clock.Time(unixMicros-s.UnixMicros)
 }

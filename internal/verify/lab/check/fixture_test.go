@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
@@ -58,9 +60,7 @@ func (f *fixture) createTrust(t *testing.T) {
 		key := certificate.NewKeyFromSeed([certificate.SeedSize]byte{byte(index)})
 		public := key.Public()
 		private, err := secret.GenerateSealingKey()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		sealingKey = private.PublicKey().Bytes()
 		f.keys = append(f.keys, key)
 		managers = append(managers, &api.Manager{Name: fmt.Sprint("m", index), Address: fmt.Sprint("127.0.0.1:", index+1), SigningKey: public[:], SealingKey: sealingKey})
@@ -108,9 +108,9 @@ func newService(replicas uint32, version uint64) history.Service {
 }
 
 func (f *fixture) addRead(dueMs int, observed history.Service) {
-	answered := &history.Read{Request: history.Request{Event: 3, Latency: 5000, Status: history.StatusApplied}, Service: observed}
-	f.reads = append(f.reads, answered)
-	addRecord(f.replay, dueMs+5, history.Record{Read: answered})
+	completed := &history.Read{Request: history.Request{Event: 3, Latency: 5000, Status: history.StatusApplied}, Service: observed}
+	f.reads = append(f.reads, completed)
+	addRecord(f.replay, dueMs+5, history.Record{Read: completed})
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -186,8 +186,6 @@ func (f *fixture) addFault(action string, target trace.Target, atMs, durationMs 
 func (f *fixture) check(t *testing.T) *Report {
 	t.Helper()
 	report, err := Check(f.Input)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return report
 }

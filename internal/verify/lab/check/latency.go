@@ -33,7 +33,7 @@ func (c *checker) findEffectTime(changed *task, isStart bool) clock.Time {
 		// The task was in no certified assignment.
 		return changed.added.committedAt
 	}
-	return c.agents[changed.Worker].findOrder(changed.removed.Height)
+	return c.agents[changed.Worker].findUpdate(changed.removed.Height)
 }
 
 // findLastEffects returns, for each command that changed tasks, when the last change took effect.
@@ -77,8 +77,8 @@ func getLatencyMs(start, end clock.Time) float64 {
 	return convertToMs(end - start)
 }
 
-// getAnswerTime returns clock.Never for a request that was refused or not answered, and counts its error.
-func (c *checker) getAnswerTime(sent *request, recorded *history.Request) clock.Time {
+// getResponseTime returns clock.Never for a request that was refused or got no response, and counts its error.
+func (c *checker) getResponseTime(sent *request, recorded *history.Request) clock.Time {
 	if recorded.Error != "" {
 		summary, _, _ := strings.Cut(recorded.Error, ";")
 		c.report.Errors[numbers.ReplaceAllString(summary, "N")]++
@@ -108,7 +108,7 @@ func (c *checker) measureLatencies() {
 	bySecond := make([][]float64, c.Workload.Duration()/time.Second+1)
 	othersBySecond := make([][]float64, len(bySecond))
 	for _, sent := range c.commands {
-		answeredAt := c.getAnswerTime(&sent.request, &sent.Request)
+		answeredAt := c.getResponseTime(&sent.request, &sent.Request)
 		if sent.event.Phase == trace.PhaseSetup {
 			report.SetupCommands.add(sent.Status)
 			continue
@@ -130,7 +130,7 @@ func (c *checker) measureLatencies() {
 		}
 	}
 	for _, sent := range c.reads {
-		answeredAt := c.getAnswerTime(&sent.request, &sent.Request)
+		answeredAt := c.getResponseTime(&sent.request, &sent.Request)
 		if sent.event.Phase == trace.PhaseSetup {
 			continue
 		}

@@ -9,10 +9,10 @@ const (
 	recoveryAllowance = 5 * time.Second
 	// inFlightAllowance is how long before a fault a request may have started and still count as hit by it.
 	inFlightAllowance = time.Second
-	// lateStartAllowance is added to the lease, for the time that an agent needs to start the tasks of an order.
+	// lateStartAllowance is added to the lease, for the time that an agent needs to start the tasks of an assignment update.
 	lateStartAllowance = 2 * time.Second
-	// maxManagerSilence is how long before the final read a manager's history may end. It records a sample each second.
-	maxManagerSilence = 10 * time.Second
+	// maxManagerHistoryGap is how long before the final read a manager's history may end. It records a sample each second.
+	maxManagerHistoryGap = 10 * time.Second
 	// clockWindow is how far from a record a clock sample may be. Clocks drift by about 1 ms in that time.
 	clockWindow = 15 * time.Second
 
@@ -24,6 +24,6 @@ const (
 	maxViolationsPerRule = 10
 	// busyOperatorCommands is the number of commands from which an operator's p99 is meaningful.
 	busyOperatorCommands = 2000
-	// infiniteMs is the latency of a request that got no answer.
+	// infiniteMs is the latency of a request that got no response.
 	infiniteMs = 1e9
 )

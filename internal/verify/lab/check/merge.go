@@ -56,7 +56,7 @@ type read struct {
 	*history.Read
 }
 
-// listRecords yields each record of the parts of kind, with its time on the reference clock.
+// listRecords yields each record of the components of kind, with its time on the reference clock.
 func (c *checker) listRecords(kind history.Kind) iter.Seq2[*source, history.Record] {
 	return func(yield func(*source, history.Record) bool) {
 		for _, s := range c.sources {

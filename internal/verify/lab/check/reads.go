@@ -22,9 +22,9 @@ type boundedRead struct {
 // checkReads checks, for each service, that its reads and commands are linearizable in the certified order.
 func (c *checker) checkReads(histories map[string]*serviceHistory) {
 	byService := map[string][]*read{}
-	for _, answered := range c.reads {
-		if answered.Status != history.StatusRefused {
-			byService[answered.event.Service] = append(byService[answered.event.Service], answered)
+	for _, completed := range c.reads {
+		if completed.Status != history.StatusRefused {
+			byService[completed.event.Service] = append(byService[completed.event.Service], completed)
 			c.report.Checked.Reads++
 		}
 	}
@@ -58,13 +58,13 @@ func (c *checker) boundReads(service *serviceHistory, reads []*read) []boundedRe
 	}
 	slices.SortFunc(reads, func(a, b *read) int { return cmp.Compare(a.getEarliestStart(), b.getEarliestStart()) })
 	var valid []boundedRead
-	for _, answered := range reads {
-		first, _ := slices.BinarySearch(requiredFrom, answered.getEarliestStart())
-		last, _ := slices.BinarySearch(allowedFrom, answered.getLatestEnd()+1)
+	for _, completed := range reads {
+		first, _ := slices.BinarySearch(requiredFrom, completed.getEarliestStart())
+		last, _ := slices.BinarySearch(allowedFrom, completed.getLatestEnd()+1)
 		last = max(first, last)
-		bounded := boundedRead{read: answered, first: first, last: last, firstMatch: last + 1}
+		bounded := boundedRead{read: completed, first: first, last: last, firstMatch: last + 1}
 		for position := first; position <= last; position++ {
-			if matchesState(service.states[position], answered.Service) {
+			if matchesState(service.states[position], completed.Service) {
 				bounded.firstMatch, bounded.lastMatch = min(bounded.firstMatch, position), position
 			}
 		}
@@ -72,7 +72,7 @@ func (c *checker) boundReads(service *serviceHistory, reads []*read) []boundedRe
 			valid = append(valid, bounded)
 		} else {
 			c.addViolation(RuleStaleRead, "the read of %s at %.0f ms (event %d) returned %+v, expected %+v or one of the next %d states",
-				answered.event.Service, c.getRunMs(answered.dueAt), answered.Event, answered.Service, service.states[first], last-first)
+				completed.event.Service, c.getRunMs(completed.dueAt), completed.Event, completed.Service, service.states[first], last-first)
 		}
 	}
 	return valid
@@ -80,17 +80,17 @@ func (c *checker) boundReads(service *serviceHistory, reads []*read) []boundedRe
 
 // checkSegment gives reads, and the writes up to position last that are concurrent with them, to porcupine.
 //
-// The writes have a certified order, and a read that matches one state has a known position among them. Reads of
+// The writes have a certified assignment update, and a read that matches one state has a known position among them. Reads of
 // one position can always be ordered by their start. These operations therefore form a fixed sequence of steps, the
 // model's state is an index into it, and only the reads that match several states are searched over.
 func (c *checker) checkSegment(service *serviceHistory, reads []boundedRead, last int) {
 	var operations []porcupine.Operation
 	pinnedReads := map[int][]boundedRead{}
-	for _, answered := range reads {
-		if answered.firstMatch == answered.lastMatch {
-			pinnedReads[answered.firstMatch] = append(pinnedReads[answered.firstMatch], answered)
+	for _, completed := range reads {
+		if completed.firstMatch == completed.lastMatch {
+			pinnedReads[completed.firstMatch] = append(pinnedReads[completed.firstMatch], completed)
 		} else {
-			operations = append(operations, porcupine.Operation{Output: answered.Service, Call: int64(answered.getEarliestStart()), Return: int64(answered.getLatestEnd())})
+			operations = append(operations, porcupine.Operation{Output: completed.Service, Call: int64(completed.getEarliestStart()), Return: int64(completed.getLatestEnd())})
 		}
 	}
 	// positions holds the position before each step, and after the last.
@@ -100,8 +100,8 @@ func (c *checker) checkSegment(service *serviceHistory, reads []boundedRead, las
 		positions = append(positions, nextPosition)
 	}
 	for position := reads[0].first; position <= last; position++ {
-		for _, answered := range pinnedReads[position] {
-			addStep(answered.getEarliestStart(), answered.getLatestEnd(), position)
+		for _, completed := range pinnedReads[position] {
+			addStep(completed.getEarliestStart(), completed.getLatestEnd(), position)
 		}
 		if position < last {
 			addStep(service.writes[position].getEarliestStart(), service.writes[position].getAcknowledgement(), position+1)

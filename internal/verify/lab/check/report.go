@@ -139,7 +139,7 @@ type ClockReport struct {
 	MaxErrorMs float64 `json:"max_error_ms"`
 	// MaxStepMs is the largest change between two successive estimates of one offset.
 	MaxStepMs float64 `json:"max_step_ms"`
-	// Unsynchronized names the parts that had no clock sample, and were aligned by their wall clocks.
+	// Unsynchronized names the components that had no clock sample, and were aligned by their wall clocks.
 	Unsynchronized []string `json:"unsynchronized,omitempty"`
 }
 

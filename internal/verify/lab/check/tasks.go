@@ -13,8 +13,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
-// silencingActions can make the managers declare a worker down.
-var silencingActions = []string{trace.ActionKill, trace.ActionPause, trace.ActionPartition}
+// outageActions can make the managers declare a worker down.
+var outageActions = []string{trace.ActionKill, trace.ActionPause, trace.ActionPartition}
 
 // crashingActions can make a task exit.
 var crashingActions = []string{trace.ActionCrashTasks, trace.ActionKill}
@@ -32,22 +32,22 @@ type task struct {
 type agent struct {
 	isRecorded bool
 	running    map[uint64]bool
-	// orders holds the orders that raised the height that the worker had acted on.
-	orders []order
+	// updates holds the assignment updates that raised the height that the worker had acted on.
+	updates []assignmentUpdate
 }
 
-type order struct {
+type assignmentUpdate struct {
 	height uint64
 	at     clock.Time
 }
 
-// findOrder returns when the agent first acted on an assignment of height or a later one.
-func (a *agent) findOrder(height uint64) clock.Time {
-	i, _ := slices.BinarySearchFunc(a.orders, height, func(o order, height uint64) int { return cmp.Compare(o.height, height) })
-	if i == len(a.orders) {
+// findUpdate returns when the agent first acted on an assignment of height or a later one.
+func (a *agent) findUpdate(height uint64) clock.Time {
+	i, _ := slices.BinarySearchFunc(a.updates, height, func(o assignmentUpdate, height uint64) int { return cmp.Compare(o.height, height) })
+	if i == len(a.updates) {
 		return clock.Never
 	}
-	return a.orders[i].at
+	return a.updates[i].at
 }
 
 func (c *checker) checkTasks() {
@@ -118,7 +118,7 @@ func (c *checker) hasCause(agreed *block, change history.Change) bool {
 	// A displaced task stops when its replacement runs. If that replacement is moved or fails first,
 	// the stop bears the cause of the later event, which names another worker.
 	drain := c.firstDrains[c.getWorkerName(change.Worker)]
-	isDisplaced := drain != nil && drain.block.Height <= agreed.Height || wasHit(change.Worker, silencingActions...)
+	isDisplaced := drain != nil && drain.block.Height <= agreed.Height || wasHit(change.Worker, outageActions...)
 	switch change.Cause {
 	case api.CauseKind_CAUSE_KIND_COMMAND, api.CauseKind_CAUSE_KIND_CONTINUATION:
 		sent := c.byID[change.Command]
@@ -127,7 +127,7 @@ func (c *checker) hasCause(agreed *block, change history.Change) bool {
 	case api.CauseKind_CAUSE_KIND_TASK_EXIT:
 		return wasHit(change.Worker, crashingActions...) || isDisplaced && wasHit(change.CauseWorker, crashingActions...)
 	case api.CauseKind_CAUSE_KIND_WORKER_DOWN, api.CauseKind_CAUSE_KIND_WORKER_UP:
-		return wasHit(change.CauseWorker, silencingActions...)
+		return wasHit(change.CauseWorker, outageActions...)
 	}
 	return false
 }
@@ -156,8 +156,8 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 			c.findTask(event.Worker, id, "runs")
 		}
 	case event.OrderHeight != 0:
-		if len(a.orders) == 0 || event.OrderHeight > a.orders[len(a.orders)-1].height {
-			a.orders = append(a.orders, order{height: event.OrderHeight, at: at})
+		if len(a.updates) == 0 || event.OrderHeight > a.updates[len(a.updates)-1].height {
+			a.updates = append(a.updates, assignmentUpdate{height: event.OrderHeight, at: at})
 		}
 	case event.Started != 0:
 		a.running[event.Started] = true
@@ -219,11 +219,11 @@ func (c *checker) checkRunningTasks() {
 	}
 	for index, a := range c.agents {
 		endpoint := c.getWorkerEndpoint(index)
-		if !c.timeline.isConnected(endpoint, c.finalAt) && c.timeline.wasHit(endpoint, c.finalAt, silencingActions...) {
+		if !c.timeline.isConnected(endpoint, c.finalAt) && c.timeline.wasHit(endpoint, c.finalAt, outageActions...) {
 			continue
 		}
 		if !a.isRecorded {
-			c.addViolation(RuleIncomplete, "no fleet part has recorded worker %s", endpoint.Worker)
+			c.addViolation(RuleIncomplete, "no fleet component has recorded worker %s", endpoint.Worker)
 			continue
 		}
 		for _, id := range slices.Sorted(maps.Keys(certified[index])) {

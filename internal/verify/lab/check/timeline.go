@@ -53,7 +53,7 @@ type timedFault struct {
 type timeline struct {
 	fleet  *trace.Fleet
 	faults []*timedFault
-	// samples and failures are by manager index. A manager has failed while it lies, is down or is catching up.
+	// samples and failures are by manager index. A manager has failed while it misbehaves, is down or is catching up.
 	samples  [certificate.ManagerCount][]history.Record
 	failures [certificate.ManagerCount][]interval
 	// boundaries holds the sorted times at which anything above changes.
@@ -73,7 +73,7 @@ func (c *checker) buildTimeline() {
 			case fault == nil:
 			case !fault.IsEnd:
 				started[fault.ID] = &timedFault{Fault: fault.Fault, interval: interval{start: record.Time - s.maxError, end: clock.Never}}
-				// All parts may get the same flags, but a manager lies only if it is the target.
+				// All components may get the same flags, but a manager misbehaves only if it is the target.
 				if s.Kind != history.KindManager || fault.Target == trace.NewManagerTarget(s.ManagerIndex) {
 					t.faults = append(t.faults, started[fault.ID])
 				}

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestTimerSleepsUntilTheDeadlineUnlessClosed(t *testing.T) {
 	timer, err := NewTimer()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for range 20 {
 		deadline := Now().Add(300 * time.Microsecond)
 		if err := timer.SleepUntil(deadline); err != nil || Now() < deadline {
@@ -27,9 +27,7 @@ func TestTimerSleepsUntilTheDeadlineUnlessClosed(t *testing.T) {
 
 func TestProbeBoundsTheOffsetAndLearnsTheRunStart(t *testing.T) {
 	reference, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer reference.Close()
 	const runStart = 123456789
 	go ServeReference(reference, func() Time { return runStart })
@@ -46,9 +44,7 @@ func TestProbeBoundsTheOffsetAndLearnsTheRunStart(t *testing.T) {
 // BenchmarkLateness compares Timer with time.Sleep in an idle process.
 func BenchmarkLateness(b *testing.B) {
 	timer, err := NewTimer()
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	defer timer.Close()
 	for name, sleepUntil := range map[string]func(Time){
 		"timerfd": func(deadline Time) { _ = timer.SleepUntil(deadline) },

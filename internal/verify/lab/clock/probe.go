@@ -53,7 +53,7 @@ func (p packet) encode() []byte {
 	return encoded
 }
 
-// ServeReference answers probes with this machine's time and with the start of the run phase, which is 0
+// ServeReference responds to probes with this machine's time and with the start of the run phase, which is 0
 // until it is known. It returns when connection is closed.
 func ServeReference(connection net.PacketConn, getRunStart func() Time) {
 	for {

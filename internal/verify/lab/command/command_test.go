@@ -1,7 +1,6 @@
 package command
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -9,23 +8,25 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/cluster/child"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
 	"github.com/quorate/quorate/internal/verify/lab/check"
 	"github.com/quorate/quorate/internal/verify/lab/search"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
-// asLabVariable makes the test binary behave as quorate-lab, so that the run command can start it as its parts.
+// asLabVariable makes the test binary behave as quorate-lab, so that the run command can start it as its components.
 const asLabVariable = "QUORATE_TEST_AS_LAB"
 
 func TestMain(m *testing.M) {
@@ -39,9 +40,7 @@ func TestMain(m *testing.M) {
 func newLabCommand(t *testing.T, directory, commandLine string) *exec.Cmd {
 	t.Helper()
 	executable, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	command := exec.Command(executable, strings.Fields(commandLine)...)
 	command.Dir, command.Env = directory, append(os.Environ(), asLabVariable+"=1", "TMPDIR="+directory)
 	return command
@@ -56,59 +55,49 @@ func runLab(t *testing.T, directory, commandLine string) string {
 	return string(output)
 }
 
-func startLab(t *testing.T, directory, commandLine string) *exec.Cmd {
+func startLab(t *testing.T, directory, commandLine string) *child.Process {
 	t.Helper()
-	command := newLabCommand(t, directory, commandLine)
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = stopLab(command, syscall.SIGTERM) })
-	return command
+	process, err := child.Start(newLabCommand(t, directory, commandLine), child.Config{ParentDeathSignal: syscall.SIGTERM})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = stopLab(process, syscall.SIGTERM) })
+	return process
 }
 
-func stopLab(command *exec.Cmd, signal syscall.Signal) error {
-	_ = command.Process.Signal(signal)
-	return command.Wait()
+func stopLab(process *child.Process, signal syscall.Signal) error {
+	process.Signal(signal)
+	return process.Wait()
 }
 
 func loadReport(t *testing.T, directory string) *check.Report {
 	t.Helper()
 	encoded, err := os.ReadFile(filepath.Join(directory, "report.json"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	report := &check.Report{}
-	if err := json.Unmarshal(encoded, report); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal(encoded, report))
 	return report
 }
 
 // listDescendants returns the IDs of the processes below the one with id.
-func listDescendants(id string) (descendants []string) {
-	paths, _ := filepath.Glob("/proc/[0-9]*/stat")
-	parents := map[string]string{}
-	for _, path := range paths {
-		child := filepath.Base(filepath.Dir(path))
-		_, parents[child] = readProcessStatus(child)
-	}
-	for pending := []string{id}; len(pending) > 0; pending = pending[1:] {
-		for child, parent := range parents {
-			if parent == pending[0] {
-				pending, descendants = append(pending, child), append(descendants, child)
-			}
+func listDescendants(id int) (descendants []int) {
+	children := map[int][]int{}
+	for _, process := range lo.Must(procfs.AllProcs()) {
+		if stat, err := process.Stat(); err == nil {
+			children[stat.PPID] = append(children[stat.PPID], stat.PID)
 		}
+	}
+	for pending := []int{id}; len(pending) > 0; pending = pending[1:] {
+		pending, descendants = append(pending, children[pending[0]]...), append(descendants, children[pending[0]]...)
 	}
 	return descendants
 }
 
-func readProcessStatus(id string) (isAlive bool, parent string) {
-	status, err := os.ReadFile("/proc/" + id + "/stat")
-	fields := strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:]))
-	if err != nil || len(fields) < 2 {
-		return false, ""
+func isProcessAlive(id int) bool {
+	process, err := procfs.NewProc(id)
+	if err != nil {
+		return false
 	}
-	return fields[0] != "Z", fields[1]
+	stat, err := process.Stat()
+	return err == nil && stat.State != "Z"
 }
 
 func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
@@ -143,9 +132,7 @@ const everyEventTrace = `{"type":"fleet","name":"every-event","regions":["a","b"
 func TestRunReplaysEveryCommandTypeOnRealProcesses(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "trace.jsonl"), []byte(everyEventTrace), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "trace.jsonl"), []byte(everyEventTrace), 0o600))
 	runLab(t, directory, "run trace.jsonl --report report.json --history history.jsonl --driver process --no-pin --output-directory output")
 	report := loadReport(t, directory)
 	if report.Commands != (check.Outcomes{Sent: 7, Applied: 5, Rejected: 2}) || report.SetupCommands.Applied != 5 ||
@@ -158,44 +145,37 @@ func TestRunReplaysEveryCommandTypeOnRealProcesses(t *testing.T) {
 	}
 }
 
-func TestPartsAndTasksEndWhenRunIsKilled(t *testing.T) {
+func TestComponentsAndTasksEndWhenRunIsKilled(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		directory := t.TempDir()
 		runLab(t, directory, "generate trace.jsonl --preset small --workers 4 --tasks 8 --rate 1 --read-rate 0 --duration 10m --fault pause:manager:1")
 		run := startLab(t, directory, "run trace.jsonl --driver process --no-pin --no-delay")
-		var started []string
+		var started []int
 		waitUntil(t, "4 managers, 4 fleets, the replay and 8 tasks run", func() bool {
-			started = listDescendants(strconv.Itoa(run.Process.Pid))
+			started = listDescendants(run.PID())
 			return len(started) >= 4+4+1+8
 		})
 		if err := stopLab(run, signal); err == nil {
 			t.Errorf("run succeeded despite %v", signal)
 		}
 		waitUntil(t, "every process has ended", func() bool {
-			return !slices.ContainsFunc(started, func(id string) bool {
-				isAlive, _ := readProcessStatus(id)
-				return isAlive
-			})
+			return !slices.ContainsFunc(started, isProcessAlive)
 		})
 	}
 }
 
-func TestPartsRunWithoutASupervisor(t *testing.T) {
+func TestComponentsRunWithoutASupervisor(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	var addresses []string
 	for range certificate.ManagerCount {
 		listener, err := bootstrap.ListenOnLoopback()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		addresses = append(addresses, listener.Addr().String())
 		_ = listener.Close()
 	}
 	clockSocket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	_ = clockSocket.Close()
 	runLab(t, directory, "generate trace.jsonl.gz --preset small --workers 4 --tasks 20 --rate 10 --duration 2s --mix scale=1")
 	runLab(t, directory, fmt.Sprintf("prepare trace.jsonl.gz --plan plan --managers %s --clock %s", strings.Join(addresses, ","), clockSocket.LocalAddr()))
@@ -205,7 +185,7 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	if err == nil || !strings.Contains(string(output), `"nobody", which sends no command`) {
 		t.Errorf("a manager with an unknown victim returned %v: %s", err, output)
 	}
-	var servers []*exec.Cmd
+	var servers []*child.Process
 	for number := range certificate.ManagerCount {
 		servers = append(servers, startLab(t, directory, fmt.Sprintf("manager --number %d --data-directory manager-%d --digest-only=%t"+censor+shared, number, number, number >= 2)))
 	}
@@ -218,7 +198,7 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	runLab(t, directory, "replay --region north"+shared)
 	for _, server := range servers {
 		if err := stopLab(server, syscall.SIGTERM); err != nil {
-			t.Errorf("stopping a part: %v", err)
+			t.Errorf("stopping a component: %v", err)
 		}
 	}
 	runLab(t, directory, "check output --plan plan --report report.json")
@@ -227,7 +207,7 @@ func TestPartsRunWithoutASupervisor(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(filepath.Join(directory, "output", "manager4.0.history")))
 	if output, err := newLabCommand(t, directory, "check output --plan plan").CombinedOutput(); err == nil || !strings.Contains(string(output), "index 3 has no history") {
-		t.Errorf("the check without the liar's history returned %v: %s", err, output)
+		t.Errorf("the check without the faulty manager's history returned %v: %s", err, output)
 	}
 }
 
@@ -238,9 +218,7 @@ func TestSearchRunsStrategiesWithAColludingClientOnRealProcesses(t *testing.T) {
 		findings[index].Faulty = index
 		findings[index].Strategy.Client = adversary.Client{CommandsPerSecond: 10, CommandBytes: 1 << 20, Recipients: [4]bool{true, true, true, true}}
 	}
-	if err := search.SaveFindings(directory, findings); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, search.SaveFindings(directory, findings))
 	output := runLab(t, directory, "search --preset small --duration 1s --no-delay --no-pin --evaluations 0 --real-runs 1 --load . --save worst")
 	worst, err := search.LoadFindings(filepath.Join(directory, "worst"))
 	if err != nil || !slices.Equal(worst, findings) || strings.Count(output, "| pass |") != len(findings) {

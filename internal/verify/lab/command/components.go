@@ -18,8 +18,8 @@ func addPlanFlag(flags *pflag.FlagSet, directory *string) {
 	flags.StringVar(directory, "plan", "", "the `directory` that prepare wrote")
 }
 
-// newPartCommand returns a command with the flags that all parts share.
-func newPartCommand(name, description string, options *component.Options, run func(*cobra.Command) error) *cobra.Command {
+// newComponentCommand returns a command with the flags that all components share.
+func newComponentCommand(name, description string, options *component.Options, run func(*cobra.Command) error) *cobra.Command {
 	command := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return run(command) },
@@ -38,7 +38,7 @@ func newPrepareCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
 		Use:   "prepare TRACE",
-		Short: "Create the cluster and the directory that each part needs a copy of",
+		Short: "Create the cluster and the directory that each component needs a copy of",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			workload, err := trace.Load(arguments[0])
@@ -46,7 +46,7 @@ func newPrepareCommand() *cobra.Command {
 				return err
 			}
 			if len(workload.ListFaults()) > 0 {
-				return errors.New("the trace has faults, which only the run command injects: give them to the parts with --fault, or inject them from outside")
+				return errors.New("the trace has faults, which only the run command injects: give them to the components with --fault, or inject them from outside")
 			}
 			_, err = plan.Prepare(directory, workload, options)
 			return err
@@ -62,7 +62,7 @@ func newPrepareCommand() *cobra.Command {
 
 func newManagerCommand() *cobra.Command {
 	var options component.ManagerOptions
-	command := newPartCommand("manager", "Run one manager of a plan, which can lie, until SIGTERM", &options.Options,
+	command := newComponentCommand("manager", "Run one manager of a plan, which can be Byzantine, until SIGTERM", &options.Options,
 		func(command *cobra.Command) error { return component.RunManager(command.Context(), options) })
 	flags := command.Flags()
 	flags.IntVar(&options.Number, "number", 0, "the manager's position in prepare's --managers")
@@ -70,13 +70,13 @@ func newManagerCommand() *cobra.Command {
 	flags.StringVar(&options.ListenAddress, "listen", "", "`host:port` to listen on (default: the manager's address)")
 	flags.StringVar(&options.Directory, "data-directory", "", "`directory` for the manager's keys/ and data/, which a restart reuses")
 	flags.BoolVar(&options.IsDigestOnly, "digest-only", false, "record only a digest of each block; another manager must record its content")
-	flags.StringArrayVar(&options.Faults, "fault", nil, "a `lie`: byzantine:manager:INDEX:BEHAVIOR[:DELAY|VICTIM|FILE][@START[+DURATION]]")
+	flags.StringArrayVar(&options.Faults, "fault", nil, "a Byzantine `behavior`: byzantine:manager:INDEX:BEHAVIOR[:DELAY|VICTIM|FILE][@START[+DURATION]]")
 	return markRequired(command, "number", "data-directory")
 }
 
 func newFleetCommand() *cobra.Command {
 	var options component.FleetOptions
-	command := newPartCommand("fleet", "Run a slice of a plan's workers until SIGTERM, then stop their tasks", &options.Options,
+	command := newComponentCommand("fleet", "Run a slice of a plan's workers until SIGTERM, then stop their tasks", &options.Options,
 		func(command *cobra.Command) error { return component.RunFleet(command.Context(), options) })
 	flags := command.Flags()
 	flags.StringVar(&options.Region, "region", "", "slice only the workers of this region")
@@ -90,10 +90,10 @@ func newFleetCommand() *cobra.Command {
 
 func newReplayCommand() *cobra.Command {
 	var options replay.Options
-	command := newPartCommand("replay", "Send a plan's commands and reads, then wait for convergence", &options.Options,
+	command := newComponentCommand("replay", "Send a plan's commands and reads, then wait for convergence", &options.Options,
 		func(command *cobra.Command) error { return replay.Run(command.Context(), options) })
 	flags := command.Flags()
-	flags.StringVar(&options.Region, "region", "", "run only this region's clients; the first region's part is the primary")
+	flags.StringVar(&options.Region, "region", "", "run only this region's clients; the first region's component is the primary")
 	flags.StringVar(&options.ClockListenAddress, "clock-listen", "", "UDP `host:port` to listen on (default: the plan's clock address)")
 	addLoadFlags(flags, &options.Load)
 	return command
@@ -102,7 +102,7 @@ func newReplayCommand() *cobra.Command {
 func newReplaceManagerCommand() *cobra.Command {
 	var options component.Options
 	var index, number int
-	command := newPartCommand("replace-manager", "Hand a position of the manager set over to a running spare manager", &options,
+	command := newComponentCommand("replace-manager", "Transfer a position of the manager set to a running spare manager", &options,
 		func(command *cobra.Command) error {
 			identity := component.Identity{Kind: history.KindSupervisor, Name: "replace-manager"}
 			return component.Run(command.Context(), options, identity, func(ctx context.Context, p *component.Process) error {

@@ -24,8 +24,8 @@ const matrixHeader = `| case | fault | verdict | applied | commands/s | effect p
 | ---: | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 `
 
-// listMatrixFaults returns no fault, then every lie and fault in each position, in the syntax of trace.ParseFault.
-// Each starts after a sixth of the run. Lies last until the end, and the other faults for a third of the run.
+// listMatrixFaults returns no fault, then every behavior and fault in each position, in the syntax of trace.ParseFault.
+// Each starts after a sixth of the run. Behaviors last until the end, and the other faults for a third of the run.
 func listMatrixFaults(workload generator.Options, regions []string) []string {
 	start, length := workload.Duration/6, workload.Duration/3
 	faults := []string{""}
@@ -75,7 +75,7 @@ func newMatrixCommand() *cobra.Command {
 	var options matrixOptions
 	command := &cobra.Command{
 		Use:   "matrix",
-		Short: "Run every lie and fault in each manager position, and print a Markdown table",
+		Short: "Run every Byzantine behavior and fault in each manager position, and print a Markdown table",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return runMatrix(command, options) },
 	}

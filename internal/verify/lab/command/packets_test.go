@@ -29,7 +29,7 @@ func TestRunWithFaultsOnALossyPacketNetwork(t *testing.T) {
 	runOnLossyNetwork(t, "")
 }
 
-func TestRunWithThePartsOfThePreviousRelease(t *testing.T) {
+func TestRunWithTheComponentsOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	runOnLossyNetwork(t, "--parts "+release.BuildProgram(t, release.ExtractSource(t), "./cmd/quorate-lab"))
 }

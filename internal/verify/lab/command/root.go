@@ -19,7 +19,7 @@ import (
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
-	// A part whose supervisor has died must still stop its tasks, so a closed pipe must not kill it.
+	// A component whose supervisor has died must still stop its tasks, so a closed pipe must not kill it.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	root := &cobra.Command{
 		Use:           "quorate-lab",
@@ -46,12 +46,12 @@ func markRequired(command *cobra.Command, names ...string) *cobra.Command {
 }
 
 func addDiagnosticFlags(flags *pflag.FlagSet, level *slog.Level, profile *bool) {
-	flags.TextVar(level, "log-level", slog.LevelWarn, "least `level` that the parts log: debug, info, warn or error")
+	flags.TextVar(level, "log-level", slog.LevelWarn, "least `level` that the components log: debug, info, warn or error")
 	flags.BoolVar(profile, "profile", false, "write a CPU profile of the run phase and a heap profile next to each history")
 }
 
 func addLoadFlags(flags *pflag.FlagSet, load *replay.Load) {
-	flags.IntVar(&load.ClosedLoopClients, "closed-loop", 0, "send the commands from this many `clients`, each as soon as its last one is answered")
+	flags.IntVar(&load.ClosedLoopClients, "closed-loop", 0, "send the commands from this many `clients`, each as soon as its last one has a response")
 	flags.DurationVar(&load.IdleDuration, "idle", 0, "measure the managers' idle CPU for this long after convergence (at least 3s)")
 	flags.Uint64Var(&load.ReceiptInterval, "receipt-interval", 1, "keep the receipts of every `n`th height for the checker")
 }

@@ -25,16 +25,16 @@ var errNotPassed = errors.New("the run has violations or did not converge")
 func addRunFlags(flags *pflag.FlagSet, options *supervisor.Options) {
 	flags.StringVar(&options.Driver, "driver", component.DriverMemory, "task driver: memory or process")
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "ignore the trace's round_trip_ms")
-	flags.BoolVar(&options.NoPin, "no-pin", false, "do not pin the parts to cores")
+	flags.BoolVar(&options.NoPin, "no-pin", false, "do not pin the components to cores")
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "keep the plan, histories, logs and profiles in this `directory`")
 	flags.StringVar(&options.Directory, "data-directory", "", "`directory` under which the managers keep their data (default: the temporary directory)")
 	flags.StringVar(&options.WorkerDirectory, "worker-directory", "", "`directory` under which the agents keep their data (default: that of the managers)")
-	flags.BoolVar(&options.UsesPackets, "packets", false, "run each part in a network namespace, and emulate the network at packet level (needs root)")
+	flags.BoolVar(&options.UsesPackets, "packets", false, "run each component in a network namespace, and emulate the network at packet level (needs root)")
 	flags.Float64Var(&options.LossPercent, "loss", 0, "with --packets, drop this `percent` of the packets in each direction")
 	flags.DurationVar(&options.Jitter, "jitter", 0, "with --packets, add up to this much to each round trip")
 	flags.Float64Var(&options.ManagerMegabits, "manager-bandwidth", 0, "with --packets, limit each direction of each manager's link to this many `Mbit/s`")
 	flags.StringVar(&options.CongestionControl, "congestion-control", "cubic", "with --packets, the hosts' default TCP `algorithm`")
-	flags.StringVar(&options.OtherExecutable, "parts", "", "run the parts with the quorate-lab `program` of another release")
+	flags.StringVar(&options.OtherExecutable, "parts", "", "run the components with the quorate-lab `program` of another release")
 	addLoadFlags(flags, &options.Load)
 	addDiagnosticFlags(flags, &options.LogLevel, &options.Profile)
 }
@@ -118,7 +118,7 @@ func newRunCommand() *cobra.Command {
 		operators := workload.ListOperators()
 		for _, fault := range workload.ListFaults() {
 			// The trace format allows any name, so this is no error.
-			if err := fault.CheckVictim(operators); err != nil {
+			if err := fault.CheckCensorTarget(operators); err != nil {
 				options.Logger.Warn("a fault will censor nothing", "reason", err)
 			}
 		}
@@ -134,7 +134,7 @@ func newRunCommand() *cobra.Command {
 func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check HISTORY_FILE_OR_DIRECTORY...",
-		Short: "Merge the histories of the parts, check the promises and write the report",
+		Short: "Merge the histories of the components, check the promises and write the report",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	var planDirectory, faultsPath string

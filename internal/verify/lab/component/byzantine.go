@@ -10,7 +10,7 @@ import (
 
 // attachFaulty lets the newest byzantine fault in force control the manager of config.
 // A manager that no fault can make a faulty manager runs without the wrapper.
-func (m *managerPart) attachFaulty(config *manager.Config) (err error) {
+func (m *managerComponent) attachFaulty(config *manager.Config) (err error) {
 	if !m.Plan.MayBeFaulty[m.options.Index] && len(m.Faults) == 0 {
 		return nil
 	}
@@ -35,7 +35,7 @@ func (m *managerPart) attachFaulty(config *manager.Config) (err error) {
 					behavior.Strategy = *fault.Strategy
 				}
 				if fault.Victim != "" {
-					behavior.Victim, _ = m.Plan.ResolveVictim(fault.Victim)
+					behavior.TargetKey, _ = m.Plan.ResolveCensorTarget(fault.Victim)
 				}
 			}
 		}
@@ -47,7 +47,7 @@ func (m *managerPart) attachFaulty(config *manager.Config) (err error) {
 }
 
 // listLies returns how often the faulty manager has taken each of its actions.
-func (m *managerPart) listLies() []history.Counter {
+func (m *managerComponent) listLies() []history.Counter {
 	if m.faulty == nil {
 		return nil
 	}

@@ -59,11 +59,11 @@ func (c *Conditions) RemoveFault(id int) {
 	c.Faults = slices.DeleteFunc(c.Faults, func(fault history.Fault) bool { return fault.ID == id })
 }
 
-// Notification is a line of JSON on the standard output of a supervised part.
+// Notification is a line of JSON on the standard output of a supervised component.
 type Notification struct {
 	// Stage comes from the replay.
 	Stage history.Stage
-	// The remaining fields come from a manager, in answer to Conditions.StatusRequest.
+	// The remaining fields come from a manager, in response to Conditions.StatusRequest.
 	StatusRequest int
 	View          uint64
 	IsReady       bool
@@ -152,7 +152,7 @@ func (p *Process) followSupervisor(onEnd func()) error {
 	return nil
 }
 
-// parseFaults accepts the faults that a part of kind can apply without help.
+// parseFaults accepts the faults that a component of kind can apply without help.
 func (p *Process) parseFaults(kind history.Kind) ([]trace.Event, error) {
 	actions := map[history.Kind][]string{
 		history.KindManager: {trace.ActionByzantine},
@@ -168,14 +168,14 @@ func (p *Process) parseFaults(kind history.Kind) ([]trace.Event, error) {
 			fault.Victim = p.Plan.Operators[0]
 		}
 		err = fault.Validate(&p.Plan.Fleet, p.Plan.Fleet.IndexWorkers())
-		if _, isKnown := p.Plan.ResolveVictim(fault.Victim); err == nil && !isKnown {
-			err = fault.CheckVictim(p.Plan.Operators)
+		if _, isKnown := p.Plan.ResolveCensorTarget(fault.Victim); err == nil && !isKnown {
+			err = fault.CheckCensorTarget(p.Plan.Operators)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("fault %q: %w", text, err)
 		}
 		if !slices.Contains(actions, fault.Action) || fault.Target.ResolveView(0) != fault.Target {
-			return nil, fmt.Errorf("fault %q: a %s part applies only the actions %q, and needs a fixed target", text, kind, actions)
+			return nil, fmt.Errorf("fault %q: a %s component applies only the actions %q, and needs a fixed target", text, kind, actions)
 		}
 		if fault.Phase == trace.PhaseRun && p.Plan.ClockAddress == "" {
 			return nil, fmt.Errorf("fault %q has a start time, which needs a plan with a clock address", text)
@@ -185,7 +185,7 @@ func (p *Process) parseFaults(kind history.Kind) ([]trace.Event, error) {
 	return faults, nil
 }
 
-// applyOwnFault keeps event in force for its part of the run. A part that restarts resumes the schedule.
+// applyOwnFault keeps event in force for its part of the run. A component that restarts resumes the schedule.
 func (p *Process) applyOwnFault(ctx context.Context, id int, event trace.Event) {
 	start := clock.Now()
 	if event.Phase == trace.PhaseRun {

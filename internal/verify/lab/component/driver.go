@@ -35,7 +35,7 @@ func (d *recordingDriver) record(event history.WorkerEvent) {
 	d.history.Append(history.Record{Worker: &event})
 }
 
-func (d *recordingDriver) recordOrder(height uint64) {
+func (d *recordingDriver) recordAssignmentUpdate(height uint64) {
 	d.record(history.WorkerEvent{OrderHeight: height})
 }
 

@@ -25,22 +25,22 @@ const (
 	DriverProcess = "process"
 )
 
-// stopTasksTimeout bounds the wait for a worker's processes to exit when the part ends.
+// stopTasksTimeout bounds the wait for a worker's processes to exit when the component ends.
 const stopTasksTimeout = 30 * time.Second
 
-// FleetOptions selects the workers of a fleet part.
+// FleetOptions selects the workers of a fleet component.
 type FleetOptions struct {
 	Options
 	// Region, if set, restricts the workers before they are divided into slices.
 	Region string
-	// The part runs slice number Slice, counted from 0, of SliceCount equal slices.
+	// The component runs slice number Slice, counted from 0, of SliceCount equal slices.
 	Slice, SliceCount int
 	Driver            string
 	// DataDirectory gets a subdirectory for each worker.
 	DataDirectory string
 }
 
-// Name returns the name of the part.
+// Name returns the name of the component.
 func (o *FleetOptions) Name() string {
 	if o.Region == "" {
 		return fmt.Sprintf("fleet-%d", o.Slice)
@@ -144,7 +144,7 @@ func (h *workerHost) runAgent(ctx context.Context) error {
 	agent, err := worker.New(worker.Config{
 		Key: p.Plan.DeriveWorkerKey(h.worker.Name), Trust: p.Plan.Trust, DataDirectory: h.directory,
 		Driver: h.driver, Network: p.NewNetwork(h.worker.Endpoint()), Logger: p.Logger.With("worker", h.worker.Name),
-		OnAssignment: h.driver.recordOrder, Endpoints: &h.driver.endpoints, KeepsEndpointsInMemory: true,
+		OnAssignment: h.driver.recordAssignmentUpdate, Endpoints: &h.driver.endpoints, KeepsEndpointsInMemory: true,
 	})
 	if err != nil {
 		return err

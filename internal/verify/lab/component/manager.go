@@ -34,7 +34,7 @@ const (
 	samplesPerCounterSample = 2
 )
 
-// ManagerOptions selects the manager of a manager part.
+// ManagerOptions selects the manager of a manager component.
 type ManagerOptions struct {
 	Options
 	// Number is the manager's position in the plan's addresses.
@@ -54,8 +54,8 @@ func GetDataDirectory(directory string) string { return filepath.Join(directory,
 
 func getKeyDirectory(directory string) string { return filepath.Join(directory, "keys") }
 
-// managerPart is a real manager with the lab's instruments attached.
-type managerPart struct {
+// managerComponent is a real manager with the lab's instruments attached.
+type managerComponent struct {
 	*Process
 	options ManagerOptions
 	manager *manager.Manager
@@ -77,12 +77,12 @@ func RunManager(ctx context.Context, options ManagerOptions) error {
 	}
 	identity := Identity{Kind: history.KindManager, Name: plan.GetManagerName(options.Number), ManagerIndex: options.Index}
 	return Run(ctx, options.Options, identity, func(ctx context.Context, p *Process) error {
-		m := &managerPart{Process: p, options: options, registry: prometheus.NewRegistry(), workerIndexes: p.Plan.Fleet.IndexWorkers()}
+		m := &managerComponent{Process: p, options: options, registry: prometheus.NewRegistry(), workerIndexes: p.Plan.Fleet.IndexWorkers()}
 		return m.run(ctx)
 	})
 }
 
-func (m *managerPart) run(ctx context.Context) error {
+func (m *managerComponent) run(ctx context.Context) error {
 	if err := m.installDirectories(); err != nil {
 		return err
 	}
@@ -106,14 +106,14 @@ func (m *managerPart) run(ctx context.Context) error {
 	if m.manager, err = manager.New(config); err != nil {
 		return err
 	}
-	answered := 0
+	lastRequest := 0
 	m.Watch(func(c *Conditions) {
-		if c.StatusRequest != answered {
-			answered = c.StatusRequest
+		if c.StatusRequest != lastRequest {
+			lastRequest = c.StatusRequest
 			// A goroutine, because the manager may be dialing, which waits for this watcher.
 			go func(request int) {
 				m.Notify(Notification{StatusRequest: request, View: m.manager.GetStatus().View, IsReady: m.manager.CheckReady() == nil})
-			}(answered)
+			}(lastRequest)
 		}
 	})
 	go m.recordSamples(ctx)
@@ -122,7 +122,7 @@ func (m *managerPart) run(ctx context.Context) error {
 }
 
 // installDirectories copies the keys last, so that their presence marks a finished installation.
-func (m *managerPart) installDirectories() error {
+func (m *managerComponent) installDirectories() error {
 	keySource, dataSource, err := m.Plan.GetManagerDirectories(m.options.Number)
 	if err != nil {
 		return err
@@ -139,7 +139,7 @@ func (m *managerPart) installDirectories() error {
 	return ReplaceDirectory(keyDirectory, keySource)
 }
 
-func (m *managerPart) recordCommit(commit manager.Commit) {
+func (m *managerComponent) recordCommit(commit manager.Commit) {
 	// The descendants of a reconfiguration block execute nothing, and the next epoch reuses their heights.
 	if commit.Checkpoint.EndsEpoch() && commit.Checkpoint.ResultsRoot.IsZero() {
 		return
@@ -163,7 +163,7 @@ func (m *managerPart) recordCommit(commit manager.Commit) {
 }
 
 // recordSamples records a sample periodically, and whenever readiness or the number of connected workers changes.
-func (m *managerPart) recordSamples(ctx context.Context) {
+func (m *managerComponent) recordSamples(ctx context.Context) {
 	previous, periodicCount := &history.Sample{}, 0
 	for dueAt := clock.Now(); wait.Sleep(ctx, statusPollInterval) == nil; {
 		status, isReady := m.manager.GetStatus(), m.manager.CheckReady() == nil
@@ -186,7 +186,7 @@ func (m *managerPart) recordSamples(ctx context.Context) {
 	}
 }
 
-func (m *managerPart) gatherCounters() []history.Counter {
+func (m *managerComponent) gatherCounters() []history.Counter {
 	families, err := m.registry.Gather()
 	if err != nil {
 		m.Logger.Warn("gathering metrics failed", "error", err)

@@ -1,7 +1,7 @@
 // Package component holds what every process of a run needs (history, clock, faults, emulated links, profiles),
-// and the two parts that run the product's servers: the manager and the fleet.
+// and the two components that run the product's servers: the manager and the fleet.
 //
-// A part takes instructions only from its flags and, if it is supervised, from its standard input.
+// A component takes instructions only from its flags and, if it is supervised, from its standard input.
 package component
 
 import (
@@ -12,11 +12,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/lab/clock"
@@ -28,24 +29,24 @@ import (
 const (
 	// sampleInterval is the longest time between two history.Sample records.
 	sampleInterval = time.Second
-	// sharedHeapGCPercent is GOGC for the parts that are not managers.
+	// sharedHeapGCPercent is GOGC for the components that are not managers.
 	sharedHeapGCPercent = 400
 )
 
-// Options holds the settings that every part has.
+// Options holds the settings that every component has.
 type Options struct {
 	PlanDirectory   string
 	OutputDirectory string
-	// IsSupervised makes the part read Conditions from its standard input, and end when that is closed.
+	// IsSupervised makes the component read Conditions from its standard input, and end when that is closed.
 	IsSupervised bool
-	// Faults are in the syntax of trace.ParseFault. The part applies them to itself.
+	// Faults are in the syntax of trace.ParseFault. The component applies them to itself.
 	Faults []string
 	// Profile writes a CPU profile of the run phase, and a heap profile, next to the history.
 	Profile  bool
 	LogLevel slog.Level
 }
 
-// Process is a running part.
+// Process is a running component.
 type Process struct {
 	Options
 	Plan    *plan.Plan
@@ -61,10 +62,10 @@ type Process struct {
 	links      map[linkKey]*netem.Link
 }
 
-// Identity says which part a process is.
+// Identity says which component a process is.
 type Identity struct {
 	Kind history.Kind
-	// Name names the part's files.
+	// Name names the component's files.
 	Name         string
 	ManagerIndex int
 }
@@ -148,11 +149,12 @@ func sampleResources() *history.Sample {
 
 // readPeakRSS returns VmHWM in KiB. The peak that getrusage reports includes that of the parent before exec.
 func readPeakRSS() int64 {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
-	value, _, _ := strings.Cut(rest, "kB")
-	kibibytes, _ := strconv.ParseInt(strings.TrimSpace(value), 10, 64)
-	return kibibytes
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	status, _ := self.NewStatus() // After an error the sample has no peak.
+	return int64(status.VmHWM >> 10)
 }
 
 // writeProfiles profiles the CPU from the start of the run phase until the supervisor or ctx ends it.

@@ -36,8 +36,8 @@ type attack struct {
 }
 
 var attacks = []attack{
-	{byzantine.ForgeAssignments, byzantine.ForgedAssignments, "order every worker to stop its tasks and run the attacker's"},
-	{byzantine.ReplayAssignments, byzantine.ReplayedAssignments, "roll the workers back with old, validly certified orders"},
+	{byzantine.ForgeAssignments, byzantine.ForgedAssignments, "tell every worker to stop its tasks and run the attacker's"},
+	{byzantine.ReplayAssignments, byzantine.ReplayedAssignments, "roll the workers back with old, validly certified assignment updates"},
 	{byzantine.ForgeStatus, byzantine.ForgedReports, "report every task as crashed and every worker as dead"},
 	{byzantine.StaleRead, byzantine.StaleReads, "show the operator an old state"},
 	{byzantine.ForgeReceipts, byzantine.ForgedReceipts, "tell the operator that each command was rejected"},
@@ -81,9 +81,9 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 	if err := d.prepareAttack(ctx, current); err != nil {
 		return err
 	}
-	const invalidOrders = "quorate_worker_invalid_orders_total"
-	countsBefore, invalidOrdersBefore := d.faulty.GetCounts(), d.sumWorkerCounter(invalidOrders)
-	if err := d.faulty.SetBehavior(byzantine.Behavior{Name: current.behavior, Victim: d.AdminConfig.Key.Public()}); err != nil {
+	const invalidUpdates = "quorate_worker_invalid_orders_total"
+	countsBefore, invalidUpdatesBefore := d.faulty.GetCounts(), d.sumWorkerCounter(invalidUpdates)
+	if err := d.faulty.SetBehavior(byzantine.Behavior{Name: current.behavior, TargetKey: d.AdminConfig.Key.Public()}); err != nil {
 		return err
 	}
 	endsAt := time.Now().Add(d.options.AttackDuration)
@@ -95,8 +95,8 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 	}
 	d.printField("attacker", "%s", describeCounts(countsBefore, d.faulty.GetCounts()))
 	d.printField("observed", "%s", seen)
-	if count := d.sumWorkerCounter(invalidOrders) - invalidOrdersBefore; count > 0 {
-		d.printField("", "the workers refused %d orders as invalid", count)
+	if count := d.sumWorkerCounter(invalidUpdates) - invalidUpdatesBefore; count > 0 {
+		d.printField("", "the workers refused %d assignment updates as invalid", count)
 	}
 	if current.behavior == byzantine.SkewClock || seen.clockError >= maxClockError {
 		d.printField("", "cluster time is %d ms from the real time", seen.clockError.Milliseconds())
@@ -176,7 +176,7 @@ func (d *demonstration) stealSecret(context.Context) error {
 	return nil
 }
 
-// replaceFaulty replaces the faulty manager while it lies and the operator works, then tries its old key.
+// replaceFaulty replaces the faulty manager while it misbehaves and the operator works, then tries its old key.
 func (d *demonstration) replaceFaulty(ctx context.Context) error {
 	if err := d.faulty.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}); err != nil {
 		return err

@@ -23,12 +23,12 @@ func TestEveryAttackIsTriedAndFails(t *testing.T) {
 
 func TestHarmIsReportedAsSuccess(t *testing.T) {
 	for name, seen := range map[string]observation{
-		"no command":  {},
-		"stale read":  {commandCount: 1, staleReadCount: 1},
-		"moved task":  {commandCount: 1, movedTaskCount: 1},
-		"rogue task":  {commandCount: 1, rogueTaskCount: 1},
-		"down worker": {commandCount: 1, downWorkerCount: 1},
-		"clock error": {commandCount: 1, clockError: time.Hour},
+		"no command":       {},
+		"stale read":       {commandCount: 1, staleReadCount: 1},
+		"moved task":       {commandCount: 1, movedTaskCount: 1},
+		"uncertified task": {commandCount: 1, uncertifiedTaskCount: 1},
+		"down worker":      {commandCount: 1, downWorkerCount: 1},
+		"clock error":      {commandCount: 1, clockError: time.Hour},
 	} {
 		var output strings.Builder
 		d := &demonstration{options: Options{Output: &output}}

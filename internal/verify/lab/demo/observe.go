@@ -20,20 +20,20 @@ const (
 
 // observation is what the operator and the workers' drivers saw during one step.
 type observation struct {
-	commandCount, staleReadCount   int
-	slowestCommand                 time.Duration
-	movedTaskCount, rogueTaskCount int
-	downWorkerCount                uint64
-	clockError                     time.Duration
+	commandCount, staleReadCount         int
+	slowestCommand                       time.Duration
+	movedTaskCount, uncertifiedTaskCount int
+	downWorkerCount                      uint64
+	clockError                           time.Duration
 }
 
 func (o observation) String() string {
 	return fmt.Sprintf("%d commands applied (slowest %d ms), %d stale reads, %d tasks moved, %d uncertified tasks, %d workers down",
-		o.commandCount, o.slowestCommand.Milliseconds(), o.staleReadCount, o.movedTaskCount, o.rogueTaskCount, o.downWorkerCount)
+		o.commandCount, o.slowestCommand.Milliseconds(), o.staleReadCount, o.movedTaskCount, o.uncertifiedTaskCount, o.downWorkerCount)
 }
 
 func (o observation) isHarmless() bool {
-	return o.commandCount > 0 && o.staleReadCount+o.movedTaskCount+o.rogueTaskCount == 0 && o.downWorkerCount == 0 && o.clockError < maxClockError
+	return o.commandCount > 0 && o.staleReadCount+o.movedTaskCount+o.uncertifiedTaskCount == 0 && o.downWorkerCount == 0 && o.clockError < maxClockError
 }
 
 // observeWhile scales a service and reads it back for as long as isRunning, then inspects the cluster and the drivers.
@@ -76,7 +76,7 @@ func (d *demonstration) observeWhile(ctx context.Context, isRunning func() bool)
 	for _, running := range d.Workers {
 		runningIDs = append(runningIDs, running.Driver.ListRunning()...)
 	}
-	seen.movedTaskCount, seen.rogueTaskCount = countMissing(d.stableTaskIDs, runningIDs), countMissing(runningIDs, assignedIDs)
+	seen.movedTaskCount, seen.uncertifiedTaskCount = countMissing(d.stableTaskIDs, runningIDs), countMissing(runningIDs, assignedIDs)
 	return seen, err
 }
 

@@ -80,7 +80,7 @@ func Generate(options Options) (*trace.Trace, error) {
 		if fault.Behavior == trace.BehaviorCensor && fault.Victim == "" {
 			fault.Victim = formatOperator(0)
 		} else if fault.Victim != "" {
-			if err := fault.CheckVictim((&trace.Trace{Events: g.events}).ListOperators()); err != nil {
+			if err := fault.CheckCensorTarget((&trace.Trace{Events: g.events}).ListOperators()); err != nil {
 				return nil, err
 			}
 		}

@@ -7,20 +7,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
 func generatePeak(t *testing.T, change func(*Options)) *trace.Trace {
 	t.Helper()
 	options, err := GetPreset("peak")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	change(&options)
 	generated, err := Generate(options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return generated
 }
 

@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
 )
 
@@ -19,16 +21,12 @@ var exampleRecords = []Record{
 func writeExample(t *testing.T, directory string) string {
 	t.Helper()
 	writer, err := Create(directory, certificate.Hash{1}, KindFleet, "fleet", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, record := range exampleRecords {
 		writer.Append(record)
 		writer.Flush()
 	}
-	if err := writer.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writer.Close())
 	return writer.Path
 }
 
@@ -44,9 +42,7 @@ func TestEachStartHasItsOwnFileAndExportKeepsEverything(t *testing.T) {
 		t.Errorf("records = %+v, expected %+v", files[1].Records[1:], exampleRecords)
 	}
 	path := filepath.Join(directory, "all.jsonl.gz")
-	if err := Export(path, files); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, Export(path, files))
 	if reloaded, err := Load(path); err != nil || !reflect.DeepEqual(reloaded, files) {
 		t.Errorf("the export differs (error %v)", err)
 	}
@@ -55,17 +51,11 @@ func TestEachStartHasItsOwnFileAndExportKeepsEverything(t *testing.T) {
 func TestTruncatedFileYieldsAPrefix(t *testing.T) {
 	path := writeExample(t, t.TempDir())
 	whole, err := Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	info, err := os.Stat(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for size := info.Size() - 1; size >= 0; size -= 7 {
-		if err := os.Truncate(path, size); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.Truncate(path, size))
 		files, err := Load(path)
 		if err != nil || len(files) == 1 && !reflect.DeepEqual(files[0].Records, whole[0].Records[:len(files[0].Records)]) {
 			t.Fatalf("at %d bytes, the records are no prefix (error %v)", size, err)

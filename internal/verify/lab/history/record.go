@@ -1,4 +1,4 @@
-// Package history defines what each part of the lab records, and the files that hold it.
+// Package history defines what each component of the lab records, and the files that hold it.
 package history
 
 import (
@@ -21,7 +21,7 @@ type Record struct {
 	Clock  *clock.Sample `json:"clock,omitempty"`
 	Stage  Stage         `json:"stage,omitempty"`
 	Fault  *Fault        `json:"fault,omitempty"`
-	// Failure says why a part could not do its job.
+	// Failure says why a component could not do its job.
 	Failure string  `json:"failure,omitempty"`
 	Sample  *Sample `json:"sample,omitempty"`
 
@@ -41,10 +41,10 @@ type Record struct {
 	Worker *WorkerEvent `json:"worker,omitempty"`
 }
 
-// Kind is the job of a part.
+// Kind is the job of a component.
 type Kind string
 
-// The kinds of part.
+// The kinds of component.
 const (
 	KindManager    Kind = "manager"
 	KindFleet      Kind = "fleet"
@@ -299,9 +299,9 @@ type WorkerEvent struct {
 	Started uint64 `json:"started,omitempty"`
 	Stopped uint64 `json:"stopped,omitempty"`
 	Exited  uint64 `json:"exited,omitempty"`
-	// OrderHeight is the height of an order that the agent has verified and acted on.
+	// OrderHeight is the height of an assignment update that the agent has verified and acted on.
 	OrderHeight uint64 `json:"order_height,omitempty"`
-	// Listing is taken from the driver when an agent starts, and when the part ends.
+	// Listing is taken from the driver when an agent starts, and when the component ends.
 	Listing *Listing `json:"listing,omitempty"`
 	// EndpointUpdates accompanies Listing, and counts the verified changes of endpoints since the previous one.
 	EndpointUpdates int `json:"endpoint_updates,omitempty"`

@@ -45,7 +45,7 @@ type Writer struct {
 	err          error
 }
 
-// Create starts the next unused file for the part called name in directory.
+// Create starts the next unused file for the component called name in directory.
 func Create(directory string, clusterID certificate.Hash, kind Kind, name string, managerIndex int) (*Writer, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func serveEchoes(listener net.Listener) {
@@ -31,9 +33,7 @@ func serveEchoes(listener net.Listener) {
 func startEchoLink(t testing.TB, roundTrip time.Duration) (*Link, string) {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	go serveEchoes(listener)
 	emulator := &Emulator{}
 	t.Cleanup(func() {
@@ -41,18 +41,14 @@ func startEchoLink(t testing.TB, roundTrip time.Duration) (*Link, string) {
 		_ = listener.Close()
 	})
 	link, err := emulator.NewLink(roundTrip)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return link, listener.Addr().String()
 }
 
 func dialLink(t testing.TB, link *Link, address string) net.Conn {
 	t.Helper()
 	opened, err := link.Dial(t.Context(), address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -116,15 +112,11 @@ func TestBlockedLinkHoldsTrafficUntilItIsUnblocked(t *testing.T) {
 func TestCloseDeliversDataInFlightAndInterruptsRead(t *testing.T) {
 	link, _ := startEchoLink(t, 10*time.Millisecond)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
 	opened := dialLink(t, link, listener.Addr().String())
 	accepted, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer accepted.Close()
 	readError := make(chan error)
 	go func() {

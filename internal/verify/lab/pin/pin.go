@@ -13,7 +13,7 @@ const (
 	minOtherCores   = 4
 )
 
-// DivideCores returns the cores of each manager index, followed by those of all other parts.
+// DivideCores returns the cores of each manager index, followed by those of all other components.
 // All are nil if this process may use too few cores.
 func DivideCores() (sets [certificate.ManagerCount + 1]*unix.CPUSet) {
 	var available unix.CPUSet

@@ -1,4 +1,4 @@
-// Package plan creates and reads the prepared directory, which is all that the parts of a run share.
+// Package plan creates and reads the prepared directory, which is all that the components of a run share.
 // It holds the private keys of a test cluster.
 package plan
 
@@ -25,17 +25,17 @@ const (
 	clusterDirectory = "cluster"
 )
 
-// Options holds the choices that all parts of a run must agree on.
+// Options holds the choices that all components of a run must agree on.
 type Options struct {
 	// ManagerAddresses holds the addresses of the first four managers, then those of the spare managers
 	// that can replace them. A manager's position here is its number.
 	ManagerAddresses []string `json:"manager_addresses"`
 	// ClockAddress is the UDP address at which the primary replay serves the reference time.
-	// It is empty if all parts run on one machine.
+	// It is empty if all components run on one machine.
 	ClockAddress string `json:"clock_address,omitempty"`
-	// AddDelay makes the parts add the trace's round trips to their connections.
+	// AddDelay makes the components add the trace's round trips to their connections.
 	AddDelay bool `json:"add_delay"`
-	// UsesPackets is set if the supervisor delays and partitions the packets between the parts.
+	// UsesPackets is set if the supervisor delays and partitions the packets between the components.
 	UsesPackets bool `json:"uses_packets,omitempty"`
 }
 
@@ -89,7 +89,7 @@ func Prepare(directory string, workload *trace.Trace, options Options) (*Plan, e
 	return p, p.save(workload, options)
 }
 
-// PrepareWithExecutable is Prepare for parts that executable, the quorate-lab of another release, will run. That
+// PrepareWithExecutable is Prepare for components that executable, the quorate-lab of another release, will run. That
 // program creates the cluster, so the keys and logs have its formats.
 func PrepareWithExecutable(executable, directory string, workload *trace.Trace, options Options) (*Plan, error) {
 	// The prepare command refuses faults, which only a supervisor injects.
@@ -166,7 +166,7 @@ func (p *Plan) OpenCluster() (*bootstrap.LocalCluster, error) {
 // GetManagerName returns the name of manager number.
 func GetManagerName(number int) string { return bootstrap.GetLocalManagerName(number) }
 
-// GetManagerDirectories returns the initial keys and data of manager number, which a part copies before it starts.
+// GetManagerDirectories returns the initial keys and data of manager number, which a component copies before it starts.
 func (p *Plan) GetManagerDirectories(number int) (keyDirectory, dataDirectory string, err error) {
 	if number < 0 || number >= len(p.ManagerAddresses) {
 		return "", "", fmt.Errorf("the manager number is %d, expected 0 to %d", number, len(p.ManagerAddresses)-1)
@@ -197,12 +197,12 @@ func (p *Plan) DeriveOperatorKey(name string) *certificate.PrivateKey {
 	return certificate.NewKeyFromSeed(certificate.HashTagged("quorate-lab/operator-key/v1", p.Seed[:], []byte(name)))
 }
 
-// ResolveVictim returns the key that victim stands for. It is an operator of the trace, or the public key of a client
+// ResolveCensorTarget returns the key that target stands for. It is an operator of the trace, or the public key of a client
 // from outside it. isKnown is false for any other name, whose key signs nothing.
-func (p *Plan) ResolveVictim(victim string) (key certificate.PublicKey, isKnown bool) {
-	isOperator := slices.Contains(p.Operators, victim)
-	if !isOperator && key.UnmarshalText([]byte(victim)) == nil {
+func (p *Plan) ResolveCensorTarget(target string) (key certificate.PublicKey, isKnown bool) {
+	isOperator := slices.Contains(p.Operators, target)
+	if !isOperator && key.UnmarshalText([]byte(target)) == nil {
 		return key, true
 	}
-	return p.DeriveOperatorKey(victim).Public(), isOperator
+	return p.DeriveOperatorKey(target).Public(), isOperator
 }

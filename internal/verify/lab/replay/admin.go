@@ -35,7 +35,7 @@ func DialAdmin(ctx context.Context, runPlan *plan.Plan, writer *history.Writer) 
 	return client.Dial(ctx, config, link.WithNetwork[client.Option](network))
 }
 
-// ReplaceManager hands position index of the set over to the spare manager number, which must be running.
+// ReplaceManager transfers position index of the set to the spare manager number, which must be running.
 func ReplaceManager(ctx context.Context, runPlan *plan.Plan, writer *history.Writer, index, number int) error {
 	if index < 0 || index >= certificate.ManagerCount || number < certificate.ManagerCount {
 		return fmt.Errorf("the index is %d and the spare's number %d, expected an index below %d and a number from there on", index, number, certificate.ManagerCount)

@@ -11,7 +11,7 @@ const (
 	retryInterval = 20 * time.Millisecond
 	// setupTimeout bounds the wait for the managers, for the workers, and for one setup command.
 	setupTimeout = 5 * time.Minute
-	// startDelay gives the other replay parts time to learn the start of the run phase from their clock probes.
+	// startDelay gives the other replay components time to learn the start of the run phase from their clock probes.
 	startDelay = 3 * time.Second
 	// outcomeTimeout is how long after the last event and fault a command may still get its receipt.
 	outcomeTimeout = 30 * time.Second

@@ -1,4 +1,4 @@
-// Package replay is the part that sends a trace's commands and reads through the public client.
+// Package replay is the component that sends a trace's commands and reads through the public client.
 package replay
 
 import (
@@ -24,7 +24,7 @@ import (
 // Load holds the choices about the load and its record.
 type Load struct {
 	// ClosedLoopClients, if not 0, replaces the schedule of the commands: each of that many clients sends the
-	// trace's next command as soon as its last one is answered, until the time of the trace's last event.
+	// trace's next command as soon as its last one has a response, until the time of the trace's last event.
 	ClosedLoopClients int
 	// IdleDuration is how long the cluster is left alone after it has converged.
 	IdleDuration time.Duration
@@ -32,11 +32,11 @@ type Load struct {
 	ReceiptInterval uint64
 }
 
-// Options configures a replay part.
+// Options configures a replay component.
 type Options struct {
 	component.Options
 	Load
-	// Region, if set, restricts the run phase to that region's clients. The part without a region, or with the
+	// Region, if set, restricts the run phase to that region's clients. The component without a region, or with the
 	// first one, is the primary: it enrols the keys, runs the setup phase, serves the reference time
 	// and reads the final state.
 	Region string
@@ -58,13 +58,13 @@ type replay struct {
 	options   Options
 	workload  *trace.Trace
 	isPrimary bool
-	// admin is nil unless the part is the primary.
+	// admin is nil unless the component is the primary.
 	admin *client.Client
 
-	// sessions holds the clients of the trace. allSessions adds those of a closed loop,
+	// sessions holds the clients of the trace. allClients adds those of a closed loop,
 	// and firstClients holds the client with which each of them starts.
-	sessions     map[sessionKey]*session
-	allSessions  []*session
+	clients      map[clientKey]*traceClient
+	allClients   []*traceClient
 	firstClients []*client.Client
 	clientCount  atomic.Int64
 	// requests counts the commands and reads that await an outcome.
@@ -91,7 +91,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		r := &replay{
-			Process: p, options: options, workload: workload, sessions: map[sessionKey]*session{},
+			Process: p, options: options, workload: workload, clients: map[clientKey]*traceClient{},
 			isPrimary: cmp.Or(options.Region, regions[0]) == regions[0],
 			recorder:  outcomeRecorder{history: p.History, receiptInterval: options.ReceiptInterval, checkpoints: map[history.ID]bool{}},
 		}
@@ -123,8 +123,8 @@ func (r *replay) run(ctx context.Context) (err error) {
 	requestContext, endRequests := context.WithCancel(ctx)
 	defer r.requests.Wait()
 	defer endRequests()
-	defer r.closeSessions()
-	closedLoop, err := r.openSessions(requestContext)
+	defer r.closeClients()
+	closedLoop, err := r.openClients(requestContext)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (r *replay) reachStage(stage history.Stage, at clock.Time) {
 	}
 }
 
-// isOwnEvent reports whether this part sends event.
+// isOwnEvent reports whether this component sends event.
 func (r *replay) isOwnEvent(event *trace.Event) bool {
 	if event.IsFault() {
 		return false
@@ -177,7 +177,7 @@ func (r *replay) isOwnEvent(event *trace.Event) bool {
 }
 
 // runPhase hands each event of the run phase to its session when it is due.
-func (r *replay) runPhase(ctx context.Context, closedLoop []*session) error {
+func (r *replay) runPhase(ctx context.Context, closedLoop []*traceClient) error {
 	timer, err := clock.NewTimer()
 	if err != nil {
 		return err
@@ -219,7 +219,7 @@ func (r *replay) runPhase(ctx context.Context, closedLoop []*session) error {
 				return cmp.Or(ctx.Err(), err)
 			}
 		}
-		r.findSession(event).enqueue(request{event: index, dueAt: dueAt})
+		r.findClient(event).enqueue(request{event: index, dueAt: dueAt})
 	}
 	if err := timer.SleepUntil(end); err != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -231,7 +231,7 @@ func (r *replay) runPhase(ctx context.Context, closedLoop []*session) error {
 // finish waits for convergence and records the final state.
 func (r *replay) finish(ctx context.Context) error {
 	if !r.IsSupervised {
-		// The other replay parts may still have commands in flight.
+		// The other replay components may still have commands in flight.
 		if err := wait.Sleep(ctx, startDelay); err != nil {
 			return err
 		}

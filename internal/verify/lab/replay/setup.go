@@ -133,7 +133,7 @@ func (r *replay) sendSetupEvents(ctx context.Context, isSecret bool) error {
 		firstOutcome, done := make(chan history.Status, 1), make(chan history.Status)
 		lastDone[subject] = done
 		// The first attempt is queued here, so that each client sends in trace order.
-		sender := r.findSession(event)
+		sender := r.findClient(event)
 		sender.enqueue(request{event: index, dueAt: clock.Now(), done: firstOutcome})
 		group.Go(func() error {
 			defer close(done)

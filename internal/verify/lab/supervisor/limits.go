@@ -6,11 +6,11 @@ const (
 	// agentsPerProcess keeps a fleet process well under 20,000 file descriptors.
 	agentsPerProcess = 500
 
-	// On a packet network each part has its own address, so the ports are fixed.
+	// On a packet network each component has its own address, so the ports are fixed.
 	managerPort = 7000
 	clockPort   = 7100
 
-	// startDelay lets every part learn the start of the run phase in advance.
+	// startDelay lets every component learn the start of the run phase in advance.
 	startDelay = 200 * time.Millisecond
 	// statusTimeout is how long a manager may take to say which view it is in.
 	statusTimeout = 50 * time.Millisecond
@@ -18,8 +18,8 @@ const (
 	faultTail = 2 * time.Second
 	// recoveryTimeout is how long after the last fault an honest manager may take to become ready.
 	recoveryTimeout = time.Minute
-	// stopTimeout is the time between SIGTERM and SIGKILL. A fleet part stops its tasks meanwhile.
+	// stopTimeout is the time between SIGTERM and SIGKILL. A fleet component stops its tasks meanwhile.
 	stopTimeout = 45 * time.Second
-	// maxQueuedConditions bounds the messages to a part that is paused.
+	// maxQueuedConditions bounds the messages to a component that is paused.
 	maxQueuedConditions = 4096
 )

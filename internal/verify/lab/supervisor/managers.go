@@ -52,7 +52,7 @@ func (s *supervisor) addManager(index int) *managerHost {
 	return host
 }
 
-// hasFault reports whether a fault with one of actions hits host. A learner is spared the faults of its index.
+// hasFault reports whether a fault with one of actions hits host. A learner does not inherit the faults of its index.
 func (s *supervisor) hasFault(host *managerHost, actions ...string) bool {
 	return s.members[host.index] == host && slices.ContainsFunc(actions, func(action string) bool {
 		return s.conditions.HasFault(action, s.plan.Fleet.GetManagerEndpoint(host.index))
@@ -172,7 +172,7 @@ func (s *supervisor) waitForManagers(ctx context.Context) error {
 	return nil
 }
 
-// replaceManager starts a spare, hands index over to it, and then calls onReplaced inside an update.
+// replaceManager starts a spare, transfers index to it, and then calls onReplaced inside an update.
 func (s *supervisor) replaceManager(ctx context.Context, index int, onReplaced func()) error {
 	s.replacementMutex.Lock()
 	defer s.replacementMutex.Unlock()

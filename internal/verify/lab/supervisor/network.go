@@ -12,10 +12,10 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
-// NetworkOptions selects how the parts reach each other. By default they share the loopback interface, and delay
+// NetworkOptions selects how the components reach each other. By default they share the loopback interface, and delay
 // their bytes in user space.
 type NetworkOptions struct {
-	// UsesPackets gives each part its own host on a packetnet.Network. The other fields need it.
+	// UsesPackets gives each component its own host on a packetnet.Network. The other fields need it.
 	UsesPackets bool
 	packetnet.Conditions
 	// ManagerMegabits limits each direction of each manager's link, in Mbit/s, unless it is 0.
@@ -97,7 +97,7 @@ func (s *supervisor) openPacketNetwork() (options plan.Options, err error) {
 }
 
 // addRegionalHost returns a host for workers or clients, or nil without a packet network. A host without a region has
-// no delay, and is spared partitions.
+// no delay, and no partition affects it.
 func (n *packetNetwork) addRegionalHost(region string) (*packetnet.Host, error) {
 	if n.Network == nil {
 		return nil, nil

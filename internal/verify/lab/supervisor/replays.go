@@ -10,7 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/component"
 )
 
-// startReplays starts one part for all clients or, on a packet network, one for each region. The first is the primary.
+// startReplays starts one component for all clients or, on a packet network, one for each region. The first is the primary.
 func (s *supervisor) startReplays() error {
 	regions := []string{""}
 	if s.UsesPackets {
@@ -68,7 +68,7 @@ func (s *supervisor) announceEndOfFaults(ctx context.Context) error {
 	}))
 }
 
-// runReplacement hands index over to the spare manager number, in a part of its own.
+// runReplacement transfers index to the spare manager number, in a component of its own.
 func (s *supervisor) runReplacement(ctx context.Context, index, number int) error {
 	var started *componentProcess
 	err := s.update(func() error {

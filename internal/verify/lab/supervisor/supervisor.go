@@ -1,4 +1,4 @@
-// Package supervisor runs all parts of a trace as processes on this machine, and injects the trace's faults.
+// Package supervisor runs all components of a trace as processes on this machine, and injects the trace's faults.
 package supervisor
 
 import (
@@ -27,14 +27,14 @@ import (
 type Options struct {
 	replay.Load
 	NetworkOptions
-	// Executable is the quorate-lab program. OtherExecutable, if set, is that of another release, which runs the parts.
+	// Executable is the quorate-lab program. OtherExecutable, if set, is that of another release, which runs the components.
 	Executable, OtherExecutable string
 	// Directory gets the managers' data, and WorkerDirectory the agents'.
 	// OutputDirectory gets the plan, histories, logs and profiles.
 	Directory, OutputDirectory, WorkerDirectory string
 	Driver                                      string
 	NoDelay, NoPin, Profile                     bool
-	// LogLevel is that of the parts. Logger gets the run's progress.
+	// LogLevel is that of the components. Logger gets the run's progress.
 	LogLevel slog.Level
 	Logger   *slog.Logger
 }
@@ -55,12 +55,12 @@ type supervisor struct {
 	// mutex guards the remaining fields.
 	mutex      sync.Mutex
 	conditions component.Conditions
-	// members holds the current manager of each index. managers adds the retired ones and the newcomers.
+	// members holds the current manager of each index. managers adds the retired ones and the learners.
 	members  [certificate.ManagerCount]*managerHost
 	managers []*managerHost
 	fleets   []fleetProcess
 	replays  []*componentProcess
-	// replacement is the part of the latest manager replacement, or nil.
+	// replacement is the component of the latest manager replacement, or nil.
 	replacement *componentProcess
 	packets     packetNetwork
 	// isPrimaryHeld keeps new conditions from the primary replay.

@@ -39,7 +39,8 @@ type Fault struct {
 	DurationMs float64 `json:"duration_ms,omitempty"`
 	Behavior   string  `json:"behavior,omitempty"`
 	DelayMs    float64 `json:"delay_ms,omitempty"`
-	Victim     string  `json:"victim,omitempty"`
+	// Victim is the operator that censor targets. Its name is fixed by the formats of traces and histories.
+	Victim string `json:"victim,omitempty"`
 	// Strategy is required by the behavior byzantine.CustomStrategy.
 	Strategy *adversary.Strategy `json:"strategy,omitempty"`
 }
@@ -83,8 +84,8 @@ func (f *Fault) Validate(fleet *Fleet, workers WorkerIndexes) error {
 	return checkMilliseconds("duration_ms", f.DurationMs)
 }
 
-// CheckVictim fails for a censor whose victim is not one of operators, because it would censor nothing.
-func (f *Fault) CheckVictim(operators []string) error {
+// CheckCensorTarget fails for a censor whose victim is not one of operators, because it would censor nothing.
+func (f *Fault) CheckCensorTarget(operators []string) error {
 	if f.Behavior == BehaviorCensor && !slices.Contains(operators, f.Victim) {
 		return fmt.Errorf("the victim of %s is %q, which sends no command in the trace", f.Behavior, f.Victim)
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const fleetLine = `{"type":"fleet","name":"t","regions":["us-east","west"],"round_trip_ms":{"west-us-east":12.5},` +
@@ -15,9 +17,7 @@ const fleetLine = `{"type":"fleet","name":"t","regions":["us-east","west"],"roun
 func loadText(t *testing.T, text string) (*Trace, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "trace.jsonl")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return Load(path)
 }
 
@@ -26,9 +26,7 @@ func TestLoadAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 		`{"type":"scale","phase":"run","at_ms":7.5,"operator":"a","service":"web","replicas":-1,"note":"x"}`+"\r\n"+
 		`{"type":"replace-manager","phase":"run","at_ms":2,"target":"leader"}`+"\r\n"+
 		`{"type":"deploy","phase":"setup","at_ms":99,"operator":"a","region":"west","service":"web","update_parallelism":0}`)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expected := []Event{
 		{Type: TypeDeploy, Phase: PhaseSetup, AtMs: 99, Operator: "a", Region: "west", Service: "web", UpdateParallelism: new(int64(0))},
 		{Type: TypeReplaceManager, Phase: PhaseRun, AtMs: 2, Fault: Fault{Action: ActionReplace, Target: TargetLeader}},
@@ -48,9 +46,7 @@ func TestLoadAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 	}
 
 	path := filepath.Join(t.TempDir(), "copy.jsonl.gz")
-	if err := loaded.Save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, loaded.Save(path))
 	if reloaded, err := Load(path); err != nil || !reflect.DeepEqual(reloaded, loaded) {
 		t.Errorf("Load after Save = %+v, %v", reloaded, err)
 	}
@@ -82,7 +78,7 @@ func TestLoadNamesTheCauseOfAnError(t *testing.T) {
 	}
 }
 
-func TestVictimMustSendACommand(t *testing.T) {
+func TestCensorTargetMustSendACommand(t *testing.T) {
 	workload := &Trace{Events: []Event{
 		{Type: TypeScale, Operator: "ann"}, {Type: TypeScale, Operator: "bob"}, {Type: TypeRemove, Operator: "bob"}, {Type: TypeRead, Operator: "eve"},
 	}}
@@ -90,9 +86,9 @@ func TestVictimMustSendACommand(t *testing.T) {
 	if !reflect.DeepEqual(operators, []string{"bob", "ann"}) {
 		t.Errorf("operators = %q, expected bob and then ann", operators)
 	}
-	for victim, isValid := range map[string]bool{"ann": true, "eve": false, "nobody": false} {
-		if err := (&Fault{Behavior: BehaviorCensor, Victim: victim}).CheckVictim(operators); (err == nil) != isValid {
-			t.Errorf("victim %q gave the error %v", victim, err)
+	for censorTarget, isValid := range map[string]bool{"ann": true, "eve": false, "nobody": false} {
+		if err := (&Fault{Behavior: BehaviorCensor, Victim: censorTarget}).CheckCensorTarget(operators); (err == nil) != isValid {
+			t.Errorf("victim %q gave the error %v", censorTarget, err)
 		}
 	}
 }

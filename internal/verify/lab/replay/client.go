@@ -17,7 +17,7 @@ import (
 
 var errClientKilled = errors.New("a fault has killed the client")
 
-type sessionKey struct {
+type clientKey struct {
 	operator, region string
 }
 
@@ -29,9 +29,9 @@ type request struct {
 	done chan<- history.Status
 }
 
-// session is one client of the trace. It sends its requests in order, and does not wait for their outcomes.
-type session struct {
-	sessionKey
+// traceClient is one client of the trace. It sends its requests in order, and does not wait for their outcomes.
+type traceClient struct {
+	clientKey
 	replay *replay
 	ctx    context.Context
 
@@ -44,7 +44,7 @@ type session struct {
 	wasKilled bool
 	isClosed  bool
 
-	// The remaining fields belong to the goroutine that sends. client is nil while the session is killed.
+	// The remaining fields belong to the goroutine that sends. client is nil while a fault has killed it.
 	client *client.Client
 	trust  *certificate.Trust
 	// number is history.Request.Client, which changes when the client restarts.
@@ -52,34 +52,34 @@ type session struct {
 	sentCount int
 }
 
-func (r *replay) findSession(event *trace.Event) *session {
-	return r.sessions[sessionKey{operator: event.Operator, region: event.Region}]
+func (r *replay) findClient(event *trace.Event) *traceClient {
+	return r.clients[clientKey{operator: event.Operator, region: event.Region}]
 }
 
-// openSessions starts a session for each operator and region, and returns the additional ones of a closed loop.
-func (r *replay) openSessions(ctx context.Context) ([]*session, error) {
-	var loopKeys []sessionKey
-	isLoopKey := map[sessionKey]bool{}
+// openClients starts a client for each operator and region, and returns the additional ones of a closed loop.
+func (r *replay) openClients(ctx context.Context) ([]*traceClient, error) {
+	var loopKeys []clientKey
+	isLoopKey := map[clientKey]bool{}
 	for i := range r.workload.Events {
 		event := &r.workload.Events[i]
 		if !r.isOwnEvent(event) {
 			continue
 		}
-		key := sessionKey{operator: event.Operator, region: event.Region}
+		key := clientKey{operator: event.Operator, region: event.Region}
 		if event.Phase == trace.PhaseRun && !isLoopKey[key] {
 			isLoopKey[key], loopKeys = true, append(loopKeys, key)
 		}
-		if r.sessions[key] == nil {
-			s, err := r.openSession(ctx, key)
+		if r.clients[key] == nil {
+			s, err := r.openClient(ctx, key)
 			if err != nil {
 				return nil, err
 			}
-			r.sessions[key] = s
+			r.clients[key] = s
 		}
 	}
-	var closedLoop []*session
+	var closedLoop []*traceClient
 	for i := 0; i < r.options.ClosedLoopClients && len(loopKeys) > 0; i++ {
-		s, err := r.openSession(ctx, loopKeys[i%len(loopKeys)])
+		s, err := r.openClient(ctx, loopKeys[i%len(loopKeys)])
 		if err != nil {
 			return nil, err
 		}
@@ -88,13 +88,13 @@ func (r *replay) openSessions(ctx context.Context) ([]*session, error) {
 	return closedLoop, nil
 }
 
-func (r *replay) openSession(ctx context.Context, key sessionKey) (*session, error) {
-	s := &session{sessionKey: key, replay: r, ctx: ctx, trust: r.Plan.Trust}
+func (r *replay) openClient(ctx context.Context, key clientKey) (*traceClient, error) {
+	s := &traceClient{clientKey: key, replay: r, ctx: ctx, trust: r.Plan.Trust}
 	s.changed.L = &s.mutex
 	if err := s.dial(); err != nil {
 		return nil, err
 	}
-	r.allSessions, r.firstClients = append(r.allSessions, s), append(r.firstClients, s.client)
+	r.allClients, r.firstClients = append(r.allClients, s), append(r.firstClients, s.client)
 	r.Watch(func(c *component.Conditions) {
 		endpoint := trace.Endpoint{Region: s.region}
 		s.update(func() {
@@ -106,20 +106,20 @@ func (r *replay) openSession(ctx context.Context, key sessionKey) (*session, err
 	return s, nil
 }
 
-func (r *replay) closeSessions() {
-	for _, s := range r.allSessions {
+func (r *replay) closeClients() {
+	for _, s := range r.allClients {
 		s.update(func() { s.isClosed = true })
 	}
 }
 
-func (s *session) update(change func()) {
+func (s *traceClient) update(change func()) {
 	s.mutex.Lock()
 	change()
 	s.mutex.Unlock()
 	s.changed.Signal()
 }
 
-func (s *session) dial() (err error) {
+func (s *traceClient) dial() (err error) {
 	r := s.replay
 	config := client.Config{Name: s.operator, Key: r.Plan.DeriveOperatorKey(s.operator), Trust: s.trust}
 	s.number, s.sentCount = int(r.clientCount.Add(1)), 0
@@ -128,7 +128,7 @@ func (s *session) dial() (err error) {
 	return err
 }
 
-func (s *session) closeClient() {
+func (s *traceClient) closeClient() {
 	if s.client != nil {
 		s.trust = s.client.Trust()
 		s.client.Close()
@@ -136,7 +136,7 @@ func (s *session) closeClient() {
 	}
 }
 
-func (s *session) enqueue(next request) {
+func (s *traceClient) enqueue(next request) {
 	s.mutex.Lock()
 	isClosed := s.isClosed
 	if !isClosed {
@@ -151,13 +151,13 @@ func (s *session) enqueue(next request) {
 }
 
 // sendAndWait sends event now, and returns its outcome.
-func (s *session) sendAndWait(event int) history.Status {
+func (s *traceClient) sendAndWait(event int) history.Status {
 	done := make(chan history.Status, 1)
 	s.enqueue(request{event: event, dueAt: clock.Now(), done: done})
 	return <-done
 }
 
-func (s *session) sendRequests() {
+func (s *traceClient) sendRequests() {
 	defer s.closeClient()
 	for isClosed, isDown := false, false; !isClosed; {
 		s.mutex.Lock()
@@ -186,7 +186,7 @@ func (s *session) sendRequests() {
 	}
 }
 
-func (s *session) send(next request) {
+func (s *traceClient) send(next request) {
 	r, sender := s.replay, s.client
 	event := &r.workload.Events[next.event]
 	record := history.Request{Event: next.event, Client: s.number}
