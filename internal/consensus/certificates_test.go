@@ -204,7 +204,7 @@ func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
 func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 	t.Run("skip", func(t *testing.T) {
 		c := newSequentialCluster(t)
-		c.muteFaultyManager()
+		c.dropFaultyMessages()
 		c.members[3].SetVoting(false)
 		c.submitCommand()
 		c.runUntil("two managers have skipped", time.Second, func() bool {
@@ -237,10 +237,11 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 	})
 }
 
-// Manager 0 skips view 1 and, early, view 2, which the faulty manager completes. Its leader, manager 2, is still in view 1.
+// Manager 0 skips view 1 and, early, view 2, which the faulty manager completes. Its leader, manager 2, is still in
+// view 1.
 func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
-		c.muteFaultyManager()
+		c.dropFaultyMessages()
 		c.members[0].policy.Accuse(c.GetTime(), 2, "test")
 		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
 		c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })

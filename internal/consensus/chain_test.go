@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -28,9 +30,7 @@ func (c *cluster) buildBlock(path string) proposal {
 		View: 1, Height: uint64(len(name)), ParentView: 1, ParentHash: parent.checkpoint.BlockHash, IsOpen: name == path,
 	}, payload, nil)
 	execution, err := (&ledger.Ledger{}).Execute(&ledger.State{Hash: parent.checkpoint.StateHash}, nil, uint64(len(name)), payload)
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	checkpoint := parent.checkpoint
 	checkpoint.Index, checkpoint.Height, checkpoint.StateHash = checkpoint.Index+1, checkpoint.Height+1, execution.StateHash
 	checkpoint.BlockHash, checkpoint.ParentHash = certificate.HashHeader(block.Header.Header), parent.checkpoint.Hash()
@@ -368,6 +368,6 @@ func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
 		servedCount += len(sent.FetchedBlocks)
 	}
 	if servedCount < 2 || servedCount > 16 {
-		t.Errorf("10,000 requests in 10 s were answered with %d blocks, expected 2 to 16", servedCount)
+		t.Errorf("10,000 requests in 10 s got responses with %d blocks, expected 2 to 16", servedCount)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -196,11 +198,11 @@ func (c *cluster) runLoad(duration time.Duration) {
 	}
 }
 
-func (c *cluster) runUntil(what string, limit time.Duration, condition func() bool) {
+func (c *cluster) runUntil(description string, limit time.Duration, condition func() bool) {
 	c.t.Helper()
 	for deadline := c.GetTime().Add(limit); !condition(); c.runTick() {
 		if c.GetTime().After(deadline) {
-			c.t.Fatalf("after %v it is still not true that %s", limit, what)
+			c.t.Fatalf("after %v it is still not true that %s", limit, description)
 		}
 	}
 }
@@ -214,7 +216,7 @@ func (c *cluster) requireCommit(limit time.Duration, indexes ...int) {
 	})
 }
 
-func (c *cluster) muteFaultyManager() {
+func (c *cluster) dropFaultyMessages() {
 	c.intercept = func(from, _ int, _ *peerpb.PeerMessage) bool { return from != faulty }
 }
 
@@ -237,21 +239,17 @@ type proposal struct {
 // proposeFirst returns a block of view 1 by manager 1. Different variants give different blocks.
 func (c *cluster) proposeFirst(variant uint32) proposal {
 	if c.members[1].View() == 0 {
-		// The leader's own core supplies the epoch's first header, and is not heard.
-		c.muteFaultyManager()
+		// The leader's own core supplies the epoch's first header, and its messages are dropped.
+		c.dropFaultyMessages()
 		c.members[1].ledger.Submit(c.GetTime(), ledger.Command{Number: 1})
 		c.stepMember(1)
 	}
 	header, err := certificate.DecodeHeader(c.members[1].journal[0].Blocks[0].Header.Header)
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	payload := binary.BigEndian.AppendUint32([]byte{12: 4}, variant)
 	block := c.members[1].signer.SignProposal(header, payload, &peerpb.Justification{View: 1})
 	execution, err := (&ledger.Ledger{}).Execute(&ledger.State{}, nil, 1, payload)
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	return proposal{block, certificate.Checkpoint{
 		ClusterID: header.ClusterID, Epoch: 1, View: 1, Height: 1, BlockHash: certificate.HashHeader(block.Header.Header),
 		ParentHash: header.ParentHash, StateHash: execution.StateHash,

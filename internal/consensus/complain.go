@@ -6,9 +6,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// Complaints bind nobody, so nothing in this file or in timers.go affects safety.
+// A complaint does not restrict its signer, so nothing in this file or in timers.go affects safety.
 
-func (c *Core) complain(current *round) {
+func (c *Core) sendComplaint(current *round) {
 	if current.complaints[c.self] == nil {
 		current.complaints[c.self] = c.signer.SignComplaint(current.view)
 		c.sendMessage(AllManagers, &peerpb.PeerMessage{Complaints: current.listComplaints()})
@@ -23,10 +23,10 @@ func (c *Core) complainEarly() {
 	current, leader := c.addRound(c.view), c.getLeader()
 	hasRestarted := c.journal.history.LastProposalView >= c.view && current.own.lastProposal.signed == nil
 	if current.hasFaultyLeader || leader == c.self && (hasRestarted || c.isSkipForced(c.view)) {
-		c.complain(current)
+		c.sendComplaint(current)
 	}
 	// The policy may skip only the views right after a commit. Otherwise managers that disagree about the leaders,
-	// each seconded by the faulty one, could skip every view.
+	// each supported by the faulty one, could skip every view.
 	lastSkippable := c.root.View + MaxEarlySkips
 	unavailable := c.policy.FindOnlyUnavailablePeer(c.now)
 	for view := c.view; view <= c.view+MaxEarlySkips; view++ {
@@ -37,14 +37,14 @@ func (c *Core) complainEarly() {
 	if c.root.View == c.view {
 		c.selectSuccessor()
 	}
-	// A leader that has had a term does not succeed itself, whichever views it has got skipped.
+	// A leader that has had a term does not succeed itself, whichever views it has caused to be skipped.
 	isRepeated := c.view == c.root.View+certificate.ManagerCount && c.root.View > 0 && !c.isSequential(c.root)
 	if isRepeated && !c.policy.IsExcluded(c.now, peerpb.GetLeader(c.view+1)) {
 		c.skipEarly(c.view)
 	}
 }
 
-// selectSuccessor lets the leader choose its successor by complaining about the views between. The others always second
+// selectSuccessor lets the leader choose its successor by complaining about the views between. The others always support
 // that: with a lone honest complaint, the faulty manager could end such a view at a time of its choice.
 func (c *Core) selectSuccessor() {
 	leader, successor := c.getLeader(), leadership.NoPeer
@@ -63,7 +63,8 @@ func (c *Core) selectSuccessor() {
 }
 
 // isLateSuccessorChoice reports whether the complaints about the current view may be the previous leader's choice of a
-// successor, seconded by a manager that had not yet seen the previous view end. They then do not count against the leader.
+// successor, supported by a manager that had not yet seen the previous view end. They then do not count against the
+// leader.
 func (c *Core) isLateSuccessorChoice(current *round) bool {
 	previous := peerpb.GetLeader(c.timers.previousView)
 	return previous != c.getLeader() && current.complaints[previous] != nil && current.complaints[c.self] == nil &&
@@ -73,5 +74,5 @@ func (c *Core) isLateSuccessorChoice(current *round) bool {
 func (c *Core) skipEarly(view uint64) {
 	skipped := c.addRound(view)
 	skipped.isSkippedEarly = true
-	c.complain(skipped)
+	c.sendComplaint(skipped)
 }

@@ -158,7 +158,7 @@ func acceptsChildInView(parent *block) bool {
 	return !parent.isLast && !parent.endsEpoch() && parent.checkpoint.Index < certificate.MaxIndex
 }
 
-// getChildHeight returns the height of a child of parent. After the end of an epoch the height stands still, because
+// getChildHeight returns the height of a child of parent. After the end of an epoch the height stays constant, because
 // the next epoch continues from there and a height must name one state.
 func getChildHeight(parent *block) uint64 {
 	if parent.endsEpoch() {

@@ -85,7 +85,7 @@ func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.
 				c.Elapsed += 450 * tick
 				c.exchangePings()
 			}
-			c.muteFaultyManager()
+			c.dropFaultyMessages()
 			c.restartMember(returning)
 			c.members[returning].sent = nil
 			c.exchangePings()

@@ -74,7 +74,7 @@ func (c *Core) releaseSignatures() {
 	c.journal.unsynced, c.journal.syncedCount = slices.Delete(c.journal.unsynced, 0, c.journal.syncedCount), 0
 }
 
-// sendVote sends a synced vote of this manager. One that answers complaints takes them along.
+// sendVote sends a synced vote of this manager. A vote that complaints have caused is sent with them.
 func (c *Core) sendVote(to PeerSet, vote *peerpb.Vote) {
 	message := &peerpb.PeerMessage{Vote: vote}
 	if current := c.findRound(vote.View); current != nil && classifyVote(vote) != kindBlock {

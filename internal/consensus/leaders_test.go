@@ -93,7 +93,7 @@ func TestLeaderThatOmitsACommandIsReplaced(t *testing.T) {
 	c.submitCommand()
 	for start := c.GetTime(); c.members[0].ledger.GetCommitted().Applied == 0; path += "a" {
 		if c.GetTime().Sub(start) > 150*time.Millisecond {
-			t.Fatal("blocks without the command have kept the leader in place for 150 ms")
+			t.Fatal("blocks without the command have kept the same leader for 150 ms")
 		}
 		c.sendMessage(faulty, &peerpb.PeerMessage{Block: c.buildBlock(path).Block}, 0, honest...)
 		for range 5 {
@@ -123,7 +123,7 @@ func (c *cluster) complainAboutAllViews() {
 
 func TestOneManagerCannotForceAViewChange(t *testing.T) {
 	c := newCluster(t)
-	c.muteFaultyManager()
+	c.dropFaultyMessages()
 	c.runLoad(time.Second)
 	view := c.members[0].View()
 	for range 1000 {
@@ -137,7 +137,7 @@ func TestOneManagerCannotForceAViewChange(t *testing.T) {
 
 func TestHonestManagersThatExcludeEachOtherKeepCommitting(t *testing.T) {
 	c := newCluster(t)
-	c.muteFaultyManager()
+	c.dropFaultyMessages()
 	for position, index := range honest {
 		c.members[index].policy.Accuse(c.GetTime(), honest[(position+1)%len(honest)], "test")
 	}
@@ -171,7 +171,7 @@ func TestUncommittedChainStaysShortWhileAManagerIsDown(t *testing.T) {
 	if depth := c.members[0].GetReadBarrier().Height - c.members[0].GetCommitted().Height; depth < 10 || depth > 2*consensus.WindowBlocks {
 		t.Errorf("after an hour, %d blocks are uncommitted", depth)
 	}
-	c.muteFaultyManager()
+	c.dropFaultyMessages()
 	c.restartMember(3)
 	c.requireCommit(10*time.Second, honest...)
 }

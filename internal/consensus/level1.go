@@ -15,7 +15,7 @@ const (
 	// sequentialWindowBlocks is the length of the uncommitted chain up to which that release proposes payloads of any size.
 	sequentialWindowBlocks = 8
 	// settlementDelay is how long a leader without work waits for the commit of its base. Proposing at once would
-	// chain empty blocks forever.
+	// chain empty blocks without end.
 	settlementDelay = 60 * time.Millisecond
 )
 
@@ -28,8 +28,8 @@ func (c *Core) isInSequentialWindow(candidate *block) bool {
 	return candidate.header.IsSole() && candidate.Height <= c.root.Height+sequentialWindowBlocks && c.isSequential(c.root)
 }
 
-// getSettlementTime returns when the leader of a sequential view owes a block although the application has no work:
-// for a locked block, for the read wait of a manager that has voted, for a rejoin, or as the first of an epoch.
+// getSettlementTime returns when the leader of a sequential view must propose a block although the application has no
+// work: for a locked block, for the read wait of a manager that has voted, for a rejoin, or as the first of an epoch.
 func (c *Core) getSettlementTime() (at time.Time, isUnsettled bool) {
 	isUnsettled = c.root.commit == nil || c.base != c.root || !c.selectRejoinNonce().IsZero()
 	for index := range c.newestSigned {

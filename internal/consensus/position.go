@@ -6,7 +6,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// Position orders the blocks of one epoch. Heights alone do not: they stand still after the block that ends it.
+// Position orders the blocks of one epoch. Heights alone do not: they stay constant after the block that ends it.
 type Position struct{ View, Height uint64 }
 
 // Compare returns a negative number if p precedes other, and a positive one if it follows other.

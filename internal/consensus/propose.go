@@ -95,15 +95,15 @@ func (c *Core) hasWindowSpace(parent *block, divisor int) bool {
 func (c *Core) isProposalDue(parent *block) bool {
 	hasWork := func() bool { return c.hasWindowSpace(parent, 1) && c.application.HasWork(parent.execution.State) }
 	if parent.View < c.view {
-		owedAt, isOwed := c.getFirstBlockTime()
-		return hasWork() || isOwed && c.isDue(owedAt)
+		expectedAt, isExpected := c.getFirstBlockTime()
+		return hasWork() || isExpected && c.isDue(expectedAt)
 	}
 	return c.isDue(c.timers.nextProposalAt) && (hasWork() || !c.selectRejoinNonce().IsZero() && c.isTermOver())
 }
 
-// getFirstBlockTime returns from when the leader owes the first block of the current view, even without work. Its
+// getFirstBlockTime returns from when the leader must propose the first block of the current view, even without work. Its
 // commit settles all earlier votes, for which reads wait.
-func (c *Core) getFirstBlockTime() (at time.Time, isOwed bool) {
+func (c *Core) getFirstBlockTime() (at time.Time, isExpected bool) {
 	if c.isSequential(c.base) {
 		return c.getSettlementTime()
 	}
@@ -134,7 +134,7 @@ func (c *Core) recordRejoinTerm() {
 	}
 }
 
-// selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot crowd out
+// selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot starve
 // a peer.
 func (c *Core) selectRejoinNonce() certificate.Hash {
 	for offset := range uint64(certificate.ManagerCount) {

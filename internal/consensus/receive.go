@@ -280,7 +280,7 @@ func (c *Core) receiveBlock(from int, message *peerpb.Block, need demand) error 
 	if need != demandFinal && c.isRelevant(from, header.View) {
 		c.raisePeerView(from, header.View)
 		occupied := c.recordHeader(from, c.addRound(header.View), verified)
-		// A follower relays at most one block for each slot. If that is the rival of a fork, it may become the base.
+		// A follower relays at most one block for each slot. If that is the other branch of a fork, it may become the base.
 		hasSlot = occupied != nil && (occupied.hash == verified.hash || from != peerpb.GetLeader(header.View))
 	}
 	isJustified := need == demandFinal || !header.IsFirst() || added.parentLock != nil || from == FromLog

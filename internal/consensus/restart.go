@@ -33,9 +33,9 @@ func (s *signedMessages) raiseVote(verified verifiedVote) {
 	}
 }
 
-// BuildStartupReply returns what this manager knows about the starting manager asker.
-func (c *Core) BuildStartupReply(asker int) *peerpb.StartupReply {
-	newest := &c.newestSigned[asker]
+// BuildStartupReply returns what this manager knows about the starting manager requester.
+func (c *Core) BuildStartupReply(requester int) *peerpb.StartupReply {
+	newest := &c.newestSigned[requester]
 	reply := &peerpb.StartupReply{Commit: c.highestCommit.commit, Proposal: newest.proposal}
 	for _, vote := range [...]*peerpb.Vote{newest.blockVote, newest.closingVote} {
 		if vote != nil {

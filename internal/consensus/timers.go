@@ -106,7 +106,7 @@ func (c *Core) measureCommit(final *block) {
 	// The previous leader can delay the first block, so only the timeout applies to that.
 	sentAt := getLatest(final.workSentAt, c.timers.firstVotedAt, c.resumedAt)
 	if c.policy.RecordResponse(c.now, leader, sentAt, getLatest(final.chargedUntil, votedAt)) {
-		c.complain(current)
+		c.sendComplaint(current)
 	}
 }
 
@@ -125,9 +125,9 @@ func (c *Core) GetTimeout() time.Duration {
 	return c.policy.GetProposalTimeout(c.now, c.getLeader(), c.countFailedViews())
 }
 
-// getOwedTimeout returns the timeout of the next block. The first one after a view change gets the time to fetch its base,
-// which the deposed leader may have given only to the most distant manager.
-func (c *Core) getOwedTimeout() time.Duration {
+// getNextBlockTimeout returns the timeout of the next block. The first one after a view change gets the time to fetch
+// its base, which the deposed leader may have given only to the most distant manager.
+func (c *Core) getNextBlockTimeout() time.Duration {
 	if c.entry == nil || c.entry.proof.GetClosingVotes() == nil || !c.timers.firstVotedAt.IsZero() {
 		return c.GetTimeout()
 	}
@@ -138,7 +138,7 @@ func (c *Core) getOwedTimeout() time.Duration {
 // runTimers complains if the current view has failed, and reports whether it did.
 func (c *Core) runTimers() bool {
 	current := c.addRound(c.view)
-	owedSince, isOwed := c.getOwedProposal(current)
+	expectedSince, isExpected := c.getExpectedProposal(current)
 	isStalled := c.hasUncommittedVote(current) || current.complaints[c.self] != nil
 	if isStalled && c.isDue(getLatest(c.timers.enteredAt, c.timers.uncommittedSince).Add(resendInterval)) {
 		c.resendPeriodically(AllManagers)
@@ -147,7 +147,7 @@ func (c *Core) runTimers() bool {
 		return false
 	}
 	switch {
-	case isOwed && c.isDue(getLatest(owedSince, c.timers.enteredAt, c.resumedAt).Add(c.getOwedTimeout())):
+	case isExpected && c.isDue(getLatest(expectedSince, c.timers.enteredAt, c.resumedAt).Add(c.getNextBlockTimeout())):
 		c.timers.hasOmittedWork = c.now.Sub(c.timers.votedAt) < c.GetTimeout()/4
 	case c.hasUncommittedVote(current) && c.isDue(getLatest(c.timers.uncommittedSince, c.timers.enteredAt, c.resumedAt).Add(c.getCommitTimeout())):
 	case c.hasOverstayed():
@@ -155,7 +155,7 @@ func (c *Core) runTimers() bool {
 		return false
 	}
 	c.statistics.Timeouts++
-	c.complain(current)
+	c.sendComplaint(current)
 	return true
 }
 
@@ -188,20 +188,20 @@ func (c *Core) findHead(current *round) *block {
 	return nil
 }
 
-// getOwedProposal forwards work to the leader, and returns since when the leader has owed this manager a block.
-func (c *Core) getOwedProposal(current *round) (since time.Time, isOwed bool) {
+// getExpectedProposal forwards work to the leader, and returns since when this manager has expected a block from it.
+func (c *Core) getExpectedProposal(current *round) (since time.Time, isExpected bool) {
 	head := c.findHead(current)
 	if c.getLeader() == c.self || head == nil {
 		return time.Time{}, false
 	}
 	if head.View < c.view {
-		since, isOwed = c.getFirstBlockTime()
+		since, isExpected = c.getFirstBlockTime()
 	}
 	// Work is forwarded and measured even while the window is full, or a leader could escape its deadlines by filling it.
 	hasEnded, wasBlocked := head.endsEpoch() || head.View == c.view && !acceptsChildInView(head), c.timers.isBlocked
 	if c.timers.isBlocked = hasEnded || !c.hasWindowSpace(head, 2); hasEnded {
 		c.timers.hasWork = false
-		return since, isOwed
+		return since, isExpected
 	}
 	if wasBlocked {
 		c.timers.blockedAt = c.now
@@ -215,13 +215,13 @@ func (c *Core) getOwedProposal(current *round) (since time.Time, isOwed bool) {
 		}
 	}
 	if c.timers.isBlocked || !c.timers.hasWork || c.timers.polledHash != head.hash {
-		return since, isOwed
+		return since, isExpected
 	}
 	workSince := getLatest(c.timers.workSentAt, c.timers.blockedAt)
 	if c.timers.workSentAt.IsZero() {
 		workSince = getLatest(workSince, c.timers.votedAt, c.timers.uncommittedSince)
 	}
-	if isOwed && since.Before(workSince) {
+	if isExpected && since.Before(workSince) {
 		return since, true
 	}
 	return workSince, true

@@ -6,7 +6,7 @@ import (
 )
 
 // enterView moves to the highest view that a usable lock and consecutive skip certificates justify. Among the locks
-// that justify it, the oldest wins: a later one lies in a skipped view, and peers may lack its block.
+// that justify it, the oldest is selected: a later one is in a skipped view, and peers may lack its block.
 func (c *Core) enterView() {
 	base, entry, view := c.base, c.entry, c.view
 	if base == c.root && view <= base.View {

@@ -97,7 +97,7 @@ func (a *simulatedApplication) ForwardWork(parent *blockState, _ uint64, _ time.
 
 func (a *simulatedApplication) GetGenesisState() (*blockState, error) {
 	if a.lacksGenesis {
-		return nil, errors.New("the newcomer has no genesis state")
+		return nil, errors.New("the learner has no genesis state")
 	}
 	return &blockState{state: a.workload.genesis}, nil
 }

@@ -19,7 +19,7 @@ var (
 // minCoverageSeeds is the number of seeds from which every kind of event in expectedEvents must occur.
 const minCoverageSeeds = 100
 
-var expectedEvents = []string{"applied commands", "rejected commands", "task changes", "snapshot transferred", "rejoin completed", "handover"}
+var expectedEvents = []string{"applied commands", "rejected commands", "task changes", "snapshot transferred", "rejoin completed", "reconfiguration"}
 
 // runStateMachine runs the schedule of seed, and adds the workload's counts to the report.
 func runStateMachine(seed uint64) (simulation.Report, error) {

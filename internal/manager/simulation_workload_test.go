@@ -133,7 +133,7 @@ func (w *stateWorkload) drawOperation() *api.Operation {
 	return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
 }
 
-// drawReport returns one manager's observations of the newest state, or nil. Worker 0 is silent in every other second.
+// drawReport returns one manager's observations of the newest state, or nil. Worker 0 is unresponsive in every other second.
 func (w *stateWorkload) drawReport(now time.Time) *statepb.Report {
 	if w.random.IntN(4) == 0 {
 		return nil

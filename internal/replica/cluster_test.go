@@ -19,6 +19,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
@@ -72,7 +73,7 @@ type testManager struct {
 
 // testCluster runs real replicas on loopback. Addresses are names, which each start maps to a fresh port.
 type testCluster struct {
-	t         testing.TB
+	t         *testing.T
 	trust     *certificate.Trust
 	managers  []*testManager
 	tuning    node.Tuning
@@ -83,7 +84,7 @@ type testCluster struct {
 	snapshotBytes int
 }
 
-func newTestCluster(t testing.TB) *testCluster {
+func newTestCluster(t *testing.T) *testCluster {
 	cluster := &testCluster{t: t, tuning: node.DefaultTuning, snapshotBytes: 10_000}
 	set := &api.ManagerSet{Epoch: 1}
 	for range certificate.ManagerCount {
@@ -147,10 +148,7 @@ func (c *testCluster) startManagers(indexes ...int) {
 			}
 			return manager.wrapConnection(connection), nil
 		})
-		logger := slog.New(slog.DiscardHandler)
-		if _, isTest := c.t.(*testing.T); isTest {
-			logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", manager.name)
-		}
+		logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", manager.name)
 		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: c.snapshotBytes, LacksGenesis: manager.lacksGenesis, OnCommit: manager.onCommit}, cluster: c}
 		manager.registry = prometheus.NewRegistry()
 		replica, err := New(Config{
@@ -178,15 +176,15 @@ func (c *testCluster) startManagers(indexes ...int) {
 	}
 }
 
-func (c *testCluster) waitUntil(what string, condition func() bool) {
+func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			for _, manager := range c.managers {
-				c.t.Logf("%s: %v", manager.name, manager.replica.Describe())
-			}
-			c.t.Fatalf("timed out waiting until %s", what)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	if wait.Until(ctx, time.Millisecond, condition) != nil {
+		for _, manager := range c.managers {
+			c.t.Logf("%s: %v", manager.name, manager.replica.Describe())
 		}
+		c.t.Fatalf("timed out waiting until %s", description)
 	}
 }
 

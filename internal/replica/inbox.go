@@ -42,8 +42,8 @@ func newInbox() *inbox {
 	}
 }
 
-func (i *inbox) deliverTurn(receiver *node.Node, peer int) bool {
-	for range min(len(i.queue), messagesPerTurn) {
+func (i *inbox) deliverBatch(receiver *node.Node, peer int) bool {
+	for range min(len(i.queue), messagesPerBatch) {
 		next := <-i.queue
 		receiver.Receive(next.at, peer, next.message)
 		i.queuedBytes.Release(next.size)
@@ -71,7 +71,7 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		case (kind == trafficSync) != (source.channel == transport.ChannelSync):
 			return fmt.Errorf("a %s message arrived on the %s channel", trafficNames[kind], source.channel)
 		case source.peer == node.ObserverSlot && !replica.hooks.IsObserver(stream.PeerKey()):
-			return errors.New("the replacement of this newcomer has ended")
+			return errors.New("the replacement of this learner has ended")
 		}
 		if err := errors.Join(source.inbox.messages.Wait(ctx), source.inbox.bytes.WaitN(ctx, int(next.size))); err != nil {
 			return err

@@ -21,8 +21,8 @@ const (
 )
 
 const (
-	// messagesPerTurn is how many messages of one peer the event loop takes before it serves the next.
-	messagesPerTurn = 16
+	// messagesPerBatch is how many messages of one peer the event loop takes before it serves the next.
+	messagesPerBatch = 16
 	// signatureCacheSize is the number of verdicts in each of the cache's two generations.
 	signatureCacheSize = 16_384
 
@@ -30,8 +30,8 @@ const (
 	maxRedialDelay = 500 * time.Millisecond
 	// mutualDialWindow is how far apart two managers that start together dial each other, if one packet is lost.
 	mutualDialWindow = 2 * time.Second
-	// deadStreamTimeout exceeds the time after which a stream to a vanished peer fails.
-	deadStreamTimeout = 7 * time.Second
+	// brokenStreamTimeout exceeds the time after which a stream to an unreachable peer fails.
+	brokenStreamTimeout = 7 * time.Second
 	// minReopenDelay and maxReopenDelay bound the pause after a disk failure, which counts toward the 10 s of P5.
 	minReopenDelay = 250 * time.Millisecond
 	maxReopenDelay = 2 * time.Second

@@ -17,7 +17,8 @@ import (
 )
 
 // mesh holds the streams to the manager set of one epoch. Every manager dials every other, which is how it learns of
-// reconfigurations, and either stream of a pair carries both directions, so a restarted manager waits for nobody's backoff.
+// reconfigurations, and either stream of a pair carries both directions, so a restarted manager waits for nobody's
+// backoff.
 type mesh struct {
 	loop   *eventLoop
 	status Status
@@ -53,7 +54,7 @@ func (r *route) chooseStream() *openStream {
 	}
 	oldest, newest := r.streams[0], r.streams[len(r.streams)-1]
 	if r.channel == transport.ChannelPeer && oldest.isDialed &&
-		(newest.openedAt.Sub(oldest.openedAt) < mutualDialWindow || time.Since(newest.openedAt) > deadStreamTimeout) {
+		(newest.openedAt.Sub(oldest.openedAt) < mutualDialWindow || time.Since(newest.openedAt) > brokenStreamTimeout) {
 		return oldest
 	}
 	return newest
@@ -97,7 +98,7 @@ func (m *mesh) maintainStream(target *route) {
 	}
 }
 
-// ServeStream serves an accepted Peer or Sync stream, before Hello. It shows the reconfigurations to anyone.
+// ServeStream serves an accepted Peer or Sync stream, before Hello. It sends the reconfigurations to any client.
 func (r *Replica) ServeStream(ctx context.Context, channel transport.Channel, stream transport.Stream) {
 	current, trust := r.mesh.Load(), r.GetStatus().Trust
 	var target *route
@@ -125,7 +126,7 @@ func (m *mesh) findRoute(channel transport.Channel, key certificate.PublicKey) (
 	case !isManager && channel == transport.ChannelSync && m.loop.replica.hooks.IsObserver(key):
 		return m.routes[node.ObserverSlot].sync, nil
 	}
-	return nil, fmt.Errorf("key %s is neither a peer's nor that of the newcomer of a replacement", key)
+	return nil, fmt.Errorf("key %s is neither a peer's nor that of the learner of a replacement", key)
 }
 
 func (m *mesh) serveStream(ctx context.Context, target *route, stream *openStream) {
@@ -176,12 +177,12 @@ func (m *mesh) sendMessage(peer int, message *peerpb.PeerMessage) {
 	}
 }
 
-// deliverMessages gives the node a turn of each peer's messages, and reports whether more are waiting.
+// deliverMessages gives the node a batch of each peer's messages, and reports whether more are waiting.
 func (m *mesh) deliverMessages(receiver *node.Node) bool {
 	hasMore := false
 	for peer := range m.routes {
-		hasMore = m.routes[peer].peer.inbox.deliverTurn(receiver, peer) || hasMore
-		hasMore = m.routes[peer].sync.inbox.deliverTurn(receiver, peer) || hasMore
+		hasMore = m.routes[peer].peer.inbox.deliverBatch(receiver, peer) || hasMore
+		hasMore = m.routes[peer].sync.inbox.deliverBatch(receiver, peer) || hasMore
 	}
 	return hasMore
 }

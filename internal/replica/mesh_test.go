@@ -14,7 +14,7 @@ func TestRouteSendsOnItsDialedStreamUnlessThePeerSeemsToHaveRestarted(t *testing
 	}{
 		"both dial at once":              {time.Second, 0, true},
 		"the peer dials again":           {time.Hour, 0, false},
-		"the dialed stream has survived": {time.Hour, 2 * deadStreamTimeout, true},
+		"the dialed stream has survived": {time.Hour, 2 * brokenStreamTimeout, true},
 	} {
 		target := &route{channel: transport.ChannelPeer, streams: []*openStream{
 			{isDialed: true, openedAt: time.Now().Add(-test.dialedAge)}, {openedAt: time.Now().Add(-test.acceptedAge)},

@@ -48,7 +48,7 @@ func TestReplicaWithoutPeersRefusesReads(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startManagers(0)
 	if replica := cluster.managers[0].replica; replica.WaitForReadBarrier(t.Context()) == nil || replica.GetStatus().Ready {
-		t.Fatal("a replica without peers is ready or answers reads")
+		t.Fatal("a replica without peers is ready or serves reads")
 	}
 }
 
@@ -142,7 +142,7 @@ func TestFullDiskStopsVotingUntilItHasRoom(t *testing.T) {
 		return status.Phase == string(node.PhaseFailed) && status.Error != ""
 	})
 	if failing.replica.WaitForReadBarrier(t.Context()) == nil {
-		t.Fatal("a manager with a full disk answers reads")
+		t.Fatal("a manager with a full disk serves reads")
 	}
 	isFull.Store(false)
 	cluster.waitUntilReady(0)

@@ -32,7 +32,7 @@ func CreateDirectory(fs vfs.FS, directory string) error {
 	_, err := fs.Stat(directory)
 	parent := fs.PathDir(directory)
 	if err == nil && parent != directory {
-		// An earlier process may have died between creating directory and syncing parent. If this user cannot read
+		// An earlier process may have exited between creating directory and syncing parent. If this user cannot read
 		// parent, or its file system is read-only, someone else provided directory.
 		err = SyncDirectory(fs, parent)
 		if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/stretchr/testify/require"
 )
 
@@ -38,9 +37,7 @@ func openRecords(fs vfs.FS) (log *Log, records [][]byte, err error) {
 
 func expectRecords(t *testing.T, actual, expected [][]byte) {
 	t.Helper()
-	if !slices.EqualFunc(actual, expected, bytes.Equal) {
-		t.Fatalf("the %d records differ from the %d expected ones", len(actual), len(expected))
-	}
+	require.True(t, slices.EqualFunc(actual, expected, bytes.Equal), "the %d records differ from the %d expected ones", len(actual), len(expected))
 }
 
 // createSingleSegment appends records of sizes, syncs after each of the first syncedCount, and returns a disk image

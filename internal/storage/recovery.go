@@ -26,7 +26,7 @@ func CreateLog(fs vfs.FS, directory string) (*Log, error) {
 }
 
 // ResetLog replaces any log in directory with an empty one. A crash can leave a suffix of the old log, so the caller
-// first records durably that the old log is void.
+// first records durably that the old log is invalid.
 func ResetLog(fs vfs.FS, directory string) (*Log, error) {
 	return openDirectory(fs, directory, true, func(log *Log, numbers []uint64) error {
 		for _, number := range numbers {

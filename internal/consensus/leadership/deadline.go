@@ -51,9 +51,9 @@ func (r *peerRecord) getRoundTripLimit() time.Duration {
 	return max(unknownRoundTrip, r.triangleOfOthers*3/2)
 }
 
-// exceedsRoundTripLimit reports whether the round trip to peer exceeds its limit. For this manager, it predicts the verdict of the
-// others. It waits until all round trips of the limit are known: a manager that is alone in its verdict leaves a complaint
-// with which the faulty one can depose an honest leader.
+// exceedsRoundTripLimit reports whether the round trip to peer exceeds its limit. For this manager, it predicts the
+// verdict of the others. It waits until all round trips of the limit are known: a manager that is alone in its verdict
+// leaves a complaint with which the faulty one can depose an honest leader.
 func (p *Policy) exceedsRoundTripLimit(peer int) bool {
 	record, roundTrip := &p.peers[peer], p.peers[peer].getMinRoundTrip()
 	if peer == p.self {
@@ -79,7 +79,7 @@ func (p *Policy) getLeaderRoundTrip(leader int) time.Duration {
 // RecordResponse records that work which was sent to leader at sentAt has come back at respondedAt, in a block with the
 // leader's vote, and has committed now. It reports whether leader is too slow.
 func (p *Policy) RecordResponse(now time.Time, leader int, sentAt, respondedAt time.Time) (isSlow bool) {
-	p.refresh(now)
+	p.refreshDerivedFields(now)
 	record, roundTrip := &p.peers[leader], p.getLeaderRoundTrip(leader)
 	record.turnaround += (respondedAt.Sub(sentAt) - record.turnaround) / 64
 	// A leader proposes less often while commits are slow.

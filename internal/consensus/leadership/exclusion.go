@@ -51,9 +51,9 @@ func (p *Policy) Accuse(now time.Time, peer int, reason string) (isNew bool) {
 	return isNew
 }
 
-// deservesExclusion reports whether peer is among the maxExcludedPeers whose exclusions last longest. That of a
+// qualifiesForExclusion reports whether peer is among the maxExcludedPeers whose exclusions last longest. That of a
 // manager that is too distant never ends.
-func (p *Policy) deservesExclusion(now time.Time, peer int) bool {
+func (p *Policy) qualifiesForExclusion(now time.Time, peer int) bool {
 	until, longerCount := p.peers[peer].excludedUntil, 0
 	for index := range p.peers {
 		if order := p.peers[index].excludedUntil.Compare(until); order > 0 || order == 0 && index < peer || index != peer && p.peers[index].isTooDistant {
@@ -65,6 +65,6 @@ func (p *Policy) deservesExclusion(now time.Time, peer int) bool {
 
 // IsExcluded reports whether the views of peer should be skipped.
 func (p *Policy) IsExcluded(now time.Time, peer int) bool {
-	p.refresh(now)
+	p.refreshDerivedFields(now)
 	return peer != p.self && p.peers[peer].isExcluded || p.peers[peer].isTooDistant
 }

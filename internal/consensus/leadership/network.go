@@ -14,8 +14,8 @@ type windowedExtreme struct {
 	startedAt         time.Time
 }
 
-// advance starts a new window with the value initial if the current one is older than length.
-func (w *windowedExtreme) advance(now time.Time, length, initial time.Duration) {
+// advanceWindow starts a new window with the value initial if the current one is older than length.
+func (w *windowedExtreme) advanceWindow(now time.Time, length, initial time.Duration) {
 	if age := now.Sub(w.startedAt); age > 2*length {
 		*w = windowedExtreme{initial, initial, now}
 	} else if age > length {
@@ -61,7 +61,7 @@ func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip ti
 		record.smoothedRoundTrip = roundTrip
 	}
 	record.smoothedRoundTrip += (roundTrip - record.smoothedRoundTrip) / 8
-	record.minRoundTrip.advance(now, roundTripWindow, roundTrip)
+	record.minRoundTrip.advanceWindow(now, roundTripWindow, roundTrip)
 	record.minRoundTrip.current = min(record.minRoundTrip.current, roundTrip)
 	record.chosenRoundTrip = min(cmp.Or(record.chosenRoundTrip, roundTrip), roundTrip)
 	excess := roundTrip - record.getMinRoundTrip()

@@ -17,7 +17,7 @@ import (
 // NoPeer is the index of no manager.
 const NoPeer = -1
 
-// Policy is one manager's opinion of the leaders. It has no clock, and is not safe for concurrent use.
+// Policy is one manager's evaluation of the leaders. It has no clock, and is not safe for concurrent use.
 type Policy struct {
 	self       int
 	maxTimeout time.Duration
@@ -48,7 +48,7 @@ type peerRecord struct {
 	turnaround time.Duration
 	trialAt    time.Time
 
-	// These fields are derived by refresh.
+	// These fields are set by refreshDerivedFields.
 	distance, triangleOfOthers, jitterOfOthers time.Duration
 	isExcluded, isPreferred, isTooDistant      bool
 	// Each other excluded manager doubles the tolerance: either that one is faulty, or honest managers miss deadlines.
@@ -60,8 +60,8 @@ func New(self int, maxTimeout time.Duration) *Policy {
 	return &Policy{self: self, maxTimeout: maxTimeout, maxTerm: fullTerm, term: termRecord{leader: NoPeer}}
 }
 
-// refresh recomputes the derived fields if they are old.
-func (p *Policy) refresh(now time.Time) {
+// refreshDerivedFields recomputes the derived fields if they are old.
+func (p *Policy) refreshDerivedFields(now time.Time) {
 	elapsed := now.Sub(p.refreshedAt)
 	if elapsed < refreshInterval && !p.isStale {
 		return
@@ -75,7 +75,7 @@ func (p *Policy) refresh(now time.Time) {
 		record.isTooDistant = p.exceedsRoundTripLimit(index)
 	}
 	for index := range p.peers {
-		p.peers[index].isExcluded = p.deservesExclusion(now, index)
+		p.peers[index].isExcluded = p.qualifiesForExclusion(now, index)
 	}
 	for index := range p.peers {
 		record := &p.peers[index]
@@ -94,7 +94,7 @@ func (p *Policy) refresh(now time.Time) {
 
 // RecordLocalCost notes the duration of an execution or a sync.
 func (p *Policy) RecordLocalCost(now time.Time, cost time.Duration) {
-	p.localCost.advance(now, localCostWindow, 0)
+	p.localCost.advanceWindow(now, localCostWindow, 0)
 	p.localCost.current = max(p.localCost.current, min(cost, p.maxTimeout))
 	p.creditOthers(p.self, 2*(cost-p.GetBlockInterval()-deadlineMargin-3*p.meanLocalCost))
 	// Each cost is weighted by itself, because more work waits for a long one.
@@ -123,7 +123,7 @@ func (p *Policy) getTimeoutMargin(leader int) time.Duration {
 
 // GetProposalTimeout returns how long after it was sent work leader may take to deliver a block.
 func (p *Policy) GetProposalTimeout(now time.Time, leader int, failedViewCount uint64) time.Duration {
-	p.refresh(now)
+	p.refreshDerivedFields(now)
 	base := p.getLeaderRoundTrip(leader) + p.getTimeoutMargin(leader)
 	return min(min(base, p.maxTimeout)<<min(failedViewCount, maxDoublings), p.maxTimeout)
 }
@@ -133,7 +133,7 @@ func (p *Policy) GetProposalTimeout(now time.Time, leader int, failedViewCount u
 // It has no cap while another manager than the leader is unavailable. Then the leader is honest and its blocks will
 // commit, or two managers have failed and another view would only lengthen the uncommitted chain.
 func (p *Policy) GetCommitTimeout(now time.Time, leader int, failedViewCount uint64) time.Duration {
-	p.refresh(now)
+	p.refreshDerivedFields(now)
 	base := max(p.peers[leader].triangleOfOthers*3/2, p.getLeaderRoundTrip(leader)) + p.getTimeoutMargin(leader)
 	timeout := min(base, p.maxTimeout) << min(failedViewCount, maxDoublings)
 	for index := range p.peers {
@@ -146,7 +146,7 @@ func (p *Policy) GetCommitTimeout(now time.Time, leader int, failedViewCount uin
 
 // DescribePeers returns what this manager observes of each peer.
 func (p *Policy) DescribePeers(now time.Time) []*api.PeerStatus {
-	p.refresh(now)
+	p.refreshDerivedFields(now)
 	var statuses []*api.PeerStatus
 	for index := range p.peers {
 		if index == p.self {

@@ -77,7 +77,7 @@ func (p *Policy) isTrialDue(now time.Time, peer int) bool {
 // GetOwnTerm returns how long this manager should lead the current term.
 func (p *Policy) GetOwnTerm(now time.Time) time.Duration {
 	if p.term.length == 0 && now.Sub(p.term.startedAt) >= shortTerm/2 {
-		p.refresh(now)
+		p.refreshDerivedFields(now)
 		if p.term.length = p.maxTerm; !p.peers[p.self].isPreferred && now.Sub(p.shortTermAt) >= shortTermInterval {
 			p.term.length, p.shortTermAt = min(shortTerm, p.maxTerm), now
 		}
@@ -98,7 +98,7 @@ func (p *Policy) GetOwnSuccessor(now time.Time) int {
 
 // chooseSuccessor returns the next manager that is due for a trial, or else the next preferred one, or NoPeer.
 func (p *Policy) chooseSuccessor(now time.Time) int {
-	p.refresh(now)
+	p.refreshDerivedFields(now)
 	successor := NoPeer
 	for offset := 1; offset < len(p.peers); offset++ {
 		peer := (p.self + offset) % len(p.peers)

@@ -117,15 +117,15 @@ func (n *Node) queueBatch(reader *batchReader, queued *responseSize) bool {
 	return true
 }
 
-// forgetRefusals follows good progress, which shows that the manager does not depend on a heavy batch.
-func (n *Node) forgetRefusals() {
+// clearRefusals follows good progress, which shows that the manager does not depend on a heavy batch.
+func (n *Node) clearRefusals() {
 	for peer := range n.peers {
 		n.peers[peer].source.reader.refusedAt = time.Time{}
 	}
 }
 
 // isHeavyBatchNeeded reports whether to ask again, without a limit, for the batch that reader has refused: because a
-// second peer has sent one too, or because the others have had their time.
+// second peer has sent one too, or because the others have had heavyBatchDelay.
 func (n *Node) isHeavyBatchNeeded(reader *batchReader) bool {
 	for peer := range n.peers {
 		if other := &n.peers[peer].source.reader; other != reader && !other.refusedAt.IsZero() {

@@ -97,10 +97,10 @@ func (n *Node) buildSyncRequest(peer int) *peerpb.SyncRequest {
 		return nil
 	}
 	if n.catchUp.weight >= maxBatchWeight {
-		n.forgetRefusals()
+		n.clearRefusals()
 		return nil
 	}
-	// A voter is often a few blocks behind a peer, and the votes in transit cure that.
+	// A voter is often a few blocks behind a peer, and the votes in transit close that gap.
 	if n.getPhase() == PhaseVoting && !n.core.IsFarBehind() && !n.isDue(source.claimedAt.Add(lagTolerance)) {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peer
 		source.offers = nil
 		progress := n.readEntries(source, response)
 		if progress.isHalfFull() {
-			n.forgetRefusals()
+			n.clearRefusals()
 		}
 		if isUseful = progress.entryCount > 0; source.reader.batch != nil {
 			source.requestedAt = arrivedAt
@@ -154,7 +154,7 @@ func (c *catchUpState) updatePreference(now time.Time, peer int, elapsed time.Du
 	case isActive:
 		c.preferredUntil = now.Add(c.preferredTimeout)
 	case peer != c.preferredPeer || c.preferredUntil.IsZero():
-		// A preferred peer that has timed out had a head start, so its time is no measure.
+		// A preferred peer that has timed out started earlier, so its response time is not comparable.
 		c.preferredPeer, c.preferredTimeout = peer, min(2*elapsed, maxPreferredTimeout)
 		c.preferredUntil = now.Add(c.preferredTimeout)
 	}

@@ -58,16 +58,16 @@ func TestForgedOffersCostOneCertificateForEachRequest(t *testing.T) {
 
 func TestManagerHoldsOnlyVerifiedEntriesThatItLacks(t *testing.T) {
 	block, checkpoint := newTestManager().signFirstBlock("final")
-	rival, _ := newTestManager().signFirstBlock("rival")
-	commit := &peerpb.SyncEntry{Commit: newTestManager().certify(checkpoint)}
+	conflicting, _ := newTestManager().signFirstBlock("conflicting")
+	commit := &peerpb.SyncEntry{Commit: newTestManager().buildCommit(checkpoint)}
 	for name, test := range map[string]struct{ sent, expected []*peerpb.SyncEntry }{
 		"empty blocks":       {sent: []*peerpb.SyncEntry{{Block: &peerpb.Block{}}}},
 		"empty certificates": {sent: []*peerpb.SyncEntry{{Commit: &api.CommitCertificate{}}}},
 		"only certificates":  {sent: []*peerpb.SyncEntry{commit}},
-		"another block":      {sent: []*peerpb.SyncEntry{commit, {Block: rival}}},
-		"another payload":    {sent: []*peerpb.SyncEntry{commit, {Block: &peerpb.Block{Header: block.Header, Payload: rival.Payload}}}},
+		"another block":      {sent: []*peerpb.SyncEntry{commit, {Block: conflicting}}},
+		"another payload":    {sent: []*peerpb.SyncEntry{commit, {Block: &peerpb.Block{Header: block.Header, Payload: conflicting.Payload}}}},
 		"another signature": {sent: []*peerpb.SyncEntry{commit, {Block: &peerpb.Block{
-			Header: &peerpb.SignedHeader{Header: block.Header.Header, Signature: rival.Header.Signature}, Payload: block.Payload,
+			Header: &peerpb.SignedHeader{Header: block.Header.Header, Signature: conflicting.Header.Signature}, Payload: block.Payload,
 		}}}},
 		"repetitions with a justification": {
 			[]*peerpb.SyncEntry{commit, {Block: block}}, []*peerpb.SyncEntry{commit, {Block: &peerpb.Block{Header: block.Header, Payload: block.Payload}}},
@@ -93,7 +93,7 @@ func TestOnePeerCannotPutAllMissingBlocksUnderOneCertificate(t *testing.T) {
 		block := manager.signers[1].SignProposal(certificate.Header{View: 1, Height: checkpoint.Height, ParentHash: checkpoint.BlockHash}, nil, nil)
 		entries, checkpoint.BlockHash = append(entries, &peerpb.SyncEntry{Block: block}), certificate.HashHeader(block.Header.Header)
 	}
-	entries = append(entries, &peerpb.SyncEntry{Commit: manager.certify(checkpoint)})
+	entries = append(entries, &peerpb.SyncEntry{Commit: manager.buildCommit(checkpoint)})
 	slices.Reverse(entries)
 	manager.receiveSyncResponse(manager.now, 1, &peerpb.SyncResponse{Entries: entries[:maxResponseEntries], Continued: true})
 	firstCount := len(manager.listHeldEntries())

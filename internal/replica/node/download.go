@@ -60,7 +60,7 @@ func (n *Node) verifyOffers(offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 // isReplacingState reports whether the manager distrusts its own snapshots, and has no other yet.
 func (n *Node) isReplacingState() bool { return n.config.ReplaceState && n.core == nil }
 
-func (n *Node) isWorthDownloading(info *snapshotInfo) bool {
+func (n *Node) shouldDownload(info *snapshotInfo) bool {
 	voucherCount := 0
 	if !n.isReplacingState() && n.journal.hasManifest(info.offer.Manifest) {
 		voucherCount++
@@ -82,7 +82,7 @@ func (n *Node) selectDownload(source *syncSource) bool {
 		}
 	}
 	for _, info := range slices.Backward(source.offers) {
-		if !source.offersDownload(source.download) && n.isWorthDownloading(info) {
+		if !source.offersDownload(source.download) && n.shouldDownload(info) {
 			n.config.Logger.Info("downloading a snapshot", "height", info.checkpoint.Height, "bytes", info.offer.Manifest.Size)
 			source.download = &snapshotDownload{info: info, chunks: make([][]byte, info.countChunks()), missingCount: int(info.countChunks())}
 		}
@@ -126,7 +126,7 @@ func (n *Node) receiveChunk(download *snapshotDownload, response *peerpb.SyncRes
 	if download.chunks[index] == nil {
 		download.chunks[index] = response.Chunk
 		download.missingCount--
-		n.forgetRefusals()
+		n.clearRefusals()
 		n.finishDownload(download)
 	}
 	return true

@@ -79,7 +79,7 @@ func (n *Node) enterNextEpoch(last *consensus.OpaqueCommitted) {
 	commit := last.Proof.Certificate
 	trust, err := n.trust.Extend(&api.Reconfiguration{Certificate: commit, NextManagers: last.Execution.NextManagers})
 	if err != nil {
-		n.stopOnError(fmt.Errorf("the committed handover of epoch %d is unusable: %w", last.Checkpoint.Epoch, err))
+		n.stopOnError(fmt.Errorf("the committed reconfiguration of epoch %d is unusable: %w", last.Checkpoint.Epoch, err))
 		return
 	}
 	if trust != n.trust {

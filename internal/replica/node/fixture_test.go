@@ -95,7 +95,7 @@ func (m *testManager) signFirstBlock(body string) (*peerpb.Block, certificate.Ch
 	}
 }
 
-func (m *testManager) certify(checkpoint certificate.Checkpoint) *api.CommitCertificate {
+func (m *testManager) buildCommit(checkpoint certificate.Checkpoint) *api.CommitCertificate {
 	commit := &api.CommitCertificate{Checkpoint: checkpoint.Encode()}
 	for _, signer := range m.signers[1:] {
 		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: uint32(signer.Index), Signature: signer.SignBlockVote(checkpoint, nil).Signature})

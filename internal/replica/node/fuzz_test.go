@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +39,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add([]byte{}, readLogRecords(f, fs), []byte{})
 	require.NoError(f, manager.openNode(fs))
 	_, checkpoint := manager.signFirstBlock("voted")
-	manager.Receive(manager.now, 1, &peerpb.PeerMessage{Epoch: 1, Commit: manager.certify(checkpoint)})
+	manager.Receive(manager.now, 1, &peerpb.PeerMessage{Epoch: 1, Commit: manager.buildCommit(checkpoint)})
 	manager.passStartupCheck()
 	require.NoError(f, manager.Close())
 	var journalRecords []byte
@@ -87,7 +86,7 @@ func FuzzOpen(f *testing.F) {
 // FuzzSyncResponse expects a manager to commit nothing but the certified block, whatever one peer sends.
 func FuzzSyncResponse(f *testing.F) {
 	block, checkpoint := newTestManager().signFirstBlock("final")
-	commit := newTestManager().certify(checkpoint)
+	commit := newTestManager().buildCommit(checkpoint)
 	f.Add(api.Encode(&peerpb.SyncResponse{Entries: []*peerpb.SyncEntry{{Commit: commit}, {Block: block}}}))
 	f.Add(api.Encode(&peerpb.SyncResponse{SnapshotHeight: 1, Chunk: []byte{1}}))
 	f.Add(api.Encode(&peerpb.SyncResponse{Offers: []*peerpb.SnapshotOffer{{

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -41,13 +40,13 @@ func (m *testManager) writeVersion1Files(t testing.TB, fs vfs.FS, body string, m
 	return vote
 }
 
-// expectOnlyVote starts a manager, offers it a rival block, and expects it to repeat vote.
+// expectOnlyVote starts a manager, offers it a conflicting block, and expects it to repeat vote.
 func expectOnlyVote(t *testing.T, fs vfs.FS, vote *peerpb.Vote) {
 	t.Helper()
 	manager := newTestManager()
 	require.NoError(t, manager.openNode(fs))
-	rival, _ := manager.signFirstBlock("rival")
-	manager.Receive(manager.now, 1, &peerpb.PeerMessage{Epoch: 1, Block: rival})
+	conflicting, _ := manager.signFirstBlock("conflicting")
+	manager.Receive(manager.now, 1, &peerpb.PeerMessage{Epoch: 1, Block: conflicting})
 	manager.passStartupCheck()
 	if manager.getPhase() != PhaseVoting || len(manager.votes) == 0 || slices.ContainsFunc(manager.votes, func(sent *peerpb.Vote) bool { return !sent.EqualVT(vote) }) {
 		t.Fatalf("the manager is %s and has sent %d votes, expected it to send only its old one", manager.getPhase(), len(manager.votes))
@@ -83,7 +82,7 @@ func TestManagerThatLosesItsDataAfterTheMigrationWaitsForItsLastCommit(t *testin
 	manager, fs := newTestManager(), newTestDisk(t)
 	manager.writeVersion1Files(t, fs, "voted", 2)
 	_, checkpoint := manager.signFirstBlock("voted")
-	commit := &peerpb.CommitRecord{Certificate: manager.certify(checkpoint), BlockHashes: [][]byte{checkpoint.BlockHash[:]}}
+	commit := &peerpb.CommitRecord{Certificate: manager.buildCommit(checkpoint), BlockHashes: [][]byte{checkpoint.BlockHash[:]}}
 	writeLog(t, fs, append(splitRecords(readLogRecords(t, fs)), api.Encode(&peerpb.LogRecord{Version1Commit: commit}))...)
 	require.NoError(t, manager.openNode(fs))
 	require.NoError(t, errors.Join(manager.Close(), fs.RemoveAll(dataDirectoryPath), manager.openNode(fs)))

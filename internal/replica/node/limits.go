@@ -64,7 +64,7 @@ const (
 	retainedSnapshots = 2
 	// retainedLogSnapshots is the number of newest snapshots since the oldest of which the log is kept.
 	retainedLogSnapshots = 4
-	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each asker.
+	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each requester.
 	maxOffers = retainedSnapshots + peerSlots
 	// maxOfferAncestors is the longest proof of an offer. A longer one is left out.
 	maxOfferAncestors = 4096

@@ -174,7 +174,7 @@ func (n *Node) Step(now time.Time) time.Time {
 	}
 	n.now, n.wakeAt = now, time.Time{}
 	n.advanceRecovery()
-	n.greetPeers()
+	n.resendToConnectedPeers()
 	// A log that cannot keep up slows the manager down, instead of filling its memory.
 	if n.log.queuedBytes < maxQueuedLogBytes {
 		isCoreBusy := n.stepCore()

@@ -29,8 +29,8 @@ func (n *Node) sendPing(peer int) {
 	}
 }
 
-// greetPeers sends the peers that have connected what they may have missed.
-func (n *Node) greetPeers() {
+// resendToConnectedPeers sends the peers that have connected what they may have missed.
+func (n *Node) resendToConnectedPeers() {
 	for peer := range certificate.ManagerCount {
 		if state := &n.peers[peer]; state.mustResend && n.isDue(state.resendAt) {
 			state.mustResend, state.resendAt = false, n.now.Add(minResendInterval)

@@ -18,7 +18,7 @@ type snapshotTask struct {
 	state         consensus.OpaqueState
 	retainedCount int
 	// logSync precedes the snapshot, which must not outlive the blocks below it in a power loss. If this is the only
-	// honest manager that has them, a peer cannot take the snapshot in their place, because that needs two vouchers.
+	// honest manager that has them, a peer cannot use the snapshot instead, because that needs two vouchers.
 	logSync syncTicket
 }
 

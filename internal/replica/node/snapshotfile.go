@@ -21,7 +21,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// The content of a snapshot file is the application's bytes, an peerpb.SnapshotOffer, and the big-endian size of that.
+// The content of a snapshot file is the application's bytes, a peerpb.SnapshotOffer, and the big-endian size of that.
 const (
 	snapshotFormatVersion = 1
 	snapshotSuffix        = ".snapshot"

@@ -12,7 +12,7 @@ import (
 // Phase is a stage in the life of a replica.
 type Phase string
 
-// The phases. Only PhaseVoting signs or answers reads.
+// The phases. Only PhaseVoting signs or serves reads.
 const (
 	PhaseStarting  Phase = "starting"
 	PhaseRejoining Phase = "rejoining"
@@ -52,7 +52,7 @@ type Status struct {
 	Trust       *certificate.Trust
 	// Index is the manager's index in the current set of Trust, or -1.
 	Index int
-	// A read that begins in PhaseVoting may be answered once Committed reaches the ReadBarrier of that moment.
+	// A read that begins in PhaseVoting may be served once Committed reaches the ReadBarrier of that moment.
 	// The application has received Committed, with a certificate.
 	ReadBarrier, Committed Position
 }

@@ -20,7 +20,7 @@ var scenarios = []struct {
 	{"rejoin", Config{Views: 2, Blocks: 1, Lookahead: 1, Failures: 1, JournalLoss: true}, Config{Views: 2, Blocks: 3, Lookahead: 1, Failures: 1, JournalLoss: true}},
 	{"rejoin in one view", Config{Views: 1, Blocks: 3, Failures: 2, JournalLoss: true}, Config{Views: 1, Blocks: 4, Failures: 2, JournalLoss: true}},
 	{"votes after a rejoin", Config{Views: 2, Blocks: 2, Failures: 1, JournalLoss: true}, Config{Views: 3, Blocks: 2, Lookahead: 1, Failures: 1, JournalLoss: true}},
-	{"handovers", Config{Views: 2, Blocks: 2, Reconfigurations: true}, Config{Views: 2, Blocks: 3, Failures: 1, Reconfigurations: true}},
+	{"reconfigurations", Config{Views: 2, Blocks: 2, Reconfigurations: true}, Config{Views: 2, Blocks: 3, Failures: 1, Reconfigurations: true}},
 }
 
 type checker interface {

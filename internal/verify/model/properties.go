@@ -24,8 +24,8 @@ func (c Config) Check(properties ...Property) (stateCount int, violation *Violat
 }
 
 func (c Config) listViolations(s state) (violated []Property) {
-	active, silent := c.evaluateState(&s, true), c.evaluateState(&s, false)
-	isLivenessPromised := !silent.hasSecondFailure()
+	active, unresponsive := c.evaluateState(&s, true), c.evaluateState(&s, false)
+	isLivenessPromised := !unresponsive.hasSecondFailure()
 	for _, result := range [...]struct {
 		property    Property
 		isSatisfied bool
@@ -33,9 +33,9 @@ func (c Config) listViolations(s state) (violated []Property) {
 		{Agreement, active.hasAgreement()},
 		{FreshReads, active.hasBarriers(s.getAllBlocks(), 0)},
 		{LeaseExpiry, active.hasBarriers(s.endingBlocks, s.endingBlocks)},
-		{Progress, !isLivenessPromised || silent.hasProgress()},
-		{TimelyCommit, !isLivenessPromised || silent.hasTimelyCommits()},
-		{ReadCompletion, !isLivenessPromised || silent.completesReads()},
+		{Progress, !isLivenessPromised || unresponsive.hasProgress()},
+		{TimelyCommit, !isLivenessPromised || unresponsive.hasTimelyCommits()},
+		{ReadCompletion, !isLivenessPromised || unresponsive.completesReads()},
 	} {
 		if !result.isSatisfied {
 			violated = append(violated, result.property)

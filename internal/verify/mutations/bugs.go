@@ -19,7 +19,7 @@ var verificationBugs = []plantedBug{
 		test:        "certificate TestCommitNeedsThreeDistinctSigners",
 	},
 	{
-		name: "a handover may name any manager set", file: "certificate/managers.go",
+		name: "a reconfiguration may name any manager set", file: "certificate/managers.go",
 		original:    "hash != checkpoint.NextManagersHash",
 		replacement: "hash != checkpoint.NextManagersHash && false",
 		test:        "certificate TestEveryMutationOfACertificateIsRejected",
@@ -89,13 +89,13 @@ var verificationBugs = []plantedBug{
 		test:        "client TestReadWithTwoManagersIsRefused",
 	},
 	{
-		name: "two equal digests of any height answer a read", file: "client/page.go",
+		name: "two equal digests of any height complete a read", file: "client/page.go",
 		original:    "countTrue(equal) >= certificate.Quorum",
 		replacement: "countTrue(equal) >= 2",
 		test:        "client TestFaultyManagerAndLaggingManagerCannotAnswerARead",
 	},
 	{
-		name: "one digest answers a read", file: "client/page.go",
+		name: "one digest completes a read", file: "client/page.go",
 		original:    "range r.digests[:index] {",
 		replacement: "range r.digests[:index+1] {",
 		test:        "client TestForgedResultOfTheOnlyCurrentManagerIsRefused",
@@ -203,7 +203,7 @@ var verificationBugs = []plantedBug{
 		test:        "internal/state TestOneManagerCannotMoveClusterTime",
 	},
 	{
-		name: "two claims make a worker silent", file: "internal/state/witness.go",
+		name: "two claims make a worker unresponsive", file: "internal/state/witness.go",
 		original:    "listClaimedWorkers(silentLists, certificate.Quorum)",
 		replacement: "listClaimedWorkers(silentLists, 2)",
 		test:        "internal/state TestSilenceNeedsThreeRenewedClaims",

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestEveryReplacementAppliesAndNamesAnExistingTest(t *testing.T) {
@@ -38,9 +40,7 @@ func TestQuorum(t *testing.T) { if hasQuorum(2) { t.Error("two votes are a quoru
 func TestFailing(t *testing.T) { t.Error("this test always fails") }
 `,
 	} {
-		if err := os.WriteFile(filepath.Join(root, name), []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o600))
 	}
 	for _, testCase := range []struct {
 		original, replacement, test string

@@ -17,14 +17,14 @@ import (
 // It does not know which certificates are valid. It tries every combination on the honest managers, so it also
 // exploits a rule that is too permissive.
 type adversary struct {
-	*faulty
+	*byzantineManager
 	*archive
-	tactic tactic
-	// isTacticFixed keeps the tactic for the whole run.
-	isTacticFixed bool
-	// dormantBlocks is the number of copies of its own proposals that it sends before it draws its first tactic.
-	dormantBlocks int
-	plans         map[viewKey]*viewPlan
+	strategy strategy
+	// isStrategyFixed keeps the strategy for the whole run.
+	isStrategyFixed bool
+	// honestBlockCount is the number of copies of its own proposals that it sends before it draws its first strategy.
+	honestBlockCount int
+	plans            map[viewKey]*viewPlan
 	// schedule is nil if the adversary controls only its own manager.
 	schedule *schedule
 	// onVote is optional, and is called for each new honest vote.
@@ -42,8 +42,8 @@ type adversary struct {
 	branches [][]*archivedBlock
 }
 
-// tactic holds the probabilities from which the adversary draws its plans and reactions.
-type tactic struct {
+// strategy holds the probabilities from which the adversary draws its plans and reactions.
+type strategy struct {
 	// relay applies to each consensus message of its own node, and serve to each request of an honest manager.
 	relay, serve float64
 	// vote, complain and delay apply to a view and a recipient, and fork and skipEarly to a view.
@@ -52,8 +52,8 @@ type tactic struct {
 	close, certify, crash float64
 	// corrupt applies to each part of a message that it builds. Invalid messages cost it the leadership.
 	corrupt float64
-	// hidesCommits keeps every commit certificate back, and feignsAbsence claims that its manager is not voting.
-	hidesCommits, feignsAbsence bool
+	// hidesCommits keeps every commit certificate back, and claimsNotVoting claims that its manager is not voting.
+	hidesCommits, claimsNotVoting bool
 	// skipsAll responds to every honest vote with skip votes, which ends views as fast as the protocol allows.
 	skipsAll bool
 	// probeInterval is the mean time between unsolicited messages, or 0 for none.
@@ -72,49 +72,49 @@ type viewPlan struct {
 	hasSeenVote, hasComplained, isForked bool
 }
 
-func (w *world) addAdversary(owner int) *adversary {
-	w.adversary = &adversary{faulty: w.addFaulty(owner), archive: &w.archive, plans: map[viewKey]*viewPlan{}}
-	w.adversary.script = w.adversary.filterOwnMessage
-	w.ScheduleAfter(0, w.adversary.runProbes)
-	return w.adversary
+func (sim *simulator) addAdversary(owner int) *adversary {
+	sim.adversary = &adversary{byzantineManager: sim.addByzantineManager(owner), archive: &sim.archive, plans: map[viewKey]*viewPlan{}}
+	sim.adversary.script = sim.adversary.filterOwnMessage
+	sim.ScheduleAfter(0, sim.adversary.runProbes)
+	return sim.adversary
 }
 
-func (a *adversary) drawTactic() {
-	w := a.world
-	if a.isTacticFixed || a.dormantBlocks > 0 {
+func (a *adversary) drawStrategy() {
+	sim := a.simulator
+	if a.isStrategyFixed || a.honestBlockCount > 0 {
 		return
 	}
-	a.tactic = tactic{
-		relay: drawElement(w, 0, 0, 0, 0.5, 1), serve: drawElement(w, 0, 0.5, 1), vote: drawElement(w, 0, 0, 0.3, 0.6, 1),
-		complain: drawElement(w, 0, 0.5, 1, 1), delay: drawElement(w, 0, 0.2, 0.5), fork: drawElement(w, 0.3, 1, 1),
-		skipEarly: drawElement(w, 0, 0, 0.3, 1), close: drawElement(w, 0, 0.5, 1), certify: drawElement(w, 0, 0.4, 1),
-		crash: drawElement(w, 0, 0, 0.02, 0.1), corrupt: drawElement(w, 0, 0, 0.05, 0.25),
-		hidesCommits: w.drawChance(0.4), feignsAbsence: w.drawChance(0.1), skipsAll: w.drawChance(0.05),
-		probeInterval: drawElement(w, 0, 0, 20*time.Millisecond, 100*time.Millisecond),
+	a.strategy = strategy{
+		relay: drawElement(sim, 0, 0, 0, 0.5, 1), serve: drawElement(sim, 0, 0.5, 1), vote: drawElement(sim, 0, 0, 0.3, 0.6, 1),
+		complain: drawElement(sim, 0, 0.5, 1, 1), delay: drawElement(sim, 0, 0.2, 0.5), fork: drawElement(sim, 0.3, 1, 1),
+		skipEarly: drawElement(sim, 0, 0, 0.3, 1), close: drawElement(sim, 0, 0.5, 1), certify: drawElement(sim, 0, 0.4, 1),
+		crash: drawElement(sim, 0, 0, 0.02, 0.1), corrupt: drawElement(sim, 0, 0, 0.05, 0.25),
+		hidesCommits: sim.drawChance(0.4), claimsNotVoting: sim.drawChance(0.1), skipsAll: sim.drawChance(0.05),
+		probeInterval: drawElement(sim, 0, 0, 20*time.Millisecond, 100*time.Millisecond),
 	}
-	if a.tactic.hidesCommits {
-		a.tactic.relay, a.tactic.vote = 0, 0
+	if a.strategy.hidesCommits {
+		a.strategy.relay, a.strategy.vote = 0, 0
 	}
 	a.script, a.behavior = a.filterOwnMessage, behavior{}
-	switch w.random.IntN(10) {
+	switch sim.random.IntN(10) {
 	case 0:
-		a.tactic = tactic{}
+		a.strategy = strategy{}
 	case 1:
 		a.script = nil
 		a.drawBehavior()
 	}
-	w.printTrace("the adversary is manager-%d: %+v", a.owner, a.tactic)
+	sim.printTrace("the adversary is manager-%d: %+v", a.owner, a.strategy)
 }
 
-// varyTactic draws a new tactic at random times, also after the faults have healed.
-func (a *adversary) varyTactic(meanInterval time.Duration) {
-	a.drawTactic()
-	a.world.ScheduleAfter(a.world.drawDuration(2*meanInterval), func() { a.varyTactic(meanInterval) })
+// varyStrategy draws a new strategy at random times, also after the faults have healed.
+func (a *adversary) varyStrategy(meanInterval time.Duration) {
+	a.drawStrategy()
+	a.simulator.ScheduleAfter(a.simulator.drawDuration(2*meanInterval), func() { a.varyStrategy(meanInterval) })
 }
 
 // selectSender reports whether the adversary's manager is running, and is a member of its current set.
 func (a *adversary) selectSender() bool {
-	if a.sender, a.signer = a.world.machines[a.owner].running, nil; a.sender != nil {
+	if a.sender, a.signer = a.simulator.machines[a.owner].running, nil; a.sender != nil {
 		a.signer = a.getSigner(a.sender)
 	}
 	return a.signer != nil
@@ -123,12 +123,12 @@ func (a *adversary) selectSender() bool {
 func (a *adversary) getEpoch() uint64 { return a.signer.Managers.Epoch() }
 
 func (a *adversary) controlsSchedule() bool {
-	return a.schedule != nil && a.world.Elapsed < a.schedule.endsAt
+	return a.schedule != nil && a.simulator.Elapsed < a.schedule.endsAt
 }
 
 func (a *adversary) drawPeers(probability float64) (peers consensus.PeerSet) {
 	for peer := range certificate.ManagerCount {
-		if a.world.drawChance(probability) {
+		if a.simulator.drawChance(probability) {
 			peers |= consensus.SelectPeer(peer)
 		}
 	}
@@ -136,22 +136,22 @@ func (a *adversary) drawPeers(probability float64) (peers consensus.PeerSet) {
 }
 
 func (a *adversary) drawDelay() time.Duration {
-	return a.world.drawDuration(drawElement(a.world, 0, 0, 0, 10*time.Millisecond, 200*time.Millisecond))
+	return a.simulator.drawDuration(drawElement(a.simulator, 0, 0, 0, 10*time.Millisecond, 200*time.Millisecond))
 }
 
-func (a *adversary) drawCorruption() bool { return a.world.drawChance(a.tactic.corrupt) }
+func (a *adversary) drawCorruption() bool { return a.simulator.drawChance(a.strategy.corrupt) }
 
 func (a *adversary) getPlan(view uint64) *viewPlan {
-	w, key := a.world, viewKey{a.getEpoch(), view}
+	sim, key := a.simulator, viewKey{a.getEpoch(), view}
 	if a.plans[key] == nil {
 		plan := &viewPlan{
-			voteTo: a.drawPeers(a.tactic.vote), complainTo: a.drawPeers(a.tactic.complain), remainingVotes: 1 + w.random.IntN(drawElement(w, 4, 12, 1000)),
-			delay: w.drawDuration(drawElement(w, 30*time.Millisecond, 400*time.Millisecond)), delaysBlocks: w.drawChance(0.5),
+			voteTo: a.drawPeers(a.strategy.vote), complainTo: a.drawPeers(a.strategy.complain), remainingVotes: 1 + sim.random.IntN(drawElement(sim, 4, 12, 1000)),
+			delay: sim.drawDuration(drawElement(sim, 30*time.Millisecond, 400*time.Millisecond)), delaysBlocks: sim.drawChance(0.5),
 		}
-		isolated, isByRecipient := a.drawPeers(a.tactic.delay), w.drawChance(0.5)
+		isolated, isByRecipient := a.drawPeers(a.strategy.delay), sim.drawChance(0.5)
 		for sender := range plan.delayedTo {
 			if plan.delayedTo[sender] = isolated; !isByRecipient {
-				plan.delayedTo[sender] = a.drawPeers(a.tactic.delay)
+				plan.delayedTo[sender] = a.drawPeers(a.strategy.delay)
 			} else if isolated.Contains(sender) {
 				plan.delayedTo[sender] = consensus.AllManagers
 			}
@@ -168,33 +168,33 @@ func (a *adversary) sendEach(peers consensus.PeerSet, delay time.Duration, build
 			continue
 		}
 		if message := build(); message != nil {
-			if message.Epoch = a.getEpoch(); a.world.drawChance(a.tactic.corrupt / 4) {
+			if message.Epoch = a.getEpoch(); a.simulator.drawChance(a.strategy.corrupt / 4) {
 				message = a.mutateMessage(a.signer, message)
 			}
-			a.world.sendMessage(a.sender.machine, peer, message, delay)
+			a.simulator.sendMessage(a.sender.machine, peer, message, delay)
 		}
 	}
 }
 
 // filterOwnMessage decides what becomes of a message of the adversary's own node.
 func (a *adversary) filterOwnMessage(sender *process, peer int, message *peerpb.PeerMessage) {
-	w := a.world
-	if message.Block != nil && a.dormantBlocks > 0 {
-		a.dormantBlocks--
-		a.drawTactic()
+	sim := a.simulator
+	if message.Block != nil && a.honestBlockCount > 0 {
+		a.honestBlockCount--
+		a.drawStrategy()
 	}
 	if !a.selectSender() || message.Block != nil && a.replaceProposal(message.Block) {
 		return
 	}
 	switch {
-	case message.SyncRequest != nil || message.BlockRequest != nil || w.drawChance(a.tactic.relay):
+	case message.SyncRequest != nil || message.BlockRequest != nil || sim.drawChance(a.strategy.relay):
 	case message.Ping != nil:
 		message = message.CloneVT()
-		message.Ping.Commit, message.Ping.Voting = nil, !a.tactic.feignsAbsence
-	case message.Block == nil || a.tactic.hidesCommits || a.tactic == tactic{}:
+		message.Ping.Commit, message.Ping.Voting = nil, !a.strategy.claimsNotVoting
+	case message.Block == nil || a.strategy.hidesCommits || a.strategy == strategy{}:
 		return
 	}
-	w.sendMessage(sender.machine, peer, message, 0)
+	sim.sendMessage(sender.machine, peer, message, 0)
 }
 
 // observeSent reacts to a message from an honest manager to peer, and returns by how much to delay it.
@@ -252,9 +252,9 @@ func (a *adversary) reactToMessage(sender *machine, message *peerpb.PeerMessage,
 			a.onVote(sender, message.Vote)
 		}
 	}
-	if w := a.world; (hasNewVote || message.Block != nil) && a.controlsSchedule() && w.drawChance(a.tactic.crash) {
+	if sim := a.simulator; (hasNewVote || message.Block != nil) && a.controlsSchedule() && sim.drawChance(a.strategy.crash) {
 		// Without a delay, only the adversary learns the signature.
-		w.ScheduleAfter(w.drawDuration(drawElement(w, 0, 20*time.Millisecond)), func() {
+		sim.ScheduleAfter(sim.drawDuration(drawElement(sim, 0, 20*time.Millisecond)), func() {
 			if sender.running != nil && a.controlsSchedule() {
 				a.schedule.crashSigner(sender)
 			}
@@ -264,8 +264,8 @@ func (a *adversary) reactToMessage(sender *machine, message *peerpb.PeerMessage,
 
 // observePhase reacts to an honest manager that has started, rejoined or entered a new manager set.
 func (a *adversary) observePhase(changed *process) {
-	if a.world.Elapsed > 0 && a.world.drawChance(0.1) {
-		a.drawTactic()
+	if a.simulator.Elapsed > 0 && a.simulator.drawChance(0.1) {
+		a.drawStrategy()
 	}
 	if changed.status.Phase != node.PhaseVoting || !changed.machine.hasRestarted || !a.selectSender() {
 		return
@@ -273,9 +273,9 @@ func (a *adversary) observePhase(changed *process) {
 	// A manager that has forgotten a signature now contradicts it.
 	target := consensus.SelectPeer(changed.status.Index)
 	if len(a.branches) > 0 {
-		a.sendBranch(target, 0, drawElement(a.world, a.branches...))
+		a.sendBranch(target, 0, drawElement(a.simulator, a.branches...))
 	}
-	if recent := a.drawRecentBlock(); recent != nil && a.world.drawChance(a.tactic.complain) {
+	if recent := a.drawRecentBlock(); recent != nil && a.simulator.drawChance(a.strategy.complain) {
 		a.sendEach(target, a.drawDelay(), func() *peerpb.PeerMessage { return a.buildComplaint(recent.View) })
 	}
 }

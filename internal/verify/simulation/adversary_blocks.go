@@ -20,7 +20,7 @@ func (a *adversary) replaceProposal(proposal *peerpb.Block) bool {
 	}
 	plan := a.getPlan(header.View)
 	// A fork starts at the first block, or at any later one.
-	if rate := a.tactic.fork * drawElement(a.world, 0.5, 1); !plan.isForked && a.blocks[certificate.HashHeader(proposal.Header.Header)] == nil && a.world.drawChance(rate) {
+	if rate := a.strategy.fork * drawElement(a.simulator, 0.5, 1); !plan.isForked && a.blocks[certificate.HashHeader(proposal.Header.Header)] == nil && a.simulator.drawChance(rate) {
 		plan.isForked = true
 		a.proposeTree(header, proposal)
 	}
@@ -33,67 +33,68 @@ func (a *adversary) replaceProposal(proposal *peerpb.Block) bool {
 // proposeTree replaces proposal by up to three branches. Each peer gets a prefix of one, and the rest stays hidden until
 // a closing vote or a lock names it.
 func (a *adversary) proposeTree(header certificate.Header, proposal *peerpb.Block) {
-	w := a.world
-	w.counts["adversary: tree of proposals"]++
+	sim := a.simulator
+	sim.counts["adversary: tree of proposals"]++
 	a.branches = nil
-	isPeerDown := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running == nil })
-	if header.IsOpen && (w.drawChance(0.02) || isPeerDown && w.drawChance(0.2)) {
-		w.counts["adversary: chain beyond the window"]++
+	isPeerDown := slices.ContainsFunc(sim.machines, func(m *machine) bool { return m.running == nil })
+	if header.IsOpen && (sim.drawChance(0.02) || isPeerDown && sim.drawChance(0.2)) {
+		sim.counts["adversary: chain beyond the window"]++
 		// Neither its own votes nor, while it controls the network, the honest ones may commit a part of the chain.
 		const all = consensus.AllManagers
 		*a.getPlan(header.View) = viewPlan{isForked: true, delay: 500 * time.Millisecond, delayedTo: [...]consensus.PeerSet{all, all, all, all}}
 		a.sendBranch(all, 0, a.extendBranch(nil, consensus.WindowBlocks+4, header, proposal))
 		return
 	}
-	for range drawElement(w, 1, 2, 2, 2, 3) {
+	for range drawElement(sim, 1, 2, 2, 2, 3) {
 		var branch []*archivedBlock
 		if len(a.branches) > 0 {
-			trunk := drawElement(w, a.branches...)
-			branch = slices.Clone(trunk[:w.random.IntN(len(trunk))])
+			trunk := drawElement(sim, a.branches...)
+			branch = slices.Clone(trunk[:sim.random.IntN(len(trunk))])
 		}
 		count := 1
 		if header.IsOpen || a.drawCorruption() {
-			count += w.random.IntN(4)
+			count += sim.random.IntN(4)
 		}
 		a.branches = append(a.branches, a.extendBranch(branch, count, header, proposal))
 	}
 	for peer := range certificate.ManagerCount {
-		for attempt := range drawElement(w, 0, 1, 1, 1, 1, 2, 2) {
-			branch := drawElement(w, a.branches...)
-			if w.drawChance(0.4) {
-				branch = branch[:1+w.random.IntN(len(branch))]
+		for attempt := range drawElement(sim, 0, 1, 1, 1, 1, 2, 2) {
+			branch := drawElement(sim, a.branches...)
+			if sim.drawChance(0.4) {
+				branch = branch[:1+sim.random.IntN(len(branch))]
 			}
 			if attempt > 0 {
-				branch = branch[w.random.IntN(len(branch)):]
+				branch = branch[sim.random.IntN(len(branch)):]
 			}
 			a.sendBranch(consensus.SelectPeer(peer), a.drawDelay(), branch)
 		}
 	}
 }
 
-// extendBranch appends count blocks to branch. If branch is empty, the first takes the position of proposal, which has header.
+// extendBranch appends count blocks to branch. If branch is empty, the first takes the position of proposal, which has
+// header.
 func (a *adversary) extendBranch(branch []*archivedBlock, count int, header certificate.Header, proposal *peerpb.Block) []*archivedBlock {
-	w, endsOpen := a.world, header.IsOpen && a.world.drawChance(0.6)
+	sim, endsOpen := a.simulator, header.IsOpen && a.simulator.drawChance(0.6)
 	for index := range count {
 		payload, justification := proposal.Payload, proposal.Justification
-		if a.tactic.hidesCommits {
+		if a.strategy.hidesCommits {
 			justification = nil
 		}
 		var parent *archivedBlock
 		if len(branch) > 0 {
 			parent, payload, justification = branch[len(branch)-1], nil, nil
-		} else if other := a.drawRecentBlock(); other != nil && other.View < header.View && w.drawChance(0.3) {
+		} else if other := a.drawRecentBlock(); other != nil && other.View < header.View && sim.drawChance(0.3) {
 			parent, justification = other, a.buildJustification(other, header.View)
 		}
 		if parent != nil {
 			header.Height, header.ParentView, header.ParentHash = parent.Height+1, parent.View, parent.hash
 		}
-		if w.drawChance(0.3 / float64(count)) {
-			payload = w.workload.ForgePayload(payload)
+		if sim.drawChance(0.3 / float64(count)) {
+			payload = sim.workload.ForgePayload(payload)
 		}
 		// A random nonce makes the block differ from its siblings. A real one tries to end a rejoin too early.
-		if header.IsOpen, header.RejoinNonce = index < count-1 || endsOpen, a.nonce; a.nonce.IsZero() || w.drawChance(0.5) {
-			binary.LittleEndian.PutUint64(header.RejoinNonce[:], w.random.Uint64())
+		if header.IsOpen, header.RejoinNonce = index < count-1 || endsOpen, a.nonce; a.nonce.IsZero() || sim.drawChance(0.5) {
+			binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())
 		}
 		branch = append(branch, a.recordBlock(a.signer.SignProposal(header, payload, justification)))
 	}
@@ -111,7 +112,7 @@ func (a *adversary) drawRecentBlock() *archivedBlock {
 	if len(a.ordered) == 0 {
 		return nil
 	}
-	if drawn := drawElement(a.world, a.ordered[max(0, len(a.ordered)-drawElement(a.world, 1, 4, 16)):]...); drawn.Epoch == a.getEpoch() {
+	if drawn := drawElement(a.simulator, a.ordered[max(0, len(a.ordered)-drawElement(a.simulator, 1, 4, 16)):]...); drawn.Epoch == a.getEpoch() {
 		return drawn
 	}
 	return nil
@@ -119,15 +120,15 @@ func (a *adversary) drawRecentBlock() *archivedBlock {
 
 // buildEarlyProposal returns a child of parent in one of the adversary's next views, which its node may never enter.
 func (a *adversary) buildEarlyProposal(parent *archivedBlock) *peerpb.Block {
-	w := a.world
-	header := certificate.Header{View: a.findOwnView(parent.View + 1), Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: w.drawChance(0.5)}
-	binary.LittleEndian.PutUint64(header.RejoinNonce[:], w.random.Uint64())
-	if w.drawChance(0.5) {
+	sim := a.simulator
+	header := certificate.Header{View: a.findOwnView(parent.View + 1), Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: sim.drawChance(0.5)}
+	binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())
+	if sim.drawChance(0.5) {
 		return a.signer.SignProposal(header, nil, a.buildJustification(parent, header.View))
 	}
 	// A block in the middle of a view needs no justification, so only the limits on a peer keep it out of memory.
-	header.View += certificate.ManagerCount * w.random.Uint64N(drawElement[uint64](w, 4, 1000))
-	header.ParentView, header.Height = header.View, header.Height+w.random.Uint64N(drawElement[uint64](w, 256, 100_000))
+	header.View += certificate.ManagerCount * sim.random.Uint64N(drawElement[uint64](sim, 4, 1000))
+	header.ParentView, header.Height = header.View, header.Height+sim.random.Uint64N(drawElement[uint64](sim, 256, 100_000))
 	return a.signer.SignProposal(header, nil, nil)
 }
 

@@ -19,28 +19,28 @@ const maxResponseBlocks = 600
 
 // runProbes sends unsolicited messages until the run ends.
 func (a *adversary) runProbes() {
-	if a.tactic.probeInterval != 0 && a.selectSender() {
+	if a.strategy.probeInterval != 0 && a.selectSender() {
 		a.sendEach(consensus.AllManagers, 0, a.buildProbe)
 	}
-	a.world.ScheduleAfter(a.world.drawDuration(2*cmp.Or(a.tactic.probeInterval, 100*time.Millisecond)), a.runProbes)
+	a.simulator.ScheduleAfter(a.simulator.drawDuration(2*cmp.Or(a.strategy.probeInterval, 100*time.Millisecond)), a.runProbes)
 }
 
 // buildProbe returns a well-formed message of any kind about a recent block, or nil.
 func (a *adversary) buildProbe() *peerpb.PeerMessage {
-	w, target := a.world, a.drawRecentBlock()
+	sim, target := a.simulator, a.drawRecentBlock()
 	if target == nil {
 		return nil
 	}
-	w.counts["adversary: unsolicited message"]++
-	switch w.random.IntN(12) {
+	sim.counts["adversary: unsolicited message"]++
+	switch sim.random.IntN(12) {
 	case 0, 1:
 		return &peerpb.PeerMessage{Ping: a.buildFalsePing(target)}
 	case 2:
-		return &peerpb.PeerMessage{BlockRequest: target.hash[:], RequestedBlockCount: drawElement[uint32](w, 0, 1, math.MaxUint32)}
+		return &peerpb.PeerMessage{BlockRequest: target.hash[:], RequestedBlockCount: drawElement[uint32](sim, 0, 1, math.MaxUint32)}
 	case 3:
-		request := &peerpb.SyncRequest{Height: w.random.Uint64N(max(target.Height, 1)), NeedsSnapshot: w.drawChance(0.3)}
-		if len(a.offers) > 0 && w.drawChance(0.3) {
-			request.SnapshotHeight = lo.Must(certificate.DecodeCheckpoint(drawElement(w, a.offers...).Manifest.Checkpoint)).Height
+		request := &peerpb.SyncRequest{Height: sim.random.Uint64N(max(target.Height, 1)), NeedsSnapshot: sim.drawChance(0.3)}
+		if len(a.offers) > 0 && sim.drawChance(0.3) {
+			request.SnapshotHeight = lo.Must(certificate.DecodeCheckpoint(drawElement(sim, a.offers...).Manifest.Checkpoint)).Height
 			request.ChunkIndex = a.mutateInteger(1)
 		}
 		return &peerpb.PeerMessage{SyncRequest: request}
@@ -51,21 +51,21 @@ func (a *adversary) buildProbe() *peerpb.PeerMessage {
 	case 6:
 		return &peerpb.PeerMessage{Commit: a.buildCommit(target)}
 	case 7:
-		return &peerpb.PeerMessage{Justification: a.buildJustification(target, target.View+1+w.random.Uint64N(4))}
+		return &peerpb.PeerMessage{Justification: a.buildJustification(target, target.View+1+sim.random.Uint64N(4))}
 	case 8:
 		return &peerpb.PeerMessage{Evidence: a.buildFalseEvidence(target)}
 	case 9:
-		return a.buildComplaint(target.View + w.random.Uint64N(drawElement[uint64](w, 4, 32, 1<<20)))
+		return a.buildComplaint(target.View + sim.random.Uint64N(drawElement[uint64](sim, 4, 32, 1<<20)))
 	}
 	return &peerpb.PeerMessage{Block: a.buildEarlyProposal(target)}
 }
 
 func (a *adversary) buildFalsePing(target *archivedBlock) *peerpb.Ping {
-	w, nonce := a.world, a.nonce
+	sim, nonce := a.simulator, a.nonce
 	return &peerpb.Ping{
-		SentAtUs: int64(a.mutateInteger(0)), EchoUs: w.drawDuration(w.Elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
-		View: a.mutateInteger(target.View), Commit: a.buildCommit(drawElement(w, target, nil, nil)), Voting: w.drawChance(0.7), Starting: w.drawChance(0.5),
-		RejoinNonce: drawElement(w, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
+		SentAtUs: int64(a.mutateInteger(0)), EchoUs: sim.drawDuration(sim.Elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
+		View: a.mutateInteger(target.View), Commit: a.buildCommit(drawElement(sim, target, nil, nil)), Voting: sim.drawChance(0.7), Starting: sim.drawChance(0.5),
+		RejoinNonce: drawElement(sim, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
 	}
 }
 
@@ -90,10 +90,10 @@ func (a *adversary) buildFalseEvidence(target *archivedBlock) *api.Evidence {
 // respondToRequest responds to a request in message, from the peer in slot, before any honest manager can.
 func (a *adversary) respondToRequest(slot int, message *peerpb.PeerMessage) {
 	isRequest := message.BlockRequest != nil || message.SyncRequest != nil || message.Ping.GetStarting()
-	if !isRequest || !a.world.drawChance(a.tactic.serve) {
+	if !isRequest || !a.simulator.drawChance(a.strategy.serve) {
 		return
 	}
-	a.world.counts["adversary: response"]++
+	a.simulator.counts["adversary: response"]++
 	response := &peerpb.PeerMessage{Epoch: a.getEpoch()}
 	switch {
 	case message.BlockRequest != nil:
@@ -105,22 +105,22 @@ func (a *adversary) respondToRequest(slot int, message *peerpb.PeerMessage) {
 		if target := a.findCertifiableBlock(); target != nil {
 			votes := slices.Concat(target.votes, a.getView(target.Epoch, target.View).closingVotes)
 			votes = slices.DeleteFunc(votes, func(vote *peerpb.Vote) bool { return int(vote.Signer) != slot })
-			response.StartupReply = &peerpb.StartupReply{Commit: a.buildCommit(drawElement(a.world, target, nil)), Proposal: target.message.Header, Votes: votes}
+			response.StartupReply = &peerpb.StartupReply{Commit: a.buildCommit(drawElement(a.simulator, target, nil)), Proposal: target.message.Header, Votes: votes}
 		}
 	}
 	if a.drawCorruption() {
 		response = a.mutateMessage(a.signer, response)
 	}
-	a.world.sendMessage(a.sender.machine, slot, response, a.drawDelay())
+	a.simulator.sendMessage(a.sender.machine, slot, response, a.drawDelay())
 }
 
 // buildFetchedBlocks returns tip with too few or too many ancestors, sometimes without their justifications or payloads.
 func (a *adversary) buildFetchedBlocks(tip *archivedBlock, requestedCount int) (blocks []*peerpb.Block) {
-	w := a.world
-	for _, block := range a.listChain(tip, drawElement(w, 1, max(requestedCount, 1), requestedCount+4)) {
+	sim := a.simulator
+	for _, block := range a.listChain(tip, drawElement(sim, 1, max(requestedCount, 1), requestedCount+4)) {
 		message := block.message
-		if w.drawChance(0.1) {
-			message = &peerpb.Block{Header: message.Header, Payload: drawElement(w, message.Payload, nil)}
+		if sim.drawChance(0.1) {
+			message = &peerpb.Block{Header: message.Header, Payload: drawElement(sim, message.Payload, nil)}
 		}
 		blocks = append(blocks, message)
 	}
@@ -140,23 +140,23 @@ func (a *adversary) findCertifiableBlock() *archivedBlock {
 // buildSyncResponse returns a false chunk, offers of snapshots that it does not serve, or a certificate that no honest
 // manager may have, with all or some of its blocks.
 func (a *adversary) buildSyncResponse(request *peerpb.SyncRequest) *peerpb.SyncResponse {
-	w, tip := a.world, a.findCertifiableBlock()
-	response := &peerpb.SyncResponse{Height: a.mutateInteger(request.Height), Continued: w.drawChance(0.3)}
+	sim, tip := a.simulator, a.findCertifiableBlock()
+	response := &peerpb.SyncResponse{Height: a.mutateInteger(request.Height), Continued: sim.drawChance(0.3)}
 	switch {
 	case request.SnapshotHeight != 0:
-		response.SnapshotHeight, response.ChunkIndex, response.Chunk = request.SnapshotHeight, request.ChunkIndex, make([]byte, w.random.IntN(513))
-	case tip == nil || tip.Height <= request.Height || w.drawChance(0.3):
+		response.SnapshotHeight, response.ChunkIndex, response.Chunk = request.SnapshotHeight, request.ChunkIndex, make([]byte, sim.random.IntN(513))
+	case tip == nil || tip.Height <= request.Height || sim.drawChance(0.3):
 		for _, offer := range a.offers {
-			if offer = offer.CloneVT(); w.drawChance(0.5) {
+			if offer = offer.CloneVT(); sim.drawChance(0.5) {
 				offer.Proof = nil
 			}
-			offer.Manifest.ChainWeight += drawElement[uint64](w, 0, 0, 1)
+			offer.Manifest.ChainWeight += drawElement[uint64](sim, 0, 0, 1)
 			response.Offers = append(response.Offers, offer)
 		}
 	default:
 		response.Entries = []*peerpb.SyncEntry{{Commit: a.buildCommit(tip)}}
 		count := int(min(tip.Height-request.Height, maxResponseBlocks))
-		for _, block := range a.listChain(tip, drawElement(w, count, count, count-1, 1)) {
+		for _, block := range a.listChain(tip, drawElement(sim, count, count, count-1, 1)) {
 			response.Entries = append(response.Entries, &peerpb.SyncEntry{Block: block.message})
 		}
 	}

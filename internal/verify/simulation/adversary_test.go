@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// runAtBothLevels runs each tactic with sequential and with pipelined views. A nil tactic varies.
-func runAtBothLevels(t *testing.T, tactics map[string]*tactic, run func(*scenario)) {
-	for name, fixed := range tactics {
+// runAtBothLevels runs each strategy with sequential and with pipelined views. A nil strategy varies.
+func runAtBothLevels(t *testing.T, strategies map[string]*strategy, run func(*scenario)) {
+	for name, fixed := range strategies {
 		for _, level := range []int{1, 2} {
 			t.Run(fmt.Sprintf("%s at level %d", name, level), func(t *testing.T) {
 				t.Parallel()
@@ -17,9 +17,9 @@ func runAtBothLevels(t *testing.T, tactics map[string]*tactic, run func(*scenari
 					s.useSequentialViews()
 				}
 				if added := s.addAdversary(managerZ); fixed == nil {
-					added.varyTactic(20 * time.Second)
+					added.varyStrategy(20 * time.Second)
 				} else {
-					added.tactic, added.isTacticFixed = *fixed, true
+					added.strategy, added.isStrategyFixed = *fixed, true
 				}
 				run(s)
 				s.requireNoViolation()
@@ -31,10 +31,10 @@ func runAtBothLevels(t *testing.T, tactics map[string]*tactic, run func(*scenari
 
 func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
 	t.Parallel()
-	runAtBothLevels(t, map[string]*tactic{
-		"varying tactics":               nil,
+	runAtBothLevels(t, map[string]*strategy{
+		"varying strategies":            nil,
 		"views end without a commit":    {complain: 1, skipsAll: true, hidesCommits: true},
-		"a second manager seems absent": {complain: 1, close: 1, fork: 1, hidesCommits: true, feignsAbsence: true},
+		"a second manager seems absent": {complain: 1, close: 1, fork: 1, hidesCommits: true, claimsNotVoting: true},
 		"false pings":                   {complain: 1, close: 1, fork: 1, hidesCommits: true, probeInterval: 200 * time.Millisecond},
 		"forks and hidden locks":        {complain: 1, close: 1, certify: 1, fork: 1, serve: 0.5, hidesCommits: true},
 		"commits reach only some peers": {complain: 1, close: 1, vote: 0.1, fork: 0.3, serve: 1, probeInterval: time.Second},
@@ -43,10 +43,10 @@ func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
 
 func TestFloodOfEveryMessageKindStaysWithinTheResourceBounds(t *testing.T) {
 	t.Parallel()
-	runAtBothLevels(t, map[string]*tactic{
+	runAtBothLevels(t, map[string]*strategy{
 		"flood": {complain: 1, close: 1, certify: 1, fork: 1, serve: 1, corrupt: 0.05, probeInterval: 500 * time.Microsecond},
 	}, func(s *scenario) {
-		s.startAll()
+		s.startAllProcesses()
 		s.startLoad(20*time.Millisecond, 20*time.Second)
 		for range 20 {
 			s.runFor(time.Second)

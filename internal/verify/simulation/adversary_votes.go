@@ -15,13 +15,13 @@ import (
 const maxForgedSkips = 40
 
 func (a *adversary) reactToVote(honest *peerpb.Vote) {
-	w, view, plan := a.world, honest.View, a.getPlan(honest.View)
+	sim, view, plan := a.simulator, honest.View, a.getPlan(honest.View)
 	for later := view + 1; later <= view+1+consensus.MaxEarlySkips && !plan.hasSeenVote; later++ {
-		if w.drawChance(a.tactic.skipEarly) {
+		if sim.drawChance(a.strategy.skipEarly) {
 			a.sendComplaints(later)
 		}
 	}
-	for later := view; later <= view+consensus.MaxEarlySkips && !plan.hasSeenVote && a.tactic.skipsAll; later++ {
+	for later := view; later <= view+consensus.MaxEarlySkips && !plan.hasSeenVote && a.strategy.skipsAll; later++ {
 		a.sendEach(consensus.AllManagers, 0, func() *peerpb.PeerMessage { return &peerpb.PeerMessage{Vote: a.signer.SignSkipVote(later)} })
 	}
 	plan.hasSeenVote = true
@@ -36,15 +36,15 @@ func (a *adversary) reactToVote(honest *peerpb.Vote) {
 			return
 		}
 	}
-	a.sendEach(a.drawPeers(a.tactic.close), a.drawDelay(), func() *peerpb.PeerMessage {
-		if w.drawChance(0.3) {
+	a.sendEach(a.drawPeers(a.strategy.close), a.drawDelay(), func() *peerpb.PeerMessage {
+		if sim.drawChance(0.3) {
 			// The copy may overtake the original.
 			return &peerpb.PeerMessage{Vote: a.replaceAttachments(honest)}
 		}
 		return &peerpb.PeerMessage{Vote: a.signClosingVote(view, a.drawBlock(view))}
 	})
-	a.sendEach(a.drawPeers(a.tactic.certify), a.drawDelay(), func() *peerpb.PeerMessage {
-		w.counts["adversary: certificate"]++
+	a.sendEach(a.drawPeers(a.strategy.certify), a.drawDelay(), func() *peerpb.PeerMessage {
+		sim.counts["adversary: certificate"]++
 		if base := a.drawBlock(view); base != nil {
 			return &peerpb.PeerMessage{Justification: a.buildJustification(base, view+1)}
 		}
@@ -60,22 +60,23 @@ func (a *adversary) sendComplaints(view uint64) {
 }
 
 func (a *adversary) buildComplaint(view uint64) *peerpb.PeerMessage {
-	return &peerpb.PeerMessage{Complaints: []*peerpb.Vote{drawElement(a.world, a.signer.SignComplaint, a.signer.SignComplaint, a.signer.SignSkipVote)(view)}}
+	return &peerpb.PeerMessage{Complaints: []*peerpb.Vote{drawElement(a.simulator, a.signer.SignComplaint, a.signer.SignComplaint, a.signer.SignSkipVote)(view)}}
 }
 
 // drawBlock returns a block of view, often a recent one, or nil, which stands for a skip.
 func (a *adversary) drawBlock(view uint64) *archivedBlock {
 	blocks := a.getView(a.getEpoch(), view).blocks
-	if len(blocks) == 0 || a.world.drawChance(0.25) {
+	if len(blocks) == 0 || a.simulator.drawChance(0.25) {
 		return nil
 	}
-	return drawElement(a.world, blocks[max(0, len(blocks)-drawElement(a.world, 4, len(blocks))):]...)
+	return drawElement(a.simulator, blocks[max(0, len(blocks)-drawElement(a.simulator, 4, len(blocks))):]...)
 }
 
-// signBlockVote signs the true outcome of target if an honest vote has shown it and the tactic allows a commit, and otherwise a false one.
+// signBlockVote signs the true outcome of target if an honest vote has shown it and the strategy allows a commit, and
+// otherwise a false one.
 func (a *adversary) signBlockVote(target *archivedBlock) *peerpb.Vote {
 	checkpoint := certificate.Checkpoint{ClusterID: target.ClusterID, Epoch: target.Epoch, View: target.View, Height: target.Height, BlockHash: target.hash}
-	if len(target.votes) > 0 && !a.tactic.hidesCommits {
+	if len(target.votes) > 0 && !a.strategy.hidesCommits {
 		checkpoint = lo.Must(certificate.DecodeCheckpoint(target.votes[0].Checkpoint))
 	}
 	return a.signer.SignBlockVote(checkpoint, target.message.Header)
@@ -97,9 +98,9 @@ func (a *adversary) signClosingVote(view uint64, target *archivedBlock) *peerpb.
 }
 
 // buildCommit adds the adversary's vote to two honest ones for target. It returns nil if target is nil or lacks them, or
-// if the tactic hides commits.
+// if the strategy hides commits.
 func (a *adversary) buildCommit(target *archivedBlock) *api.CommitCertificate {
-	if target == nil || a.tactic.hidesCommits || len(target.votes) < certificate.Quorum-1 {
+	if target == nil || a.strategy.hidesCommits || len(target.votes) < certificate.Quorum-1 {
 		return nil
 	}
 	if target.commit == nil {
@@ -130,15 +131,15 @@ func (a *adversary) replaceAttachments(vote *peerpb.Vote) *peerpb.Vote {
 
 // drawVotes returns up to count closing votes of view: honest ones, and often the adversary's for target.
 func (a *adversary) drawVotes(view uint64, target *archivedBlock, count int) []*peerpb.Vote {
-	w := a.world
+	sim := a.simulator
 	votes := slices.Clone(a.getView(a.getEpoch(), view).closingVotes)
 	if target != nil && a.drawCorruption() {
 		votes = slices.Clone(target.votes)
 	}
-	w.random.Shuffle(len(votes), func(first, second int) { votes[first], votes[second] = votes[second], votes[first] })
-	votes = votes[:min(len(votes), count-drawElement(w, 0, 1, 1))]
+	sim.random.Shuffle(len(votes), func(first, second int) { votes[first], votes[second] = votes[second], votes[first] })
+	votes = votes[:min(len(votes), count-drawElement(sim, 0, 1, 1))]
 	for index, vote := range votes {
-		if w.drawChance(0.5) {
+		if sim.drawChance(0.5) {
 			votes[index] = a.replaceAttachments(vote)
 		}
 	}
@@ -151,12 +152,12 @@ func (a *adversary) drawVotes(view uint64, target *archivedBlock, count int) []*
 
 // buildJustification claims that view may extend base, with any kind of lock.
 func (a *adversary) buildJustification(base *archivedBlock, view uint64) *peerpb.Justification {
-	w, built := a.world, &peerpb.Justification{View: min(view, base.View+1+maxForgedSkips)}
-	switch kind, isLast := w.random.IntN(3), !base.IsOpen || a.drawCorruption(); {
+	sim, built := a.simulator, &peerpb.Justification{View: min(view, base.View+1+maxForgedSkips)}
+	switch kind, isLast := sim.random.IntN(3), !base.IsOpen || a.drawCorruption(); {
 	case kind == 0 && isLast && a.buildCommit(base) != nil:
 		built.Commit, built.CommitHeader = base.commit, base.message.Header
 	case kind <= 1 && isLast:
-		built.Lock = &peerpb.Lock{Header: base.message.Header, Votes: a.drawVotes(base.View, drawElement(w, base, nil), certificate.Quorum-1)}
+		built.Lock = &peerpb.Lock{Header: base.message.Header, Votes: a.drawVotes(base.View, drawElement(sim, base, nil), certificate.Quorum-1)}
 	default:
 		built.ClosingVotes = a.drawVotes(base.View, base, certificate.Quorum)
 	}

@@ -8,15 +8,15 @@ import (
 // checkAncestry checks the invariants from which safety follows, after a new vote of sender for voted. They fail long
 // before two blocks are final at one height.
 func (c *checker) checkAncestry(sender *process, voted *archivedBlock) {
-	w := c.world
+	sim := c.simulator
 	// A manager that has lost its data resends the votes of its journal, so its highest commit ever counts.
 	committedHeight := sender.machine.highestCommittedHeight
 	if voted.Height > committedHeight+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) {
-		w.reportViolation("%s voted at height %d, beyond the window above its commit at height %d", sender.machine, voted.Height, committedHeight)
+		sim.reportViolation("%s voted at height %d, beyond the window above its commit at height %d", sender.machine, voted.Height, committedHeight)
 	}
 	checkPair := func(later, certified *archivedBlock) {
-		if later.Epoch == certified.Epoch && later.View > certified.View && w.archive.bypassesBlock(later, certified) {
-			w.reportViolation("block %.6s of view %d has an honest vote, and does not extend the certified block %.6s of view %d",
+		if later.Epoch == certified.Epoch && later.View > certified.View && sim.archive.bypassesBlock(later, certified) {
+			sim.reportViolation("block %.6s of view %d has an honest vote, and does not extend the certified block %.6s of view %d",
 				later.hash, later.View, certified.hash, certified.View)
 		}
 	}

@@ -45,7 +45,7 @@ func TestCommitsResumeAfterOneCertificateCoversALongChain(t *testing.T) {
 		t.Run(fmt.Sprint(depth), func(t *testing.T) {
 			s := newScenario(t, 0)
 			s.tuning.SnapshotWeight = 1 << 30
-			s.startAll()
+			s.startAllProcesses()
 			s.commitCommands(3, 0, 1, 2, 3)
 			s.runFor(time.Second)
 			entries := s.forgeDeepBatch(depth)
@@ -63,10 +63,10 @@ func TestCommitsResumeAfterOneCertificateCoversALongChain(t *testing.T) {
 			s.waitUntil("A and B have committed the chain", livenessBound, func() bool {
 				return min(s.machines[managerA].running.committed.Height, s.machines[managerB].running.committed.Height) > uint64(depth)
 			})
-			s.silenceFaulty()
+			s.dropFaultyMessages()
 			s.runFor(time.Second)
 			s.machines[managerA].killProcess()
-			s.startAll()
+			s.startAllProcesses()
 			startedAt := s.Elapsed
 			s.requireLiveness()
 			t.Logf("commits resumed after %v", s.Elapsed-startedAt)
@@ -89,7 +89,7 @@ func TestCatchUpOfManySmallBlocksFetchesEachOnce(t *testing.T) {
 	s := newScenario(t, 0)
 	s.tuning.SnapshotWeight = 1 << 30
 	s.visitLinks(func(_, _ int, direction *link) { direction.latency = roundTrip / 2 })
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.cutPower(managerA)
 	s.startLoad(2*time.Millisecond, outage)
@@ -99,7 +99,7 @@ func TestCatchUpOfManySmallBlocksFetchesEachOnce(t *testing.T) {
 		logBytes += len(content)
 	}
 	byteCounts, startedAt := s.countSyncBytes(), s.Elapsed
-	s.startAll()
+	s.startAllProcesses()
 	s.waitUntilApplied(outage/10, managerA)
 	fetchedBytes := byteCounts[managerZ] + byteCounts[managerB] + byteCounts[managerC]
 	t.Logf("%d blocks took %v and %d bytes; the log has %d", s.checker.highest.Height, s.Elapsed-startedAt, fetchedBytes, logBytes)
@@ -114,7 +114,7 @@ func TestRequestFloodsAtMostDoubleWhatAManagerSends(t *testing.T) {
 		s := newScenario(t, 1<<20)
 		s.tuning.SnapshotWeight = 1 << 30
 		s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage { return message })
-		s.startAll()
+		s.startAllProcesses()
 		s.startLoad(2500*time.Microsecond, 2*time.Second+duration)
 		s.runFor(2 * time.Second)
 		s.network.filter = func(from, _ *machine, message *peerpb.PeerMessage) bool {

@@ -29,12 +29,12 @@ func TestCatchUpRacesLiveCommitsAndAppliesEachHeightOnce(t *testing.T) {
 		}
 		return message
 	})
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(2, 0, 1, 2, 3)
 	s.cutPower(managerA)
 	s.startLoad(5*time.Millisecond, 3*time.Second)
 	s.runFor(2 * time.Second)
-	s.startAll()
+	s.startAllProcesses()
 	s.runFor(time.Second)
 	s.requireLiveness()
 
@@ -99,11 +99,11 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 				return nil
 			})
 			s.network.links[managerZ][managerA].latency = 0
-			s.startAll()
+			s.startAllProcesses()
 			s.commitCommands(2, 0, 1, 2, 3)
 			s.cutPower(managerA)
 			s.commitCommands(longOutageCommands, managerB, managerC)
-			s.startAll()
+			s.startAllProcesses()
 			if s.waitUntilApplied(500*time.Millisecond, managerA); s.counts["snapshot transferred"] != 1 {
 				t.Fatalf("expected one snapshot transfer: %v", s.counts)
 			}
@@ -111,7 +111,7 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 	}
 }
 
-func TestStarvedManagerStillCommitsAndAnswersReads(t *testing.T) {
+func TestStarvedManagerStillCommitsAndServesReads(t *testing.T) {
 	s := newScenario(t, 0)
 	s.scriptFaulty(func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		if peer == managerA && message.Ping == nil {
@@ -119,7 +119,7 @@ func TestStarvedManagerStillCommitsAndAnswersReads(t *testing.T) {
 		}
 		return message
 	})
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(1, managerA)
 	for range 30 {
 		s.commitCommands(1, managerZ)
@@ -135,16 +135,16 @@ func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
 	s := newScenario(t, 64<<10)
 	s.tuning.SnapshotWeight, s.tuning.ChunkBytes, s.tuning.SegmentBytes = 2<<10, 1<<10, 1
 	s.network.bytesPerSecond = 2 << 10
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(longOutageCommands+100, 0, 1, 2, 3)
 	s.replaceDataOfA(nil)
-	s.startAll()
+	s.startAllProcesses()
 	startedAt := s.Elapsed
 	for hasBroken := false; s.counts["snapshot transferred"] == 0; s.runFor(20 * time.Millisecond) {
 		if !hasBroken && s.Elapsed > startedAt+8*time.Second {
 			hasBroken = true
-			s.setCut(true, managerA, managerZ, managerB, managerC)
-			s.setCut(false, managerA, managerZ, managerB, managerC)
+			s.setPartitioned(true, managerA, managerZ, managerB, managerC)
+			s.setPartitioned(false, managerA, managerZ, managerB, managerC)
 		}
 		s.submitCommand()
 		if s.waitUntilApplied(250*time.Millisecond, managerB); s.Elapsed > startedAt+15*time.Second {
@@ -157,11 +157,11 @@ func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
 	}
 }
 
-// Each forged certificate, and a valid one with a junk fourth signature, goes through every entry point of a manager
+// Each forged certificate, and a valid one with an invalid fourth signature, goes through every entry point of a manager
 // that has no other peer.
 func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 	source := newScenario(t, 0)
-	block, _ := source.captureRivalBlocks()
+	block, _ := source.captureConflictingBlocks()
 	source.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: block})
 	source.waitUntil("B has voted", time.Second, func() bool { return source.findSentVote(managerB, 1) != nil })
 	encoded := source.findSentVote(managerB, 1).Checkpoint
@@ -214,12 +214,12 @@ func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 	for entryName, buildMessages := range entryPoints {
 		for name, signatures := range certificates {
 			s := newScenario(t, 0)
-			victim := s.startIsolated()
+			target := s.startIsolated()
 			for _, message := range buildMessages(&api.CommitCertificate{Checkpoint: encoded, Signatures: signatures}) {
-				s.deliverDirectly(victim, message, managerZ, managerB)
+				s.deliverDirectly(target, message, managerZ, managerB)
 			}
-			if s.requireNoViolation(); (victim.committed.Height == 1) != (name == "valid") {
-				t.Errorf("%s through %s led to height %d", name, entryName, victim.committed.Height)
+			if s.requireNoViolation(); (target.committed.Height == 1) != (name == "valid") {
+				t.Errorf("%s through %s led to height %d", name, entryName, target.committed.Height)
 			}
 		}
 	}
@@ -228,17 +228,17 @@ func TestForgedCommitIsRefusedAtEveryEntryPoint(t *testing.T) {
 // startIsolated starts only A, and makes it ask two peers for blocks.
 func (s *scenario) startIsolated() *process {
 	s.machines[managerA].startProcess(false)
-	victim := s.machines[managerA].running
-	victim.node.SetSyncConnected(managerZ, true)
-	victim.node.SetSyncConnected(managerB, true)
-	s.deliverDirectly(victim, &peerpb.PeerMessage{Ping: &peerpb.Ping{Height: 1}}, managerZ, managerB)
-	return victim
+	target := s.machines[managerA].running
+	target.node.SetSyncConnected(managerZ, true)
+	target.node.SetSyncConnected(managerB, true)
+	s.deliverDirectly(target, &peerpb.PeerMessage{Ping: &peerpb.Ping{Height: 1}}, managerZ, managerB)
+	return target
 }
 
-func (s *scenario) deliverDirectly(victim *process, message *peerpb.PeerMessage, senders ...int) {
+func (s *scenario) deliverDirectly(target *process, message *peerpb.PeerMessage, senders ...int) {
 	message.Epoch = 1
 	for _, sender := range senders {
-		victim.runCall(func(*process) { victim.node.Receive(s.GetTime(), sender, message) })
+		target.runCall(func(*process) { target.node.Receive(s.GetTime(), sender, message) })
 	}
 	s.runFor(2 * node.DefaultTuning.PingInterval)
 }
@@ -246,13 +246,13 @@ func (s *scenario) deliverDirectly(victim *process, message *peerpb.PeerMessage,
 func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
 	for seed := range uint64(10) {
 		s := newScenario(t, 1000)
-		s.random = newWorld(seed, Options{}).random
+		s.random = newSimulator(seed, Options{}).random
 		s.useFrequentSnapshots()
-		s.startAll()
+		s.startAllProcesses()
 		s.commitCommands(3, managerA)
 		s.cutPower(managerA)
 		s.commitCommands(longOutageCommands, managerB)
-		faulty := s.addFaulty(managerZ)
+		faulty := s.addByzantineManager(managerZ)
 		faulty.script = func(sender *process, peer int, message *peerpb.PeerMessage) {
 			for range 3 {
 				mutated := faulty.mutateMessage(faulty.getSigner(sender), message)
@@ -261,7 +261,7 @@ func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
 			}
 			s.sendMessage(sender.machine, peer, message, 0)
 		}
-		s.startAll()
+		s.startAllProcesses()
 		s.commitCommands(25, managerA)
 		s.requireLiveness()
 	}
@@ -270,7 +270,7 @@ func TestMutatedSignedMessagesCauseNoPanicAndNoStall(t *testing.T) {
 func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
 	s := newScenario(t, 3000)
 	s.useFrequentSnapshots()
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(2, 0, 1, 2, 3)
 	s.cutPower(managerA)
 	s.commitCommands(longOutageCommands, managerB)
@@ -284,6 +284,6 @@ func TestEndlessCatchUpResponseDoesNotDelayOtherSources(t *testing.T) {
 	for delay := range 200 {
 		s.ScheduleAfter(time.Duration(delay)*scenarioLatency, func() { s.sendFromFaulty(managerA, &peerpb.PeerMessage{SyncResponse: flood}) })
 	}
-	s.startAll()
+	s.startAllProcesses()
 	s.waitUntilApplied(500*time.Millisecond, managerA)
 }

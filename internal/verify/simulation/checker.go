@@ -13,10 +13,11 @@ import (
 	"github.com/quorate/quorate/internal/verify/consensustest"
 )
 
-// checker knows what every honest manager has sent and committed. It assumes the worst of the faulty manager: a checkpoint is
-// final as soon as the faulty manager's vote could complete its certificate, since a client might then hold a receipt.
+// checker knows what every honest manager has sent and committed. It assumes the worst of the faulty manager: a
+// checkpoint is final as soon as the faulty manager's vote could complete its certificate, since a client might then
+// hold a receipt.
 type checker struct {
-	world      *world
+	simulator  *simulator
 	statements map[statementKey]*statements
 	voters     map[certificate.Checkpoint]consensus.PeerSet
 	// voted holds the checkpoints with an honest vote that are not known to be final, by hash.
@@ -41,23 +42,23 @@ type pendingRead struct {
 	barrier node.Position
 }
 
-func newChecker(w *world) checker {
+func newChecker(sim *simulator) checker {
 	return checker{
-		world: w, statements: map[statementKey]*statements{}, voted: map[certificate.Hash]certificate.Checkpoint{},
+		simulator: sim, statements: map[statementKey]*statements{}, voted: map[certificate.Hash]certificate.Checkpoint{},
 		voters: map[certificate.Checkpoint]consensus.PeerSet{}, final: map[uint64]certificate.Checkpoint{},
 	}
 }
 
 func (c *checker) countFaultyManagers(epoch uint64) int {
-	if c.world.faulty != nil && slices.Contains(c.world.sets[epoch-1][:], c.world.faulty.owner) {
+	if c.simulator.byzantine != nil && slices.Contains(c.simulator.sets[epoch-1][:], c.simulator.byzantine.owner) {
 		return 1
 	}
 	return 0
 }
 
 // findMachine returns the ID of a machine of manager index in epoch.
-func (w *world) findMachine(epoch uint64, index int) int {
-	return slices.IndexFunc(w.machines, func(m *machine) bool { return m.owner == w.sets[epoch-1][index] })
+func (sim *simulator) findMachine(epoch uint64, index int) int {
+	return slices.IndexFunc(sim.machines, func(m *machine) bool { return m.owner == sim.sets[epoch-1][index] })
 }
 
 func (c *checker) countBlockVote(signer int, checkpoint certificate.Checkpoint) {
@@ -72,7 +73,7 @@ func (c *checker) recordFinal(checkpoint certificate.Checkpoint) {
 	known, found := c.final[checkpoint.Height]
 	repeatsReconfiguration := checkpoint.EndsEpoch() && known.NextManagersHash == checkpoint.NextManagersHash && known.StateHash == checkpoint.StateHash
 	if found && known != checkpoint && !repeatsReconfiguration {
-		c.world.reportViolation("blocks %.6s of view %d and %.6s of view %d are both final at height %d",
+		c.simulator.reportViolation("blocks %.6s of view %d and %.6s of view %d are both final at height %d",
 			known.BlockHash, known.View, checkpoint.BlockHash, checkpoint.View, checkpoint.Height)
 	}
 	if c.final[checkpoint.Height] = checkpoint; checkpoint.Height > c.highest.Height {
@@ -94,32 +95,32 @@ func (c *checker) checkCommitted(p *process, block *consensus.OpaqueCommitted, v
 		return
 	}
 	checkpoint, previous := block.Checkpoint, p.committed
-	if c.world.trace != nil {
-		c.world.printTrace("%s: commits view %d at height %d", p.machine, checkpoint.View, checkpoint.Height)
+	if c.simulator.trace != nil {
+		c.simulator.printTrace("%s: commits view %d at height %d", p.machine, checkpoint.View, checkpoint.Height)
 	}
 	expectedHeight, isSameEpoch := previous.Height+1, previous.Epoch == checkpoint.Epoch
 	if isSameEpoch && previous.EndsEpoch() {
 		expectedHeight--
-		c.world.countEvent("handover through a descendant", p.machine)
+		c.simulator.countEvent("reconfiguration through a descendant", p.machine)
 	}
 	if checkpoint.Height != expectedHeight || isSameEpoch && previous.Height > 0 && checkpoint.ParentHash != previous.Hash() {
-		c.world.reportViolation("%s committed height %d, which is not the child of its block at height %d", p.machine, checkpoint.Height, previous.Height)
+		c.simulator.reportViolation("%s committed height %d, which is not the child of its block at height %d", p.machine, checkpoint.Height, previous.Height)
 	}
 	c.recordFinal(checkpoint)
-	if c.world.checksResources {
-		c.world.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors+int(c.world.Elapsed/sequentialBlockInterval))
+	if c.simulator.checksResources {
+		c.simulator.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors+int(c.simulator.Elapsed/sequentialBlockInterval))
 	}
 	if ancestors := block.Proof.Ancestors; len(ancestors) > 0 && len(verified.GetAncestors()) == len(ancestors)+1 &&
 		&ancestors[0] == &verified.Ancestors[1] && block.Proof.Certificate == verified.Certificate && bytes.Equal(ancestors[0], checkpoint.Encode()) {
 		return
 	}
 	managers := lo.Must(p.machine.keys.Trust.GetManagers(checkpoint.Epoch))
-	_, proven, err := consensus.VerifyCommit(c.world.scheme, managers, block.Proof.Certificate)
+	_, proven, err := consensus.VerifyCommit(c.simulator.scheme, managers, block.Proof.Certificate)
 	if err == nil {
 		proven, err = certificate.FollowAncestors(proven, block.Proof.Ancestors)
 	}
 	if err != nil || proven != checkpoint || len(block.Proof.Certificate.Signatures) != certificate.Quorum {
-		c.world.reportViolation("%s committed height %d without an exact proof: %v", p.machine, checkpoint.Height, err)
+		c.simulator.reportViolation("%s committed height %d without an exact proof: %v", p.machine, checkpoint.Height, err)
 	}
 }
 
@@ -129,7 +130,7 @@ func (c *checker) checkInstalled(p *process, checkpoint certificate.Checkpoint) 
 	}
 	// The node's own height counts: a start that found damage may have installed a state and then discarded it.
 	if p.node != nil && checkpoint.Height <= p.node.Describe().Height {
-		c.world.reportViolation("%s went back from height %d to %d", p.machine, p.node.Describe().Height, checkpoint.Height)
+		c.simulator.reportViolation("%s went back from height %d to %d", p.machine, p.node.Describe().Height, checkpoint.Height)
 	}
 	c.recordFinal(checkpoint)
 }
@@ -138,21 +139,21 @@ func (c *checker) checkInstalled(p *process, checkpoint certificate.Checkpoint) 
 func (c *checker) startRead() {
 	started := &read{height: c.highest.Height}
 	var leaseCounts [consensustest.MaxEpochs + 1]int
-	for _, m := range c.world.machines {
+	for _, m := range c.simulator.machines {
 		if p := m.running; p != nil && m.isHonest() && p.status.Phase == node.PhaseVoting {
 			p.reads = append(p.reads, pendingRead{started, p.status.ReadBarrier})
-			c.answerReads(p)
+			c.respondToReads(p)
 			if epoch := p.status.Trust.Current().Epoch(); !p.status.EpochEnding && epoch <= c.endedEpoch {
 				if leaseCounts[epoch]++; leaseCounts[epoch]+c.countFaultyManagers(epoch) >= certificate.Quorum {
-					c.world.reportViolation("three managers confirm leases for epoch %d after its handover", epoch)
+					c.simulator.reportViolation("three managers confirm leases for epoch %d after its reconfiguration", epoch)
 				}
 			}
 		}
 	}
 }
 
-// answerReads answers the reads whose wait is over. A client takes the highest of any three replies of one epoch.
-func (c *checker) answerReads(p *process) {
+// respondToReads responds to the reads whose wait is over. A client takes the highest of any three replies of one epoch.
+func (c *checker) respondToReads(p *process) {
 	p.reads = slices.DeleteFunc(p.reads, func(pending pendingRead) bool {
 		if p.status.Phase != node.PhaseVoting {
 			return true
@@ -162,47 +163,9 @@ func (c *checker) answerReads(p *process) {
 		}
 		if epoch := p.committed.Epoch; p.committed.Height < pending.height && !p.committed.EndsEpoch() {
 			if pending.staleReplies[epoch]++; pending.staleReplies[epoch]+c.countFaultyManagers(epoch) >= certificate.Quorum {
-				c.world.reportViolation("three managers answered a read below height %d, which was final before it", pending.height)
+				c.simulator.reportViolation("three managers responded to a read below height %d, which was final before it", pending.height)
 			}
 		}
 		return true
 	})
-}
-
-// findLaggard returns an honest member of the last planned set that is not ready, has a read waiting, or lacks a
-// command or the block at height. It returns nil if there is none.
-func (w *world) findLaggard(height uint64) *machine {
-	for _, m := range w.machines {
-		if !m.isHonest() || !slices.Contains(w.sets[len(w.sets)-1][:], m.owner) {
-			continue
-		}
-		p := m.running
-		if p == nil || p.status.Reason != "" || len(p.reads) > 0 || p.committed.Height < height || p.committed.Epoch != uint64(len(w.sets)) {
-			return m
-		}
-		for _, command := range slices.Backward(w.commands) {
-			if !p.IsApplied(command) {
-				return m
-			}
-		}
-	}
-	return nil
-}
-
-// checkLiveness submits a command and a read, and waits until every honest manager has completed everything.
-func (w *world) checkLiveness() {
-	w.submitCommand()
-	w.checker.startRead()
-	height := w.checker.highest.Height
-	if w.runUntil(livenessBound, func() bool { return w.findLaggard(height) == nil }) || w.violation != nil {
-		return
-	}
-	for _, m := range w.machines {
-		if m.running != nil {
-			status := m.running.node.Describe()
-			status.Evidence = nil
-			w.printTrace("%s: %v %s", m, status, m.running.status.Reason)
-		}
-	}
-	w.reportViolation("%s has not completed its commands and reads within %v", w.findLaggard(height), livenessBound)
 }

@@ -25,7 +25,7 @@ import (
 func startWithSnapshots(t *testing.T) *scenario {
 	s := newScenario(t, 3000)
 	s.useFrequentSnapshots()
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(longOutageCommands, 0, 1, 2, 3)
 	s.runFor(time.Second)
 	return s
@@ -54,10 +54,10 @@ func TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startWithSnapshots(t)
 			if test.isFaultyAbsent {
-				s.silenceFaulty()
+				s.dropFaultyMessages()
 			}
 			s.wipeData(test.wiped...)
-			s.startAll()
+			s.startAllProcesses()
 			if s.requireLiveness(); s.counts["snapshot transferred"] != len(test.wiped) {
 				t.Errorf("%d snapshots were transferred, expected %d", s.counts["snapshot transferred"], len(test.wiped))
 			}
@@ -71,9 +71,9 @@ func TestLaggingManagerCatchesUpBesideAWipedOne(t *testing.T) {
 	s.cutPower(managerA)
 	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
 	s.runFor(time.Second)
-	s.silenceFaulty()
+	s.dropFaultyMessages()
 	s.wipeData(managerB)
-	s.startAll()
+	s.startAllProcesses()
 	s.requireLiveness()
 }
 
@@ -83,7 +83,7 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	s.cutPower(managerA)
 	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
 	s.runFor(time.Second)
-	s.silenceFaulty()
+	s.dropFaultyMessages()
 	for position, index := range []int{managerB, managerC} {
 		s.machines[index].killProcess()
 		disk := s.machines[index].disk
@@ -91,7 +91,7 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	}
 	// The replay must not rebuild the newer one.
 	s.tuning.SnapshotWeight = 1 << 30
-	s.startAll()
+	s.startAllProcesses()
 	s.requireLiveness()
 }
 
@@ -114,7 +114,7 @@ func TestWithheldSnapshotDoesNotDelayAWipedManager(t *testing.T) {
 	s.runFor(time.Second)
 	s.network.links[managerZ][managerA].latency = 0
 	s.wipeData(managerA)
-	s.startAll()
+	s.startAllProcesses()
 	s.waitUntilApplied(500*time.Millisecond, managerA)
 }
 
@@ -122,7 +122,7 @@ func TestClusterWithoutDataDoesNotStartASecondHistory(t *testing.T) {
 	s := startWithSnapshots(t)
 	height := s.checker.highest.Height
 	s.wipeData(0, 1, 2, 3)
-	s.startAll()
+	s.startAllProcesses()
 	s.runFor(livenessBound)
 	for _, wiped := range s.machines {
 		if s.requireNoViolation(); wiped.running.status.Phase != node.PhaseStarting || s.checker.highest.Height != height {
@@ -142,7 +142,7 @@ func TestDamagedDataIsSetAsideAndNeverOverwritten(t *testing.T) {
 		name := strings.TrimPrefix(strings.TrimPrefix(path, dataDirectoryPath+"/replica/"), "snapshots/")
 		expected[fmt.Sprintf("%s/replica.discarded.%d/%s", dataDirectoryPath, number+1, name)] = image[path]
 		s.replaceDataOfA(image)
-		s.startAll()
+		s.startAllProcesses()
 		s.commitCommands(10, 0, 1, 2, 3)
 	}
 	image := disk.copyDirectory(dataDirectoryPath)
@@ -158,8 +158,8 @@ func TestDamagedSnapshotIsRebuiltWithoutPeers(t *testing.T) {
 	image := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
 	image[slices.Max(image.listPaths(".snapshot"))][10] ^= 1
 	s.replaceDataOfA(image)
-	s.setCut(true, managerA, managerZ, managerB, managerC)
-	s.startAll()
+	s.setPartitioned(true, managerA, managerZ, managerB, managerC)
+	s.startAllProcesses()
 	s.waitUntilApplied(0, managerA)
 }
 
@@ -173,7 +173,7 @@ func (b otherBuild) Execute(parent *ledger.State, managers *certificate.Managers
 
 func TestBuildThatReplaysTheLogDifferentlyStopsAndKeepsTheData(t *testing.T) {
 	s := newScenario(t, 0)
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(5, 0, 1, 2, 3)
 	s.runFor(time.Second)
 	for _, upgraded := range s.machines {
@@ -191,7 +191,7 @@ func TestBuildThatReplaysTheLogDifferentlyStopsAndKeepsTheData(t *testing.T) {
 			t.Errorf("the data directory of %s has changed", upgraded)
 		}
 	}
-	s.startAll()
+	s.startAllProcesses()
 	s.requireLiveness()
 }
 
@@ -200,7 +200,7 @@ func TestDivergedManagerKeepsItsSnapshotsUntilItHasAReplacement(t *testing.T) {
 	diverged := s.machines[managerA]
 	diverged.killProcess()
 	before := diverged.disk.copyDirectory(dataDirectoryPath)
-	s.setCut(true, managerA, managerB, managerC)
+	s.setPartitioned(true, managerA, managerB, managerC)
 	diverged.startProcess(true)
 	if s.runFor(livenessBound); !before.isKeptOn(diverged.disk) {
 		t.Fatal("the data directory has changed although only one peer vouches for a snapshot")
@@ -211,6 +211,6 @@ func TestDivergedManagerKeepsItsSnapshotsUntilItHasAReplacement(t *testing.T) {
 		t.Errorf("the snapshots that were set aside are %v, expected all of %v", kept, before.listPaths(".snapshot"))
 	}
 	s.cutPower(managerA)
-	s.startAll()
+	s.startAllProcesses()
 	s.requireLiveness()
 }

@@ -11,26 +11,26 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// mutateMessage changes one field of a copy of original: any field of the schema, or one under the faulty manager's signature,
-// which it then renews.
-func (l *faulty) mutateMessage(signer *consensus.Signer, original *peerpb.PeerMessage) *peerpb.PeerMessage {
-	w, message := l.world, original.CloneVT()
+// mutateMessage changes one field of a copy of original: any field of the schema, or one under the faulty manager's
+// signature, which it then renews.
+func (b *byzantineManager) mutateMessage(signer *consensus.Signer, original *peerpb.PeerMessage) *peerpb.PeerMessage {
+	sim, message := b.simulator, original.CloneVT()
 	header, headerErr := certificate.DecodeHeader(message.Block.GetHeader().GetHeader())
 	checkpoint, checkpointErr := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
 	switch {
-	case headerErr == nil && w.drawChance(0.5):
-		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(&header), nil)...))
+	case headerErr == nil && sim.drawChance(0.5):
+		b.mutateValue(drawElement(sim, listFields(reflect.ValueOf(&header), nil)...))
 		encoded := header.Encode()
 		message.Block.Header = &peerpb.SignedHeader{
 			Header: encoded, Signature: signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded),
 		}
-	case checkpointErr == nil && w.drawChance(0.5):
-		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(&checkpoint), nil)...))
+	case checkpointErr == nil && sim.drawChance(0.5):
+		b.mutateValue(drawElement(sim, listFields(reflect.ValueOf(&checkpoint), nil)...))
 		message.Vote = signer.SignBlockVote(checkpoint, message.Vote.Header)
-	case message.Vote != nil && w.drawChance(0.5):
-		message.Vote = signer.SignSkipVote(l.mutateInteger(message.Vote.View))
+	case message.Vote != nil && sim.drawChance(0.5):
+		message.Vote = signer.SignSkipVote(b.mutateInteger(message.Vote.View))
 	default:
-		l.mutateValue(drawElement(w, listFields(reflect.ValueOf(message), nil)...))
+		b.mutateValue(drawElement(sim, listFields(reflect.ValueOf(message), nil)...))
 	}
 	// The round trip leaves only what a stream can carry.
 	decoded := &peerpb.PeerMessage{}
@@ -55,15 +55,15 @@ func listFields(value reflect.Value, fields []reflect.Value) []reflect.Value {
 	return fields
 }
 
-func (l *faulty) mutateValue(value reflect.Value) {
-	random := l.world.random
+func (b *byzantineManager) mutateValue(value reflect.Value) {
+	random := b.simulator.random
 	switch kind := value.Kind(); {
 	case kind == reflect.Bool:
 		value.SetBool(!value.Bool())
 	case value.CanUint():
-		value.SetUint(l.mutateInteger(value.Uint()))
+		value.SetUint(b.mutateInteger(value.Uint()))
 	case value.CanInt():
-		value.SetInt(int64(l.mutateInteger(uint64(value.Int()))))
+		value.SetInt(int64(b.mutateInteger(uint64(value.Int()))))
 	case kind != reflect.Slice && kind != reflect.Array:
 		value.SetZero()
 	case value.Len() == 0:

@@ -13,7 +13,7 @@ import (
 const learner = certificate.ManagerCount
 
 func (s *scenario) prepareLearner() {
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.addLearner(consensustest.GetGenesis())
 	s.waitUntilApplied(time.Second, learner)
@@ -28,7 +28,7 @@ func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 	s := newScenario(t, 0)
 	s.prepareLearner()
 	// C skips the view of Z, which proposes the reconfiguration and is then cut off. That gives a lock and no commit.
-	s.setCut(true, managerZ, managerC)
+	s.setPartitioned(true, managerZ, managerC)
 	s.commitCommands(1, managerA, managerB, managerC)
 	var reconfiguration certificate.Checkpoint
 	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
@@ -41,13 +41,13 @@ func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 		}
 		return reconfiguration.View == 0 || from.id != managerZ
 	}
-	s.ScheduleAfter(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerZ, managerA, managerB) })
+	s.ScheduleAfter(scenarioLatency+time.Millisecond, func() { s.setPartitioned(true, managerZ, managerA, managerB) })
 	s.submitReconfiguration(s.machines[learner], managerZ)
 	s.submitCommand()
 	s.requireLiveness()
 	final := s.checker.final[reconfiguration.Height]
-	if s.counts["handover through a descendant"] == 0 || final.StateHash != reconfiguration.StateHash || !final.EndsEpoch() {
-		t.Fatalf("the handover was %+v, and its height is now %+v", reconfiguration, final)
+	if s.counts["reconfiguration through a descendant"] == 0 || final.StateHash != reconfiguration.StateHash || !final.EndsEpoch() {
+		t.Fatalf("the reconfiguration was %+v, and its height is now %+v", reconfiguration, final)
 	}
 	for _, index := range []int{managerA, managerB, managerC} {
 		if epoch := s.machines[index].keys.OldestEpoch; epoch != 2 {
@@ -58,14 +58,14 @@ func TestReconfigurationThroughADescendantKeepsItsStateAndHeight(t *testing.T) {
 	s.waitForPhase(managerZ, node.PhaseRetired)
 }
 
-// Z completes the reconfiguration only at one manager and falls silent. Another has seen nothing of the block.
+// Z completes the reconfiguration only at one manager and stops responding. Another has seen nothing of the block.
 func TestReconfigurationCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 	for _, replaced := range []int{managerA, managerZ, managerB, managerC} {
 		s := newScenario(t, 0)
 		s.prepareLearner()
 		// The restart ends the term of Z.
 		s.cutPower(managerZ)
-		s.startAll()
+		s.startAllProcesses()
 		s.commitCommands(1, 0, 1, 2, 3)
 		s.runFor(time.Second)
 		leader := peerpb.GetLeader(s.machines[managerA].running.committed.View)
@@ -76,29 +76,29 @@ func TestReconfigurationCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 			}
 			return nil
 		})
-		s.setCut(true, isolated, managerA, managerZ, leader)
+		s.setPartitioned(true, isolated, managerA, managerZ, leader)
 		s.network.filter = func(_, _ *machine, message *peerpb.PeerMessage) bool {
 			return message.Commit == nil && message.Ping == nil
 		}
 		s.submitReconfiguration(s.machines[learner], replaced)
-		s.waitUntil("A knows the handover", time.Second, func() bool { return s.machines[managerA].keys.Trust.Current().Epoch() == 2 })
+		s.waitUntil("A knows the reconfiguration", time.Second, func() bool { return s.machines[managerA].keys.Trust.Current().Epoch() == 2 })
 		s.cutPower(managerA, leader)
 		s.healFaults()
 		s.requireLiveness()
 	}
 }
 
-// A client of epoch 1 hears only Z, the cut-off A and the retired C. The checker fails if all three answer, or if all
-// three would confirm a lease.
-func TestOldEpochCannotAnswerAReadOrGrantALease(t *testing.T) {
+// A client of epoch 1 reaches only Z, the partitioned A and the retired C. The checker fails if all three respond, or
+// if all three would confirm a lease.
+func TestOldEpochCannotServeAReadOrGrantALease(t *testing.T) {
 	s := newScenario(t, 0)
 	s.prepareLearner()
 	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage { return message })
-	s.setCut(true, managerA, managerZ, managerB, managerC, learner)
+	s.setPartitioned(true, managerA, managerZ, managerB, managerC, learner)
 	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 		_, isEnding := findEndingVote(message)
 		if isEnding && from.id == managerC {
-			s.ScheduleAfter(scenarioLatency+time.Millisecond, func() { s.setCut(true, managerC, managerZ, managerB, learner) })
+			s.ScheduleAfter(scenarioLatency+time.Millisecond, func() { s.setPartitioned(true, managerC, managerZ, managerB, learner) })
 		}
 		return to.id != managerC || !isEnding && message.Commit == nil
 	}
@@ -109,7 +109,7 @@ func TestOldEpochCannotAnswerAReadOrGrantALease(t *testing.T) {
 	s.runFor(time.Second)
 	retired := s.machines[managerC].running
 	if s.requireNoViolation(); retired.committed.EndsEpoch() || len(retired.reads) != 1 || !retired.status.EpochEnding {
-		t.Fatalf("C has %d waiting reads and status %+v, expected it to wait without knowing the handover", len(retired.reads), retired.status)
+		t.Fatalf("C has %d waiting reads and status %+v, expected it to wait without knowing the reconfiguration", len(retired.reads), retired.status)
 	}
 	s.healFaults()
 	s.requireLiveness()
@@ -126,6 +126,6 @@ func TestManagerThatMissedTwoReconfigurationsCatchesUp(t *testing.T) {
 	s.waitUntilApplied(time.Second, learner+1)
 	s.submitReconfiguration(s.machines[learner+1], managerB)
 	s.commitCommands(20, managerC, learner+1)
-	s.startAll()
+	s.startAllProcesses()
 	s.requireLiveness()
 }

@@ -35,56 +35,56 @@ const (
 // usage counts the work of all managers. Only one runs at a time.
 type usage struct{ executions, signatures, sentBytes int }
 
-func (w *world) getUsage() usage {
-	return usage{executions: w.executionCount, signatures: w.scheme.OperationCount, sentBytes: w.sentBytes}
+func (sim *simulator) getUsage() usage {
+	return usage{executions: sim.executionCount, signatures: sim.scheme.OperationCount, sentBytes: sim.sentBytes}
 }
 
 // checkBound records the peak of a resource, and reports a violation if value exceeds limit.
-func (w *world) checkBound(m *machine, resource string, value, limit int) {
+func (sim *simulator) checkBound(m *machine, resource string, value, limit int) {
 	if value == 0 || !m.isHonest() {
 		return
 	}
-	if value > w.peaks[resource] {
-		w.peaks[resource] = value
+	if value > sim.peaks[resource] {
+		sim.peaks[resource] = value
 	}
 	if value > limit {
-		w.reportViolation("%s has %d %s, limit %d", m, value, resource, limit)
+		sim.reportViolation("%s has %d %s, limit %d", m, value, resource, limit)
 	}
 }
 
 // checkCall bounds the work of m since before. messageBytes is the size of the message that it has handled, or 0.
-func (w *world) checkCall(m *machine, before usage, messageBytes int) {
-	if after := w.getUsage(); w.checksResources && after != before {
-		w.checkBound(m, "executions in one call", after.executions-before.executions, maxExecutionsPerCall)
-		w.checkBound(m, "signatures in one call", after.signatures-before.signatures, maxSignaturesPerCall+messageBytes/messageBytesPerSignature)
-		w.checkBound(m, "bytes sent in one call", after.sentBytes-before.sentBytes, maxSentBytesPerCall)
+func (sim *simulator) checkCall(m *machine, before usage, messageBytes int) {
+	if after := sim.getUsage(); sim.checksResources && after != before {
+		sim.checkBound(m, "executions in one call", after.executions-before.executions, maxExecutionsPerCall)
+		sim.checkBound(m, "signatures in one call", after.signatures-before.signatures, maxSignaturesPerCall+messageBytes/messageBytesPerSignature)
+		sim.checkBound(m, "bytes sent in one call", after.sentBytes-before.sentBytes, maxSentBytesPerCall)
 	}
 }
 
 // countSentBytes fills the leaky bucket of p for peer.
 func (p *process) countSentBytes(peer, size int) {
-	w, bucket := p.machine.world, &p.sentBuckets[peer]
-	w.sentBytes += size
-	bucket.level, bucket.drainedAt = max(0, bucket.level-int((w.Elapsed-bucket.drainedAt).Seconds()*sentBytesPerSecond))+size, w.Elapsed
-	w.checkBound(p.machine, "bytes sent to one peer above the rate", bucket.level, sentBurstBytes)
+	sim, bucket := p.machine.simulator, &p.sentBuckets[peer]
+	sim.sentBytes += size
+	bucket.level, bucket.drainedAt = max(0, bucket.level-int((sim.Elapsed-bucket.drainedAt).Seconds()*sentBytesPerSecond))+size, sim.Elapsed
+	sim.checkBound(p.machine, "bytes sent to one peer above the rate", bucket.level, sentBurstBytes)
 }
 
 // Execute implements consensus.Application.
 func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (consensus.OpaqueExecution, error) {
-	p.machine.world.executionCount++
+	p.machine.simulator.executionCount++
 	return p.Application.Execute(parent, managers, height, payload)
 }
 
 // checkStoredBytes bounds the memory and the disk of each honest manager.
-func (w *world) checkStoredBytes() {
-	for _, m := range w.machines {
+func (sim *simulator) checkStoredBytes() {
+	for _, m := range sim.machines {
 		if m.isHonest() && m.running != nil {
 			chainBytes := 0
 			if state := m.running.committedState; state != nil && !m.running.AllowsPipelining(state) {
-				chainBytes = sequentialBlockBytes * int(w.Elapsed/sequentialBlockInterval)
+				chainBytes = sequentialBlockBytes * int(sim.Elapsed/sequentialBlockInterval)
 			}
-			w.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes+chainBytes)
-			w.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+chainBytes+diskBytesPerBlock*int(w.checker.highest.Height))
+			sim.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes+chainBytes)
+			sim.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+chainBytes+diskBytesPerBlock*int(sim.checker.highest.Height))
 		}
 	}
 }

@@ -18,10 +18,10 @@ func TestPowerLossAtEveryWriteNeverCausesConflictingSignatures(t *testing.T) {
 	for write, hasFailed := 1, true; hasFailed; write++ {
 		s := newScenario(t, 100)
 		s.useFrequentSnapshots()
-		s.addFaulty(managerZ).behavior = behavior{equivocate: 1, second: 0.5, replay: 0.5}
-		victim := s.machines[managerA]
-		victim.disk.writeCount, victim.disk.failAt = 0, write
-		s.startAll()
+		s.addByzantineManager(managerZ).behavior = behavior{equivocate: 1, support: 0.5, replay: 0.5}
+		target := s.machines[managerA]
+		target.disk.writeCount, target.disk.failAt = 0, write
+		s.startAllProcesses()
 		s.startLoad(20*time.Millisecond, 300*time.Millisecond)
 		s.runFor(300 * time.Millisecond)
 		hasFailed = s.counts["crash at a write"] > 0
@@ -37,11 +37,11 @@ func TestPowerLossAtEveryWriteNeverCausesConflictingSignatures(t *testing.T) {
 
 func TestPowerLossOfAllManagersKeepsEveryCommit(t *testing.T) {
 	s := newScenario(t, 0)
-	s.startAll()
+	s.startAllProcesses()
 	for _, commandCount := range []int{1, 100, 7, 30} {
 		s.commitCommands(commandCount, managerA)
 		s.cutPower(0, 1, 2, 3)
-		s.startAll()
+		s.startAllProcesses()
 		s.requireLiveness()
 	}
 }
@@ -50,7 +50,7 @@ func TestSnapshotsFollowTheWorkOfReplay(t *testing.T) {
 	const blocksPerInterval = 8
 	s := newScenario(t, 0)
 	s.workload.(*ledgerWorkload).replayWeight = s.tuning.SnapshotWeight / blocksPerInterval
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(100, 0, 1, 2, 3)
 	s.runFor(time.Second)
 	restarted := s.machines[managerA]
@@ -64,9 +64,9 @@ func TestSnapshotsFollowTheWorkOfReplay(t *testing.T) {
 
 func TestSkipVotesAreResentAfterARestart(t *testing.T) {
 	s := newScenario(t, 0)
-	s.silenceFaulty()
+	s.dropFaultyMessages()
 	s.network.filter = func(_, _ *machine, message *peerpb.PeerMessage) bool { return message.Vote == nil }
-	s.startAll()
+	s.startAllProcesses()
 	s.submitCommand()
 	s.waitUntil("all have skipped view 1", 2*time.Second, func() bool {
 		return s.findSentVote(managerA, 1) != nil && s.findSentVote(managerB, 1) != nil && s.findSentVote(managerC, 1) != nil
@@ -78,23 +78,23 @@ func TestSkipVotesAreResentAfterARestart(t *testing.T) {
 
 func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
 	s := newScenario(t, 0)
-	voted, rival := s.captureRivalBlocks()
+	voted, conflicting := s.captureConflictingBlocks()
 	s.network.filter = func(from, to *machine, _ *peerpb.PeerMessage) bool {
 		return from.id == managerZ || from.id != managerA && to.id != managerA
 	}
 	s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: voted})
-	s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: rival})
-	s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
+	s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: conflicting})
+	s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: conflicting})
 	s.waitUntil("A and B have voted", time.Second, func() bool { return s.findSentVote(managerA, 1) != nil && s.findSentVote(managerB, 1) != nil })
-	s.sendFromFaulty(managerB, s.secondVote(s.findSentVote(managerB, 1)))
+	s.sendFromFaulty(managerB, s.signMatchingVote(s.findSentVote(managerB, 1)))
 	s.waitUntil("B has committed", time.Second, func() bool { return s.machines[managerB].running.committed.Height == 1 })
 	s.cutPower(managerA)
 	s.healFaults()
 	s.waitUntilApplied(time.Second, managerA)
 
-	isServed, hash := false, certificate.HashHeader(rival.Header.Header)
+	isServed, hash := false, certificate.HashHeader(conflicting.Header.Header)
 	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
-		isServed = isServed || from.id == managerA && to.id == managerZ && message.Block.GetHeader().EqualVT(rival.Header)
+		isServed = isServed || from.id == managerA && to.id == managerZ && message.Block.GetHeader().EqualVT(conflicting.Header)
 		return true
 	}
 	s.sendFromFaulty(managerA, &peerpb.PeerMessage{BlockRequest: hash[:]})
@@ -104,11 +104,11 @@ func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
 func TestManagerWithOnlyItsKeysRejoinsAndThenReplacesAnother(t *testing.T) {
 	s := newScenario(t, 3000)
 	s.useFrequentSnapshots()
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(longOutageCommands, 0, 1, 2, 3)
 	s.replaceDataOfA(nil)
 	s.loseJournalOfA()
-	s.startAll()
+	s.startAllProcesses()
 	s.waitForPhase(managerA, node.PhaseVoting)
 	s.cutPower(managerB)
 	s.commitCommands(10, managerA, managerZ, managerC)
@@ -120,12 +120,12 @@ func TestManagerWithOnlyItsKeysRejoinsAndThenReplacesAnother(t *testing.T) {
 func TestCommitsResumeAfterAnHourWithoutAQuorum(t *testing.T) {
 	s := newScenario(t, 0)
 	s.tuning.PingInterval = 500 * time.Millisecond
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.cutPower(managerB, managerC)
 	s.submitCommand()
 	s.runFor(time.Hour)
-	s.startAll()
+	s.startAllProcesses()
 	s.waitUntilApplied(2*time.Second, 0, 1, 2, 3)
 }
 
@@ -141,7 +141,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 			vote.View = 99
 			return &peerpb.StartupReply{Votes: []*peerpb.Vote{vote}}
 		},
-		"the liar's own signatures": func(s *scenario) *peerpb.StartupReply {
+		"the faulty manager's own signatures": func(s *scenario) *peerpb.StartupReply {
 			faulty := s.getSigner(managerZ)
 			return &peerpb.StartupReply{Proposal: faulty.SignProposal(certificate.Header{View: 100}, nil, nil).Header, Votes: []*peerpb.Vote{faulty.SignSkipVote(99)}}
 		},
@@ -155,7 +155,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 0)
-			s.startAll()
+			s.startAllProcesses()
 			s.commitCommands(4, 0, 1, 2, 3)
 			s.cutPower(managerA)
 			s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
@@ -164,7 +164,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 				}
 				return &peerpb.PeerMessage{StartupReply: buildReply(s)}
 			})
-			s.startAll()
+			s.startAllProcesses()
 			s.requireLiveness()
 		})
 	}
@@ -174,7 +174,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 	s := newScenario(t, 0)
 	s.useSequentialViews()
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.cutPower(managerA)
 	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
@@ -184,26 +184,26 @@ func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 		return message
 	})
 	s.commitCommands(1, managerZ)
-	s.startAll()
+	s.startAllProcesses()
 	s.requireLiveness()
 }
 
-func TestCommitsContinueIfTheFaultyManagerFallsSilentWhenARejoinEnds(t *testing.T) {
+func TestCommitsContinueIfTheFaultyManagerStopsRespondingWhenARejoinEnds(t *testing.T) {
 	for commandCount := 1; commandCount <= certificate.ManagerCount; commandCount++ {
 		s := newScenario(t, 0)
 		s.tuning.MaxTerm = 0
-		s.startAll()
+		s.startAllProcesses()
 		s.commitCommands(commandCount, 0, 1, 2, 3)
 		s.loseJournalOfA()
-		s.startAll()
+		s.startAllProcesses()
 		s.waitForPhase(managerA, node.PhaseVoting)
-		s.silenceFaulty()
+		s.dropFaultyMessages()
 		s.requireLiveness()
 	}
 }
 
 // Z equivocates in view 1, and X is final with the votes of Z, A and B. A loses its vote. Only Z and C, which saw
-// nothing of X, answer it, and Z offers it the rival again.
+// nothing of X, respond to it, and Z offers it the conflicting block again.
 func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
 	// damageVote changes the last copyCount occurrences of A's vote in its journal.
 	damageVote := func(s *scenario, copyCount int) {
@@ -229,28 +229,28 @@ func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
 		"damaged journal record and copy": {func(s *scenario, _ directoryImage) { damageVote(s, 2) }, node.PhaseRejoining},
 		"crash during the rejoin": {func(s *scenario, _ directoryImage) {
 			s.loseJournalOfA()
-			s.startAll()
+			s.startAllProcesses()
 			s.runFor(100 * time.Millisecond)
 			s.cutPower(managerA)
 		}, node.PhaseRejoining},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 0)
-			x, rival := s.captureRivalBlocks()
+			x, conflicting := s.captureConflictingBlocks()
 			old := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
 			s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
 				return from.id == managerZ || to.id == managerZ || message.Ping != nil || message.StartupReply != nil || to.id == managerA
 			}
-			s.setCut(true, managerB, managerA, managerC)
+			s.setPartitioned(true, managerB, managerA, managerC)
 			s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
 			s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: x})
-			s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: rival})
+			s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: conflicting})
 			s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
 			test.loseVote(s, old)
-			s.startAll()
+			s.startAllProcesses()
 			for range 20 {
 				s.runFor(100 * time.Millisecond)
-				s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: rival})
+				s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: conflicting})
 			}
 			if s.requireNoViolation(); s.machines[managerA].running.status.Phase != test.expectedPhase {
 				t.Fatalf("A is %s, expected %s", s.machines[managerA].running.status.Phase, test.expectedPhase)
@@ -261,15 +261,15 @@ func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
 
 func TestPeerExposesARollbackOfBothDirectories(t *testing.T) {
 	s := newScenario(t, 0)
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(2, 0, 1, 2, 3)
-	victim := s.machines[managerA].disk
-	oldKeys, oldData := victim.copyDirectory(keyDirectoryPath), victim.copyDirectory(dataDirectoryPath)
+	target := s.machines[managerA].disk
+	oldKeys, oldData := target.copyDirectory(keyDirectoryPath), target.copyDirectory(dataDirectoryPath)
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.replaceDataOfA(oldData)
 	s.loseJournalOfA()
-	victim.replaceDirectory(keyDirectoryPath, oldKeys)
-	s.startAll()
+	target.replaceDirectory(keyDirectoryPath, oldKeys)
+	s.startAllProcesses()
 	s.waitForPhase(managerA, node.PhaseRejoining)
 	s.requireLiveness()
 }
@@ -277,14 +277,14 @@ func TestPeerExposesARollbackOfBothDirectories(t *testing.T) {
 // The peers are unreachable, so only the log can expose the journal.
 func TestLogExposesARollbackOfTheKeyDirectory(t *testing.T) {
 	s := newScenario(t, 0)
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(2, 0, 1, 2, 3)
 	oldKeys := s.machines[managerA].disk.copyDirectory(keyDirectoryPath)
 	s.commitCommands(50, 0, 1, 2, 3)
 	s.loseJournalOfA()
 	s.machines[managerA].disk.replaceDirectory(keyDirectoryPath, oldKeys)
-	s.setCut(true, managerA, managerZ, managerB, managerC)
-	s.startAll()
+	s.setPartitioned(true, managerA, managerZ, managerB, managerC)
+	s.startAllProcesses()
 	s.waitForPhase(managerA, node.PhaseRejoining)
 	s.healFaults()
 	s.requireLiveness()
@@ -295,10 +295,10 @@ func TestLogExposesARollbackOfTheKeyDirectory(t *testing.T) {
 func TestRejoinedManagerOnlySkipsTheViewsAfterItsFloor(t *testing.T) {
 	s := newScenario(t, 0)
 	s.useSequentialViews()
-	s.startAll()
+	s.startAllProcesses()
 	s.commitCommands(2, 0, 1, 2, 3)
 	s.loseJournalOfA()
-	s.startAll()
+	s.startAllProcesses()
 	s.waitForPhase(managerA, node.PhaseVoting)
 	floor := s.machines[managerA].running.committed.View
 	s.commitCommands(2*consensus.MaxEarlySkips, 0, 1, 2, 3)

@@ -30,9 +30,9 @@ const (
 	longOutageCommands = 2*consensus.WindowBlocks + 50
 )
 
-// scenario is a world without random faults. The checker runs as in any other.
+// scenario is a simulator without random faults. The checker runs as in any other.
 type scenario struct {
-	*world
+	*simulator
 	t *testing.T
 }
 
@@ -41,7 +41,7 @@ func newScenario(t *testing.T, snapshotPadding int) *scenario {
 	options.NewWorkload = func(_ *certificate.Trust, random *rand.Rand) Workload {
 		return &ledgerWorkload{random: random, snapshotPadding: snapshotPadding}
 	}
-	s := &scenario{newWorld(1, options), t}
+	s := &scenario{newSimulator(1, options), t}
 	s.visitLinks(func(_, _ int, direction *link) { direction.latency = scenarioLatency })
 	return s
 }
@@ -57,14 +57,14 @@ func (s *scenario) useSequentialViews() {
 
 // scriptFaulty makes Z the faulty manager. rewrite returns what Z sends in place of a message of its node, or nil.
 func (s *scenario) scriptFaulty(rewrite func(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage) {
-	s.addFaulty(managerZ).script = func(sender *process, peer int, message *peerpb.PeerMessage) {
+	s.addByzantineManager(managerZ).script = func(sender *process, peer int, message *peerpb.PeerMessage) {
 		if message = rewrite(peer, message); message != nil {
 			s.sendMessage(sender.machine, peer, message, 0)
 		}
 	}
 }
 
-func (s *scenario) silenceFaulty() {
+func (s *scenario) dropFaultyMessages() {
 	s.scriptFaulty(func(int, *peerpb.PeerMessage) *peerpb.PeerMessage { return nil })
 }
 
@@ -84,11 +84,11 @@ func (s *scenario) requireNoViolation() {
 	}
 }
 
-func (s *scenario) waitUntil(what string, limit time.Duration, condition func() bool) {
+func (s *scenario) waitUntil(description string, limit time.Duration, condition func() bool) {
 	s.t.Helper()
 	isTrue := s.runUntil(limit, condition)
 	if s.requireNoViolation(); !isTrue {
-		s.t.Fatalf("after %v it is still not true that %s", limit, what)
+		s.t.Fatalf("after %v it is still not true that %s", limit, description)
 	}
 }
 
@@ -161,10 +161,10 @@ func (s *scenario) loseJournalOfA() {
 	s.machines[managerA].loseJournal()
 }
 
-// setCut closes or reopens the streams between one machine and others.
-func (s *scenario) setCut(isCut bool, index int, others ...int) {
+// setPartitioned closes or reopens the streams between one machine and others.
+func (s *scenario) setPartitioned(isPartitioned bool, index int, others ...int) {
 	for _, other := range others {
-		s.network.links[index][other].isCut = isCut
+		s.network.links[index][other].isPartitioned = isPartitioned
 	}
 	s.updateLinks()
 }
@@ -178,9 +178,9 @@ func (s *scenario) findSentVote(index int, view uint64) *peerpb.Vote {
 	return sent.closingVote.vote
 }
 
-// captureRivalBlocks starts the cluster, keeps Z's proposal of view 1 back, and returns it with a rival. From then on
-// Z sends only pings and start-up replies, both empty.
-func (s *scenario) captureRivalBlocks() (first, second *peerpb.Block) {
+// captureConflictingBlocks starts the cluster, keeps Z's proposal of view 1 back, and returns it with a conflicting
+// one. From then on Z sends only pings and start-up replies, both empty.
+func (s *scenario) captureConflictingBlocks() (first, second *peerpb.Block) {
 	s.scriptFaulty(func(_ int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 		switch {
 		case message.Block != nil && first == nil:
@@ -192,13 +192,13 @@ func (s *scenario) captureRivalBlocks() (first, second *peerpb.Block) {
 		}
 		return nil
 	})
-	s.startAll()
+	s.startAllProcesses()
 	s.submitCommand()
 	s.waitUntil("Z has proposed", time.Second, func() bool { return first != nil })
 	header := lo.Must(certificate.DecodeHeader(first.Header.Header))
 	return first, s.getSigner(managerZ).SignProposal(header, nil, first.Justification)
 }
 
-func (s *scenario) secondVote(honest *peerpb.Vote) *peerpb.PeerMessage {
+func (s *scenario) signMatchingVote(honest *peerpb.Vote) *peerpb.PeerMessage {
 	return &peerpb.PeerMessage{Vote: s.getSigner(managerZ).SignBlockVote(lo.Must(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)}
 }

@@ -38,23 +38,23 @@ func (c *checker) getStatements(key statementKey) *statements {
 // checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk. It also
 // archives the content of message.
 func (c *checker) checkSent(sender *process, message *peerpb.PeerMessage) (hasNewVote bool) {
-	if evidence := message.Evidence; evidence != nil && c.world.machines[c.world.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
-		c.world.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
+	if evidence := message.Evidence; evidence != nil && c.simulator.machines[c.simulator.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
+		c.simulator.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
 	}
-	isSender := func(index int) bool { return c.world.sets[message.Epoch-1][index] == sender.machine.owner }
+	isSender := func(index int) bool { return c.simulator.sets[message.Epoch-1][index] == sender.machine.owner }
 	for _, vote := range append([]*peerpb.Vote{message.Vote}, message.Complaints...) {
 		if vote != nil && !vote.IsComplaint && isSender(int(vote.Signer)) {
 			c.checkVote(sender.machine, statementKey{message.Epoch, vote.View, int(vote.Signer)}, vote)
 		}
 	}
 	if message.Block != nil {
-		if sent := c.world.archive.recordBlock(message.Block); isSender(peerpb.GetLeader(sent.View)) {
+		if sent := c.simulator.archive.recordBlock(message.Block); isSender(peerpb.GetLeader(sent.View)) {
 			c.checkProposal(sender.machine, sent.Header)
 		}
 	}
-	hasNewVote = message.Vote != nil && isSender(int(message.Vote.Signer)) && c.world.archive.recordVote(message.Epoch, message.Vote)
+	hasNewVote = message.Vote != nil && isSender(int(message.Vote.Signer)) && c.simulator.archive.recordVote(message.Epoch, message.Vote)
 	if hasNewVote && len(message.Vote.Checkpoint) != 0 {
-		c.checkAncestry(sender, c.world.archive.recordBlock(&peerpb.Block{Header: message.Vote.Header}))
+		c.checkAncestry(sender, c.simulator.archive.recordBlock(&peerpb.Block{Header: message.Vote.Header}))
 	}
 	return hasNewVote
 }
@@ -70,26 +70,26 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote
 	}
 	if len(vote.Checkpoint) != 0 {
 		if slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool { return known.header.Height == added.header.Height }) {
-			c.world.reportViolation("%s voted twice at height %d of view %d", sender, added.header.Height, key.view)
+			c.simulator.reportViolation("%s voted twice at height %d of view %d", sender, added.header.Height, key.view)
 		}
 		if c.final[added.header.Height-1].BlockHash != added.header.ParentHash && slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool {
 			return known.header.Height+1 == added.header.Height && certificate.HashHeader(known.vote.Header.Header) != added.header.ParentHash
 		}) {
-			c.world.reportViolation("%s voted for two chains in view %d", sender, key.view)
+			c.simulator.reportViolation("%s voted for two chains in view %d", sender, key.view)
 		}
 		sent.blockVotes = append(sent.blockVotes, added)
 		c.countBlockVote(key.signer, lo.Must(certificate.DecodeCheckpoint(vote.Checkpoint)))
 	}
 	if len(vote.Checkpoint) == 0 || !added.header.IsOpen {
 		if sent.closingVote.vote != nil {
-			c.world.reportViolation("%s closed view %d twice", sender, key.view)
+			c.simulator.reportViolation("%s closed view %d twice", sender, key.view)
 		}
 		sent.closingVote = added
 	}
 	if closing := sent.closingVote; closing.vote != nil && slices.ContainsFunc(sent.blockVotes, func(known sentVote) bool {
 		return known.header.Height >= closing.header.Height && known.header != closing.header
 	}) {
-		c.world.reportViolation("%s voted in view %d for a block beyond its closing vote", sender, key.view)
+		c.simulator.reportViolation("%s voted in view %d for a block beyond its closing vote", sender, key.view)
 	}
 	c.checkLeaderSkip(sender, key.view, sent)
 }
@@ -100,7 +100,7 @@ func (c *checker) checkProposal(sender *machine, header certificate.Header) {
 		return
 	}
 	if slices.ContainsFunc(sent.proposals, func(known certificate.Header) bool { return known.ConflictsWith(&header) }) {
-		c.world.reportViolation("%s proposed two chains in view %d", sender, header.View)
+		c.simulator.reportViolation("%s proposed two chains in view %d", sender, header.View)
 	}
 	sent.proposals = append(sent.proposals, header)
 	c.checkLeaderSkip(sender, header.View, sent)
@@ -110,6 +110,6 @@ func (c *checker) checkProposal(sender *machine, header certificate.Header) {
 func (c *checker) checkLeaderSkip(sender *machine, view uint64, sent *statements) {
 	if vote := sent.closingVote.vote; vote != nil && vote.Header == nil &&
 		slices.ContainsFunc(sent.proposals, func(header certificate.Header) bool { return header.IsSole() }) {
-		c.world.reportViolation("%s both proposed and skipped in view %d", sender, view)
+		c.simulator.reportViolation("%s both proposed and skipped in view %d", sender, view)
 	}
 }

@@ -33,7 +33,7 @@ type Workload interface {
 	// CreateReconfiguration returns the commands that replace manager index of current, so that next follows it.
 	// consensustest.GetSigningKey has the private keys of both sets.
 	CreateReconfiguration(now time.Time, current *certificate.Managers, index int, next *api.ManagerSet) []Command
-	// ForgePayload returns what a lying leader proposes in place of payload. It may be invalid.
+	// ForgePayload returns what a Byzantine leader proposes in place of payload. It may be invalid.
 	ForgePayload(payload []byte) []byte
 }
 
@@ -43,7 +43,7 @@ type ledgerWorkload struct {
 	snapshotPadding    int
 	sequentialCommands uint64
 	replayWeight       uint64
-	// isRestored means that newcomers lack the genesis state.
+	// isRestored means that learners lack the genesis state.
 	isRestored bool
 }
 
@@ -89,15 +89,15 @@ func (l *ledgerWorkload) ForgePayload(payload []byte) []byte {
 }
 
 // submitCommands sends commands to every machine, as a client does.
-func (w *world) submitCommands(commands ...Command) {
-	w.commands = append(w.commands, commands...)
-	for _, target := range w.machines {
-		target.scheduleCall(w.drawDuration(w.network.clientDelay), func(running *process) {
+func (sim *simulator) submitCommands(commands ...Command) {
+	sim.commands = append(sim.commands, commands...)
+	for _, target := range sim.machines {
+		target.scheduleCall(sim.drawDuration(sim.network.clientDelay), func(running *process) {
 			for _, command := range commands {
-				running.Submit(w.GetTime(), command)
+				running.Submit(sim.GetTime(), command)
 			}
 		})
 	}
 }
 
-func (w *world) submitCommand() { w.submitCommands(w.workload.CreateCommand(w.GetTime())) }
+func (sim *simulator) submitCommand() { sim.submitCommands(sim.workload.CreateCommand(sim.GetTime())) }

@@ -283,7 +283,7 @@ func (x *SkipCertificate) GetVotes() []*Vote {
 	return nil
 }
 
-// Justification entitles a manager to enter a view.
+// Justification allows a manager to enter a view.
 type Justification struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	View  uint64                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -554,7 +554,7 @@ func (x *Ping) GetRoundTripsUs() []uint32 {
 type StartupReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *api.CommitCertificate `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The newest proposal and the newest votes of each kind that bear the asker's signature.
+	// The newest proposal and the newest votes of each kind that carry the requester's signature.
 	Proposal      *SignedHeader `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	Votes         []*Vote       `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -758,7 +758,7 @@ func (x *SnapshotOffer) GetProof() *api.CheckpointProof {
 type SyncRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// The asker has no state, and can use only a snapshot.
+	// The requester has no state, and can use only a snapshot.
 	NeedsSnapshot  bool   `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	SnapshotHeight uint64 `protobuf:"varint,3,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
 	ChunkIndex     uint64 `protobuf:"varint,4,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
@@ -877,7 +877,7 @@ func (x *SyncEntry) GetBlock() *Block {
 	return nil
 }
 
-// SyncResponse answers a SyncRequest.
+// SyncResponse is the response to a SyncRequest.
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's committed height.

@@ -101,7 +101,7 @@ func (f *Filter) FilterMessage(now time.Time, to int, message *peerpb.PeerMessag
 	}
 	if message.Ping != nil {
 		f.filterPing(message.Ping)
-		f.opposeViews(message.Ping.View)
+		f.voteAgainstViews(message.Ping.View)
 	}
 	return f.output
 }
@@ -120,8 +120,8 @@ func (f *Filter) addComplaint(view uint64) {
 	f.addTransmission(KindComplaint, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{f.signer.SignComplaint(view)}}).IsForged = true
 }
 
-// opposeViews votes against the other leaders' views from currentView on, once for each.
-func (f *Filter) opposeViews(currentView uint64) {
+// voteAgainstViews votes against the other leaders' views from currentView on, once for each.
+func (f *Filter) voteAgainstViews(currentView uint64) {
 	complainedView := &f.links[f.to].complainedView
 	for view := max(currentView, *complainedView+1); view <= currentView+2*certificate.ManagerCount && !f.isHonest(f.now); view++ {
 		if *complainedView = view; f.isOwnView(view) {

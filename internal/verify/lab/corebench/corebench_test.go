@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
 )
 
@@ -51,9 +53,7 @@ func TestCheckDetectsIncorrectCommits(t *testing.T) {
 		var current state
 		for _, block := range blocks {
 			execution, err := new(application).Execute(current, nil, 0, block)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			current = execution.State
 		}
 		return finalResult{State: current}

@@ -6,7 +6,7 @@ import "time"
 const (
 	// hopCost covers the encoding, TLS and verification of one message.
 	hopCost = 300 * time.Microsecond
-	// deliveryCost covers building and verifying a receipt or an order.
+	// deliveryCost covers building and verifying a receipt or an assignment update.
 	deliveryCost                        = 700 * time.Microsecond
 	executionCost, executionCostPerByte = 300 * time.Microsecond, 6 * time.Nanosecond
 	executionCostPerStatusUpdate        = 700 * time.Nanosecond

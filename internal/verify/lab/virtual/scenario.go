@@ -41,7 +41,8 @@ type Scenario struct {
 	// Rate commands per second are measured for Duration.
 	Rate     float64
 	Duration time.Duration
-	// Strategy is that of manager Faulty, or nil if all managers are honest. The faulty manager sends no receipt or order.
+	// Strategy is that of manager Faulty, or nil if all managers are honest. The faulty manager sends no receipt or
+	// assignment update.
 	Strategy *adversary.Strategy
 	Faulty   int
 	// LeaderStopsAt, if not 0, is the time after WarmUp at which the leader stops, without closing its connections.

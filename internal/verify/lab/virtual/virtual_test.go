@@ -110,7 +110,7 @@ func TestOneManagerDeposesNoLeaderOnAnyNetwork(t *testing.T) {
 }
 
 // At the start, the first ping from a distant region arrives last.
-func TestDistantManagerDoesNotComplainAboutAPeerThatItHasNotHeardYet(t *testing.T) {
+func TestDistantManagerDoesNotComplainAboutAPeerBeforeItsFirstPing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		result := runScenario(t, func(s *Scenario) {
