@@ -1,9 +1,23 @@
 // Package worker is the agent that runs a worker's certified assignment.
 //
-// guard.go decides which assignment is authorized, and only reconcile.go and launch.go stop or start a task.
-// The other files move messages: session.go those of one manager, heartbeat.go the lease and reads, status.go task
-// status updates, secrets.go secret shares, directory.go endpoints, and logs.go log requests.
-// peer.go bounds what each manager can cost the agent.
+// # What a worker trusts
+//
+// A worker trusts its own data directory, and what three of the four managers have signed. A security review needs
+// these files, in this order:
+//
+//   - Package certificate verifies signatures, Merkle paths and changes of the manager set.
+//   - Package guard decides which assignment is authorized, and for how long. Its state is private to it.
+//   - stream.go passes the messages of one manager to the guard, and peer.go bounds what they can cost.
+//   - reconcile.go and launch.go are the only code that stops or starts a task. They ask the guard before each action.
+//   - secrets.go combines secret shares, and logs.go verifies the grant of each log request.
+//   - enrolment.go and succession.go decide when the worker gives up its key or moves to a restored cluster.
+//   - Package network/discovery verifies the names, endpoints and routes that directory.go requests.
+//
+// # The other parts
+//
+// heartbeat.go renews the lease, status.go sends task status updates, and identity.go and mark.go write the data
+// directory. The packages under driver run tasks as containers, as processes or in memory, and network/overlay
+// programs the kernel for service networks. They receive only verified input, and never talk to a manager.
 //
 // An idle agent has one timer, and one goroutine per manager besides the caller of Run. Config.Endpoints adds one of
 // each.
@@ -28,8 +42,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
-	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/guard"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
 // Config configures an Agent.
@@ -74,11 +89,11 @@ type Agent struct {
 	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
 	mutex   sync.Mutex
 	running bool
-	guard   guard
+	guard   *guard.Guard
 	// updateSpecs holds the specs that came with the guard's assignment, so that they outlive their stream.
 	updateSpecs map[certificate.Hash][]byte
-	// sessions holds the open streams by manager index, and dialErrors why the others are nil.
-	sessions   [certificate.ManagerCount]*session
+	// streams holds the open streams by manager index, and dialErrors why the others are nil.
+	streams    [certificate.ManagerCount]*managerStream
 	dialErrors [certificate.ManagerCount]error
 	peers      [certificate.ManagerCount]peer
 
@@ -123,7 +138,7 @@ func New(config Config) (*Agent, error) {
 		config.Trust = stored
 	}
 	agent := &Agent{config: config, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
-	agent.guard = guard{workerKey: config.Key.Public(), managers: config.Trust.Current()}
+	agent.guard = guard.New(config.Key.Public(), config.Trust.Current())
 	agent.launcher.traits = config.Driver.GetTraits()
 	for index := range agent.peers {
 		agent.peers[index] = newPeer()
@@ -156,7 +171,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.config.Driver.Detach()
 
 	a.mutex.Lock()
-	a.guard.mark, a.markFile.saved = mark, mark
+	a.guard.RestoreMark(mark)
+	a.markFile.saved = mark
 	a.adoptTasks(records)
 	a.running = true
 	a.heartbeatInterval = streampb.HeartbeatInterval
@@ -198,7 +214,7 @@ func (a *Agent) Run(ctx context.Context) error {
 // enterEpoch ends the old set's lease at once, and persists the reconfigurations before the new set is dialed.
 func (a *Agent) enterEpoch(trust *certificate.Trust) error {
 	a.mutex.Lock()
-	a.guard.setManagers(trust.Current())
+	a.guard.SetManagers(trust.Current())
 	a.discardShares()
 	clear(a.dialErrors[:])
 	a.mutex.Unlock()
@@ -217,7 +233,9 @@ func (a *Agent) recordDialError(index int, err error) {
 	}
 }
 
-func (a *Agent) getManager(index int) *api.Manager { return a.guard.managers.Set().Managers[index] }
+func (a *Agent) getManager(index int) *api.Manager {
+	return a.guard.GetManagers().Set().Managers[index]
+}
 
 // CheckReady returns nil while the agent may act on its assignment. Otherwise it says why, and what to do about it.
 func (a *Agent) CheckReady() error {
@@ -230,10 +248,10 @@ func (a *Agent) checkReadyLocked(now time.Time) error {
 	if !a.running {
 		return errors.New("the agent is not running")
 	}
-	if a.guard.assignment.GetRemoved() {
+	if a.guard.GetAssignment().GetRemoved() {
 		return errors.New("this worker has been removed, and is stopping its tasks")
 	}
-	err := a.guard.checkLease(now)
+	err := a.guard.CheckLease(now)
 	if err == nil {
 		return nil
 	}

@@ -11,14 +11,15 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
-	"github.com/quorate/quorate/internal/worker/discovery"
+	"github.com/quorate/quorate/internal/worker/guard"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
 const directoryFileName = "endpoints.json"
 
 // directoryResponse is an unverified update with its stream.
 type directoryResponse struct {
-	sender *session
+	sender *managerStream
 	update *workerpb.DirectoryUpdate
 }
 
@@ -46,7 +47,7 @@ func (a *Agent) startDirectoryPoller(ctx context.Context) {
 }
 
 // queueDirectoryUpdate passes on one update for each request of s, and never blocks.
-func (a *Agent) queueDirectoryUpdate(s *session, update *workerpb.DirectoryUpdate) {
+func (a *Agent) queueDirectoryUpdate(s *managerStream, update *workerpb.DirectoryUpdate) {
 	if update != nil && s.awaitsDirectory.Swap(false) {
 		select {
 		case a.directoryResponses <- directoryResponse{s, update}:
@@ -72,21 +73,21 @@ func (p *directoryPoller) run(ctx context.Context) {
 }
 
 // getAuthority returns the manager set and the mark, and whether the worker holds a lease of that set.
-func (p *directoryPoller) getAuthority() (_ *certificate.Managers, mark discovery.Position, hasLease bool) {
+func (p *directoryPoller) getAuthority() (_ *certificate.Managers, mark guard.Position, hasLease bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.guard.managers, discovery.Position{Epoch: p.guard.mark.epoch, Height: p.guard.mark.height}, p.guard.checkLease(time.Now()) == nil
+	return p.guard.GetManagers(), p.guard.GetMark(), p.guard.CheckLease(time.Now()) == nil
 }
 
-func (p *directoryPoller) selectNextSession() *session {
+func (p *directoryPoller) selectNextSession() *managerStream {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for range p.sessions {
-		if p.managerIndex = (p.managerIndex + 1) % len(p.sessions); p.sessions[p.managerIndex] != nil {
+	for range p.streams {
+		if p.managerIndex = (p.managerIndex + 1) % len(p.streams); p.streams[p.managerIndex] != nil {
 			break
 		}
 	}
-	return p.sessions[p.managerIndex]
+	return p.streams[p.managerIndex]
 }
 
 func (p *directoryPoller) sendRequest() {

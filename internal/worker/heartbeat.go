@@ -15,7 +15,7 @@ type sentHeartbeat struct {
 	read   bool
 }
 
-func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *workerpb.Heartbeat {
+func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *workerpb.Heartbeat {
 	s.lastHeartbeatNumber++
 	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{number: s.lastHeartbeatNumber, sentAt: now, read: read}
 	if s.waitingSince.IsZero() {
@@ -26,16 +26,12 @@ func (a *Agent) createHeartbeat(s *session, read bool, now time.Time) *workerpb.
 	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
 		heartbeat.LacksEngine = lacksEngine.Load()
 	}
-	for index, confirmedAt := range a.guard.confirmedAt {
-		if getAge(confirmedAt, now) >= streampb.LeaseDuration {
-			heartbeat.UnresponsiveManagers |= 1 << index
-		}
-	}
+	heartbeat.UnresponsiveManagers = a.guard.GetUnresponsiveManagers(now)
 	return heartbeat
 }
 
 // receiveHeartbeatReply returns the heartbeat that reply answers. Each can be answered once. reply may be nil.
-func (a *Agent) receiveHeartbeatReply(s *session, reply *workerpb.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
+func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
 	slot := &s.heartbeats[reply.GetNumber()%heartbeatWindow]
 	sent := *slot
 	if sent.number == 0 || sent.number != reply.GetNumber() {
@@ -44,7 +40,7 @@ func (a *Agent) receiveHeartbeatReply(s *session, reply *workerpb.HeartbeatReply
 	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
-	a.guard.recordHeartbeatReply(s.index, reply, sent.sentAt, now)
+	a.guard.RecordHeartbeatReply(s.index, reply, sent.sentAt, now)
 	return sent, true
 }
 
@@ -56,14 +52,14 @@ func (a *Agent) sendHeartbeats() {
 		return
 	}
 	now := time.Now()
-	leaseError := a.guard.checkLease(now)
-	for _, s := range a.sessions {
+	leaseError := a.guard.CheckLease(now)
+	for _, s := range a.streams {
 		if s == nil {
 			continue
 		}
 		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
-		lacksAssignment := s.claimedCounter > a.guard.assignment.GetChangeCounter()
-		heartbeat := a.createHeartbeat(s, lacksAssignment || a.guard.needsRead(s.index, now), now)
+		lacksAssignment := s.claimedCounter > a.guard.GetAssignment().GetChangeCounter()
+		heartbeat := a.createHeartbeat(s, lacksAssignment || a.guard.NeedsRead(s.index, now), now)
 		heartbeat.AcceptsPush = lacksAssignment && leaseError == nil
 		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
 	}

@@ -7,15 +7,11 @@ import (
 )
 
 const (
-	// maxAssignmentBytes is the largest encoded assignment. It holds 4,096 tasks with the longest service names.
-	maxAssignmentBytes = 1 << 20
 	// maxStreamSpecBytes bounds the specs held for one stream. The answer to a read carries them all in one message.
 	maxStreamSpecBytes = api.MaxMessageBytes
 	// invalidUpdatePenalty is how long a stream is not read after an invalid assignment update, which no honest manager
 	// sends.
 	invalidUpdatePenalty = time.Second
-	// maxAssignmentFields admits 4,096 tasks, with room for further fields of each.
-	maxAssignmentFields = 1 << 16
 	// One manager's messages are read at workBytesPerSecond. Each is charged its decoded size and messageOverheadBytes,
 	// and an assignment update that nothing explains unexpectedUpdateCostFactor times as much.
 	workBytesPerSecond         = 8 << 20

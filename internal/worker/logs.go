@@ -10,11 +10,12 @@ import (
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 // receiveLogRequest answers an operator's request that the manager of s has relayed. It runs on that stream's
 // goroutine, so a flood or a slow disk delays only that manager's messages. It returns the size of the reply.
-func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) int {
+func (a *Agent) receiveLogRequest(s *managerStream, request *api.RelayMessage) int {
 	reply := &api.RelayMessage{Id: request.Id}
 	var err error
 	if reply.Body, err = a.serveLogRequest(s, request.Body); err != nil {
@@ -24,12 +25,12 @@ func (a *Agent) receiveLogRequest(s *session, request *api.RelayMessage) int {
 	return reply.SizeVT()
 }
 
-func (a *Agent) serveLogRequest(s *session, request []byte) ([]byte, error) {
+func (a *Agent) serveLogRequest(s *managerStream, request []byte) ([]byte, error) {
 	if !a.peers[s.index].logRequestLimiter.Allow() {
 		return nil, errors.New("the worker receives too many log requests through this manager")
 	}
 	a.mutex.Lock()
-	managers := a.guard.managers
+	managers := a.guard.GetManagers()
 	nowMs, err := a.getMedianClock(time.Now())
 	a.mutex.Unlock()
 	if err != nil {
@@ -41,12 +42,12 @@ func (a *Agent) serveLogRequest(s *session, request []byte) ([]byte, error) {
 // getMedianClock returns a time that lies between the clocks of two honest managers. It requires a lease, so that a
 // replaced manager set cannot grant access.
 func (a *Agent) getMedianClock(now time.Time) (int64, error) {
-	if err := a.guard.checkLease(now); err != nil {
+	if err := a.guard.CheckLease(now); err != nil {
 		return 0, err
 	}
 	var clocksMs []int64
-	for _, s := range a.sessions {
-		if s != nil && getAge(s.clockReceivedAt, now) < streampb.LeaseDuration {
+	for _, s := range a.streams {
+		if s != nil && guard.GetAge(s.clockReceivedAt, now) < streampb.LeaseDuration {
 			clocksMs = append(clocksMs, s.clockMs+now.Sub(s.clockReceivedAt).Milliseconds())
 		}
 	}

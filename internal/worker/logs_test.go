@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 func (a authority) createLogGrant(expiresAt time.Time) *api.Receipt {
@@ -76,7 +77,7 @@ func TestLogRequestsNeedLeaseAndCurrentGrantAndAreRateLimited(t *testing.T) {
 		}
 		c.setReachable(false, 0, 1)
 		advanceClock(streampb.LeaseDuration)
-		if refusal := c.relayLogRequest(grant); refusal != errNoLease.Error() {
+		if refusal := c.relayLogRequest(grant); refusal != guard.ErrNoLease.Error() {
 			t.Errorf("a request without a lease gives %q", refusal)
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 // fakeCluster is four scripted managers and one real agent, inside a synctest bubble.
@@ -217,7 +218,7 @@ func (m *fakeManager) handleRequest(request *workerpb.WorkerRequest) {
 	if heartbeat := request.Heartbeat; heartbeat != nil && m.update != nil {
 		response := &workerpb.WorkerResponse{Heartbeat: &workerpb.HeartbeatReply{
 			Number: heartbeat.Number, Epoch: m.trust.Current().Epoch(),
-			ChangeCounter: lo.Must(decodeAssignmentUpdate(m.update)).assignment.ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
+			ChangeCounter: new(lo.Must(guard.DecodeAssignmentUpdate(m.update))).GetClaimedAssignment().ChangeCounter, ClockMs: time.Now().Add(m.clockSkew).UnixMilli(),
 		}}
 		if heartbeat.Read {
 			response.AssignmentUpdate, m.sentSpecs = m.update, nil

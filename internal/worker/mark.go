@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 // The mark is written after the agent has acted, never before. A restarted agent reads its assignment first, so the
@@ -26,7 +27,7 @@ const (
 // markFile is the state of the mark's coalesced writes.
 type markFile struct {
 	file  *storage.Mark
-	saved position
+	saved guard.Position
 	// timer is not nil while a write is scheduled or in progress.
 	timer *time.Timer
 }
@@ -37,7 +38,7 @@ func getMarkPrefix(clusterID certificate.Hash) []byte {
 }
 
 // openMark returns the stored mark, or zero if there is none for this cluster, as after a restore.
-func (a *Agent) openMark() (position, error) {
+func (a *Agent) openMark() (guard.Position, error) {
 	path := filepath.Join(a.config.DataDirectory, markFileName)
 	file, err := storage.OpenMark(vfs.Default, path)
 	if errors.Is(err, storage.ErrDamaged) {
@@ -47,18 +48,18 @@ func (a *Agent) openMark() (position, error) {
 		}
 	}
 	if err != nil {
-		return position{}, fmt.Errorf("open the mark: %w", err)
+		return guard.Position{}, fmt.Errorf("open the mark: %w", err)
 	}
 	a.markFile.file = file
 	value, found := bytes.CutPrefix(file.Load(), getMarkPrefix(a.config.Trust.ClusterID()))
 	if !found || len(value) != 16 {
-		return position{}, nil
+		return guard.Position{}, nil
 	}
-	return position{epoch: binary.BigEndian.Uint64(value), height: binary.BigEndian.Uint64(value[8:])}, nil
+	return guard.Position{Epoch: binary.BigEndian.Uint64(value), Height: binary.BigEndian.Uint64(value[8:])}, nil
 }
 
 func (a *Agent) scheduleMarkWrite() {
-	if !a.running || a.markFile.timer != nil || a.markFile.saved == a.guard.mark {
+	if !a.running || a.markFile.timer != nil || a.markFile.saved == a.guard.GetMark() {
 		return
 	}
 	a.background.Add(1)
@@ -77,11 +78,11 @@ func (a *Agent) cancelMarkWrite() {
 // saveMark writes the mark if it has changed. It takes the mutex itself.
 func (a *Agent) saveMark() {
 	a.mutex.Lock()
-	mark, saved := a.guard.mark, a.markFile.saved
+	mark, saved := a.guard.GetMark(), a.markFile.saved
 	a.mutex.Unlock()
 	if mark != saved {
-		value := binary.BigEndian.AppendUint64(getMarkPrefix(a.config.Trust.ClusterID()), mark.epoch)
-		if err := a.markFile.file.Store(binary.BigEndian.AppendUint64(value, mark.height)); err != nil {
+		value := binary.BigEndian.AppendUint64(getMarkPrefix(a.config.Trust.ClusterID()), mark.Epoch)
+		if err := a.markFile.file.Store(binary.BigEndian.AppendUint64(value, mark.Height)); err != nil {
 			a.config.Logger.Warn("cannot write the mark", "error", err)
 		}
 	}

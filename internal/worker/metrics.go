@@ -37,7 +37,7 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 	if a.checkReadyLocked(time.Now()) == nil {
 		ready = 1
 	}
-	for index, s := range a.sessions {
+	for index, s := range a.streams {
 		if s != nil {
 			connectedCount++
 		}
@@ -51,15 +51,15 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 	}
 	add(gauge, "ready", "1 while the worker holds a lease and has read its assignment.", ready, nil)
 	add(gauge, "connected_managers", "Managers to which a stream is open.", connectedCount, nil)
-	add(gauge, "epoch", "Epoch of the current manager set.", a.guard.managers.Epoch(), nil)
-	add(gauge, "verified_height", "Height of the newest checkpoint verified for the assignment.", a.guard.mark.height, nil)
-	add(gauge, "assigned_tasks", "Tasks in the verified assignment.", uint64(len(a.guard.assignment.GetTasks())), nil)
+	add(gauge, "epoch", "Epoch of the current manager set.", a.guard.GetManagers().Epoch(), nil)
+	add(gauge, "verified_height", "Height of the newest checkpoint verified for the assignment.", a.guard.GetMark().Height, nil)
+	add(gauge, "assigned_tasks", "Tasks in the verified assignment.", uint64(len(a.guard.GetAssignment().GetTasks())), nil)
 	add(gauge, "running_tasks", "Tasks that have started and not exited.", runningCount, nil)
 	add(gauge, "pending_secrets", "Secrets needed by tasks that have not started.", uint64(len(a.fetches)), nil)
 	add(counter, "task_starts_total", "Attempts to start a task.", a.counters.starts, nil)
 	add(counter, "task_stops_total", "Tasks that were told to stop.", a.counters.stops, nil)
 	add(counter, "task_failures_total", "Tasks that failed without being told to stop.", a.counters.failures, nil)
-	add(counter, "certificate_checks_total", "Certificates whose signatures were checked.", a.guard.verifiedCount, nil)
+	add(counter, "certificate_checks_total", "Certificates whose signatures were checked.", a.guard.CountCertificateChecks(), nil)
 	add(counter, "stale_orders_total", "Copies and old assignment updates dropped without a signature check.", a.counters.staleUpdates, nil)
 	return metrics
 }

@@ -82,8 +82,8 @@ func (a *Agent) reconcile() {
 	defer a.mutex.Unlock()
 	for a.needsReconcile {
 		a.needsReconcile = false
-		assignment, err := a.guard.authorizeAction(time.Now())
-		height := a.guard.mark.height
+		assignment, err := a.guard.AuthorizeAction(time.Now())
+		height := a.guard.GetMark().Height
 		hasActed := err == nil && a.applyAssignment(assignment)
 		a.sendStatus()
 		if hasActed && assignment.Removed && len(a.tasks) == 0 {
@@ -121,7 +121,7 @@ func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 // pass.
 func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Driver)) bool {
 	now := time.Now()
-	if authorized, err := a.guard.authorizeAction(now); err != nil || authorized != assignment || !a.running {
+	if authorized, err := a.guard.AuthorizeAction(now); err != nil || authorized != assignment || !a.running {
 		return false
 	}
 	a.sendOverdueStatus(now)

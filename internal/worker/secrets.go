@@ -50,7 +50,7 @@ func (a *Agent) fetchSecrets(references []*api.SecretReference) []*secretFetch {
 			a.lastFetchID++
 			fetch = &secretFetch{id: a.lastFetchID, key: key, startedAt: time.Now()}
 			a.fetches[key] = fetch
-			for index := range a.sessions {
+			for index := range a.streams {
 				a.collectShare(fetch, index)
 			}
 			a.retrySoon()
@@ -78,7 +78,7 @@ func listSecretValues(fetches []*secretFetch) ([][]byte, error) {
 // the assignment update without it. A manager that has yet to send the assignment update is asked by retryFetches. It
 // may release the mutex.
 func (a *Agent) collectShare(fetch *secretFetch, index int) {
-	s := a.sessions[index]
+	s := a.streams[index]
 	if s == nil || fetch.isDone || fetch.shares[index] != nil {
 		return
 	}
@@ -86,14 +86,14 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 		return pushed.Name == fetch.key.name && pushed.Version == fetch.key.version
 	}); position >= 0 {
 		a.addShare(fetch, index, s.pushedShares[position].Payload, s.pushedShares[position].Share)
-	} else if s.assignmentCounter >= a.guard.assignment.GetChangeCounter() {
+	} else if s.assignmentCounter >= a.guard.GetAssignment().GetChangeCounter() {
 		s.requestShare(fetch, time.Now())
 	}
 }
 
 // receivePushedShares handles the shares that came with an assignment update on s, which may be none. It may release
 // the mutex.
-func (a *Agent) receivePushedShares(s *session, shares []*workerpb.PushedShare) {
+func (a *Agent) receivePushedShares(s *managerStream, shares []*workerpb.PushedShare) {
 	s.pushedShares = shares
 	for _, fetch := range slices.Collect(maps.Values(a.fetches)) {
 		a.collectShare(fetch, s.index)
@@ -105,7 +105,7 @@ func (a *Agent) receivePushedShares(s *session, shares []*workerpb.PushedShare) 
 
 // discardPushedShares forgets the shares that no task needed, so that they do not outlive a task that has started.
 func (a *Agent) discardPushedShares() {
-	for _, s := range a.sessions {
+	for _, s := range a.streams {
 		if s != nil {
 			s.pushedShares = nil
 		}
@@ -113,7 +113,7 @@ func (a *Agent) discardPushedShares() {
 }
 
 // requestShare asks the manager, unless it has given its share or has a recent request outstanding.
-func (s *session) requestShare(fetch *secretFetch, now time.Time) {
+func (s *managerStream) requestShare(fetch *secretFetch, now time.Time) {
 	if fetch.shares[s.index] == nil && now.Sub(fetch.requestedAt[s.index]) >= secretReplyTimeout {
 		fetch.requestedAt[s.index] = now
 		s.stream.Send(&workerpb.WorkerRequest{Secret: &workerpb.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}})
@@ -121,7 +121,7 @@ func (s *session) requestShare(fetch *secretFetch, now time.Time) {
 }
 
 func (a *Agent) retryFetches(now time.Time) {
-	leaseError := a.guard.checkLease(now)
+	leaseError := a.guard.CheckLease(now)
 	for _, fetch := range a.fetches {
 		if fetch.isDone {
 			continue
@@ -131,7 +131,7 @@ func (a *Agent) retryFetches(now time.Time) {
 			fetch.startedAt = now
 		}
 		if now.Sub(fetch.startedAt) < secretTimeout {
-			for _, s := range a.sessions {
+			for _, s := range a.streams {
 				if s != nil {
 					s.requestShare(fetch, now)
 				}
@@ -144,7 +144,7 @@ func (a *Agent) retryFetches(now time.Time) {
 }
 
 // receiveSecretReply accepts one reply per request.
-func (a *Agent) receiveSecretReply(s *session, reply *workerpb.SecretReply) {
+func (a *Agent) receiveSecretReply(s *managerStream, reply *workerpb.SecretReply) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	fetch := a.findOutstandingFetch(s.index, reply.Id)

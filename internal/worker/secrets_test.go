@@ -93,7 +93,7 @@ func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 		}
 		c.agent.mutex.Lock()
 		defer c.agent.mutex.Unlock()
-		for index, s := range c.agent.sessions {
+		for index, s := range c.agent.streams {
 			if slices.ContainsFunc(c.listRequests(index), func(request *workerpb.WorkerRequest) bool { return request.Secret != nil }) {
 				t.Errorf("the agent asked manager %d for its share", index)
 			}

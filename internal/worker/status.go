@@ -83,15 +83,15 @@ func createStatusUpdate(status driver.Status) *statepb.TaskStatusUpdate {
 	}
 }
 
-// sendStatus sends the batch to every manager. The status updates and the counter travel together, so no manager learns of an
-// assignment that omits a task before it learns that the task has started.
+// sendStatus sends the batch to every manager. The status updates and the counter travel together, so no manager learns
+// of an assignment that omits a task before it learns that the task has started.
 func (a *Agent) sendStatus() {
 	batch := &a.status
 	if len(batch.statusUpdates) == 0 && batch.changeCounter == batch.sentChangeCounter {
 		return
 	}
 	request := &workerpb.WorkerRequest{Status: batch.createStatus(batch.statusUpdates)}
-	for _, s := range a.sessions {
+	for _, s := range a.streams {
 		if s != nil {
 			s.stream.Send(request)
 		}

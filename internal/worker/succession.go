@@ -77,7 +77,7 @@ func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.
 func (a *Agent) hasLease() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.guard.checkLease(time.Now()) == nil
+	return a.guard.CheckLease(time.Now()) == nil
 }
 
 // findSuccessor asks at each manager's address. A succession certifies itself, so it does not matter who responds.
@@ -87,7 +87,7 @@ func (a *Agent) findSuccessor(ctx context.Context) *certificate.Trust {
 		trust = stored
 	}
 	a.mutex.Lock()
-	isCurrent := a.guard.managers.Epoch() == trust.Current().Epoch()
+	isCurrent := a.guard.GetManagers().Epoch() == trust.Current().Epoch()
 	a.mutex.Unlock()
 	if !isCurrent {
 		return nil

@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/docker"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
 	"github.com/quorate/quorate/internal/worker/driver/process"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
 // The names of the drivers.

@@ -118,6 +118,7 @@ func TestIndependentPackagesDoNotImportEachOther(t *testing.T) {
 	}{
 		{"cmd/quorate", []string{"internal/verify", "internal/e2e", "testing"}},
 		{"internal/worker", slices.Concat(managerSide, []string{"client"})},
+		{"internal/worker/guard", slices.Concat(inputOutput, []string{"internal/worker/driver", "net"})},
 		{"client", managerSide},
 		{"internal/replica", []string{"internal/state"}},
 		{"internal/consensus", slices.Concat(inputOutput, []string{"internal/state", "net"})},

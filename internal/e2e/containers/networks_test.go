@@ -14,7 +14,7 @@ import (
 
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/directory"
-	"github.com/quorate/quorate/internal/worker/overlay"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {

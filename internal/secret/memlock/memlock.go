@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,10 +19,21 @@ func CanSwap() bool {
 		return false
 	}
 	// A file that cannot be read sets no limit.
-	membership, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(string(membership), "0::")
-	limit, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", strings.TrimSpace(group), "memory.swap.max"))
+	limit, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", getControlGroup(), "memory.swap.max"))
 	return string(limit) != "0\n"
+}
+
+// getControlGroup returns the path of this process in the unified hierarchy, or "" if that is unknown.
+func getControlGroup() string {
+	if self, err := procfs.Self(); err == nil {
+		groups, _ := self.Cgroups()
+		for _, group := range groups {
+			if group.HierarchyID == 0 {
+				return group.Path
+			}
+		}
+	}
+	return ""
 }
 
 // LockProcess locks each page of this process in memory from its first use. Child processes do not inherit the lock.

@@ -7,8 +7,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/wire/directory"
-	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
 // endpointConsumer selects what the router of a container worker would select for the same tasks, and routes nothing.

@@ -1,7 +1,8 @@
 // Package docker is a driver that runs each task as a container of the Docker Engine on the worker's machine.
 //
 // The engine is the only store of its tasks: record.go describes the labels. prepare.go, image.go, files.go and
-// container.go turn a spec into a container, supervise.go and health.go follow it until its exit, and logs.go copies its output.
+// container.go turn a spec into a container, supervise.go and health.go follow it until its exit, and logs.go copies
+// its output.
 package docker
 
 import (
@@ -26,7 +27,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
-	"github.com/quorate/quorate/internal/worker/overlay"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 // Config configures a Driver.
@@ -266,7 +267,8 @@ func (d *Driver) waitForRemovals(ctx context.Context) error {
 	return d.waitForEach(ctx, d.removedTasks, func(t *task) <-chan struct{} { return t.removed })
 }
 
-// waitForEach calls begin for each of tasks, under the mutex, and waits until all the channels that it returns are closed.
+// waitForEach calls begin for each of tasks, under the mutex, and waits until all the channels that it returns are
+// closed.
 func (d *Driver) waitForEach(ctx context.Context, tasks map[uint64]*task, begin func(*task) <-chan struct{}) error {
 	var completions []<-chan struct{}
 	d.mutex.Lock()

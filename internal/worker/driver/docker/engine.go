@@ -1,15 +1,15 @@
 package docker
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/moby/moby/client"
+	"github.com/prometheus/procfs"
 
 	"github.com/quorate/quorate/internal/async/wait"
 )
@@ -44,6 +44,11 @@ func (d *Driver) findProcessID(t *task) int {
 
 // hasProcessExited reports whether no process with pid is in the container's control group. It needs no engine.
 func (t *task) hasProcessExited(pid int) bool {
-	controlGroups, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
-	return errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Contains(controlGroups, []byte(t.containerID))
+	var controlGroups []procfs.Cgroup
+	process, err := procfs.NewProc(pid)
+	if err == nil {
+		controlGroups, err = process.Cgroups()
+	}
+	isOfContainer := func(group procfs.Cgroup) bool { return strings.Contains(group.Path, t.containerID) }
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(controlGroups, isOfContainer)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/worker/overlay"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 func FuzzDecodeRecord(f *testing.F) {

@@ -16,9 +16,9 @@ import (
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/worker/discovery"
 	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/overlay"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 func (d *Driver) openRouter() {

@@ -14,7 +14,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/overlay"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 const (

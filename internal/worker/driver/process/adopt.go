@@ -87,7 +87,7 @@ func killProcessesWithTokens(tokens map[string]bool) error {
 	}
 	processes, err := listProcessesWithTokens(tokens)
 	for _, stat := range processes {
-		if leftover, err := openProcess(stat.pid, stat.startTicks); err == nil {
+		if leftover, err := openProcess(stat.PID, stat.Starttime); err == nil {
 			_ = leftover.sendSignal(syscall.SIGKILL, 0)
 			leftover.release()
 		}
@@ -130,7 +130,7 @@ func openProcess(pid int, startTicks uint64) (*adoptedProcess, error) {
 	}
 	process := &adoptedProcess{pid: pid, startTicks: startTicks, file: os.NewFile(uintptr(descriptor), "pidfd")}
 	// The start time is compared after the pidfd is open, so the pidfd cannot name a later owner of the PID.
-	if _, err = process.readStat(); err == nil {
+	if err = process.checkStartTime(); err == nil {
 		process.descriptor, err = process.file.SyscallConn()
 	}
 	if err != nil {
@@ -140,12 +140,13 @@ func openProcess(pid int, startTicks uint64) (*adoptedProcess, error) {
 	return process, nil
 }
 
-func (p *adoptedProcess) readStat() (processStat, error) {
+// checkStartTime returns errProcessGone if no process has the PID, or a later one has.
+func (p *adoptedProcess) checkStartTime() error {
 	stat, err := readProcessStat(p.pid)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && stat.startTicks != p.startTicks {
-		return processStat{}, errProcessGone
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) || err == nil && stat.Starttime != p.startTicks {
+		return errProcessGone
 	}
-	return stat, err
+	return err
 }
 
 func (p *adoptedProcess) sendSignal(signal syscall.Signal, flags int) (err error) {
@@ -180,8 +181,10 @@ func (p *adoptedProcess) waitForExit() (exit, error) {
 	}
 	p.signal(syscall.SIGKILL)
 	// The status is in /proc until the new parent reaps the process and, since Linux 6.15, in the pidfd afterwards.
-	if stat, err := p.readStat(); err == nil {
-		return describeExit(stat.exitStatus), nil
+	// The start time is checked afterwards, so that the status is not that of a later owner of the PID.
+	status, statusError := readExitStatus(p.pid)
+	if statusError == nil && p.checkStartTime() == nil {
+		return describeExit(status), nil
 	}
 	outcome := exit{code: driver.ExitCodeUnknown, message: "exited with an unknown status after the agent restarted"}
 	err = p.descriptor.Control(func(fd uintptr) {

@@ -138,7 +138,7 @@ func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 		f.startTask(1, &api.TaskSpec{})
 		require.NoError(t, f.StopAll(t.Context()))
 		f.editEntry(1, func(e *entry) {
-			e.Exited, e.Failure, e.PID, e.StartTicks = false, "", stat.pid, stat.startTicks
+			e.Exited, e.Failure, e.PID, e.StartTicks = false, "", stat.PID, stat.Starttime
 			edit(e)
 		})
 		f = f.reopen()
@@ -225,7 +225,7 @@ func TestTaskWithoutASupervisorIsAdoptedAndItsLogTrimmed(t *testing.T) {
 	earlier.Stdout, earlier.SysProcAttr = output, &syscall.SysProcAttr{Setsid: true}
 	require.NoError(t, earlier.Start())
 	stat := lo.Must(readProcessStat(earlier.Process.Pid))
-	f.saveEntry(&entry{ID: 1, Service: "web", RunsCommand: true, Token: "token", BootID: f.bootID, PID: stat.pid, StartTicks: stat.startTicks})
+	f.saveEntry(&entry{ID: 1, Service: "web", RunsCommand: true, Token: "token", BootID: f.bootID, PID: stat.PID, StartTicks: stat.Starttime})
 	f = f.reopen()
 	waitUntil(t, "the log is trimmed", func() bool {
 		info := lo.Must(output.Stat())

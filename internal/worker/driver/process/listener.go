@@ -1,20 +1,17 @@
 package process
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"net/http/httptrace"
 	"net/netip"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
@@ -70,45 +67,23 @@ func isAcceptedBy(ctx context.Context, rootPID int, port uint16, connection net.
 // listSockets returns, as the targets of links in /proc/PID/fd, the sockets of processes that serve port on probeAddress:
 // the one that is connected to remotePort or, if that is 0, the listeners.
 func listSockets(port, remotePort uint16) (sockets []string, err error) {
-	const localField, remoteField, inodeField = 1, 2, 9
-	for _, path := range []string{"/proc/self/net/tcp", "/proc/self/net/tcp6"} {
-		table, openError := os.Open(path)
-		if errors.Is(openError, fs.ErrNotExist) {
-			continue
-		} else if openError != nil {
-			return nil, openError
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	for _, readTable := range []func() (procfs.NetTCP, error){proc.NetTCP, proc.NetTCP6} {
+		table, err := readTable()
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
-		lines := bufio.NewScanner(table)
-		for lines.Scan() {
-			fields := strings.Fields(lines.Text())
-			if len(fields) <= inodeField || fields[inodeField] == "0" {
-				continue
-			}
-			local, remote := parseSocketAddress(fields[localField]), parseSocketAddress(fields[remoteField])
-			if local.Port() == port && remote.Port() == remotePort && (local.Addr() == probeAddress || local.Addr().IsUnspecified()) {
-				sockets = append(sockets, "socket:["+fields[inodeField]+"]")
+		for _, socket := range table {
+			servesProbes := socket.LocalAddr.Equal(probeAddress.AsSlice()) || socket.LocalAddr.IsUnspecified()
+			if socket.Inode != 0 && socket.LocalPort == uint64(port) && socket.RemPort == uint64(remotePort) && servesProbes {
+				sockets = append(sockets, fmt.Sprintf("socket:[%d]", socket.Inode))
 			}
 		}
-		err = errors.Join(err, lines.Err(), table.Close())
 	}
-	return sockets, err
-}
-
-// parseSocketAddress parses hexadecimal 32-bit words in host byte order, a colon and a port. Other text gives an
-// invalid address.
-func parseSocketAddress(text string) netip.AddrPort {
-	words, portText, _ := strings.Cut(text, ":")
-	var address []byte
-	for word := range slices.Chunk([]byte(words), 8) {
-		value, err := strconv.ParseUint(string(word), 16, 32)
-		if err != nil {
-			return netip.AddrPort{}
-		}
-		address = binary.NativeEndian.AppendUint32(address, uint32(value))
-	}
-	port, _ := strconv.ParseUint(portText, 16, 16)
-	parsed, _ := netip.AddrFromSlice(address)
-	return netip.AddrPortFrom(parsed.Unmap(), uint16(port))
+	return sockets, nil
 }
 
 // countOwnedSockets returns how many of sockets are open in the descendants of rootPID, or in their sessions.
@@ -118,22 +93,23 @@ func countOwnedSockets(rootPID int, sockets []string) (int, error) {
 	for memberCount := 0; memberCount < len(isMember); {
 		memberCount = len(isMember)
 		for _, stat := range processes {
-			if isMember[stat.parentID] || isMember[stat.sessionID] {
-				isMember[stat.pid] = true
+			if isMember[stat.PPID] || isMember[stat.Session] {
+				isMember[stat.PID] = true
 			}
 		}
 	}
 	for pid := range isMember {
-		directory := fmt.Sprintf("/proc/%d/fd/", pid)
-		descriptors, readError := os.ReadDir(directory)
+		process, openError := procfs.NewProc(pid)
+		if openError != nil {
+			// The process has exited.
+			continue
+		}
+		targets, readError := process.FileDescriptorTargets()
 		if errors.Is(readError, fs.ErrPermission) && pid != rootPID {
 			// A process with file capabilities hides its descriptors, and must still be able to become healthy.
 			return len(sockets), nil
 		}
-		for _, descriptor := range descriptors {
-			target, _ := os.Readlink(directory + descriptor.Name())
-			remaining = slices.DeleteFunc(remaining, func(socket string) bool { return socket == target })
-		}
+		remaining = slices.DeleteFunc(remaining, func(socket string) bool { return slices.Contains(targets, socket) })
 	}
 	return len(sockets) - len(remaining), err
 }

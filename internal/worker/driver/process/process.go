@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/secret/memlock"
@@ -200,7 +201,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 
 	initial := t.entry
 	d.mutex.Unlock()
-	var stat processStat
+	var stat procfs.ProcStat
 	pid, err := 0, d.ledger.writeEntry(initial, true)
 	if err == nil {
 		pid, err = d.startProcess(t, initial, request.Secrets)
@@ -222,7 +223,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	if err != nil {
 		d.finishTask(t, exit{code: driver.ExitCodeUnknown, message: "cannot start: " + err.Error()})
 	} else if !d.isClosed {
-		t.PID, t.StartTicks = stat.pid, stat.startTicks
+		t.PID, t.StartTicks = stat.PID, stat.Starttime
 		d.monitorTask(t)
 		d.saveEntry(&t.entry)
 	}

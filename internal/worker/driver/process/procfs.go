@@ -3,13 +3,14 @@ package process
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
 func readBootID() (string, error) {
@@ -17,57 +18,55 @@ func readBootID() (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
-// processStat holds fields 1, 4, 6, 22 and 52 of /proc/PID/stat.
-type processStat struct {
-	pid, parentID, sessionID int
-	startTicks               uint64
-	// exitStatus is meaningful for a zombie.
-	exitStatus syscall.WaitStatus
+func readProcessStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
 }
 
-func readProcessStat(pid int) (processStat, error) {
+// readExitStatus returns the status of the zombie with pid. It is field 52 of /proc/PID/stat, which procfs omits.
+func readExitStatus(pid int) (syscall.WaitStatus, error) {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil {
-		return processStat{}, err
+		return 0, err
 	}
 	// Field 2 is the program's name in parentheses, which may hold spaces and parentheses.
-	const firstField = 3
+	const firstField, exitStatusField = 3, 52
 	fields := strings.Fields(string(content[bytes.LastIndexByte(content, ')')+1:]))
-	if len(fields) <= 52-firstField {
-		return processStat{}, fmt.Errorf("/proc/%d/stat has %d fields, expected at least 52", pid, len(fields)+firstField-1)
+	if len(fields) <= exitStatusField-firstField {
+		return 0, fmt.Errorf("/proc/%d/stat has %d fields, expected at least %d", pid, len(fields)+firstField-1, exitStatusField)
 	}
-	parentID, parentError := strconv.Atoi(fields[4-firstField])
-	sessionID, sessionError := strconv.Atoi(fields[6-firstField])
-	startTicks, startError := strconv.ParseUint(fields[22-firstField], 10, 64)
-	exitStatus, exitError := strconv.Atoi(fields[52-firstField])
-	stat := processStat{pid: pid, parentID: parentID, sessionID: sessionID, startTicks: startTicks, exitStatus: syscall.WaitStatus(exitStatus)}
-	return stat, errors.Join(parentError, sessionError, startError, exitError)
+	status, err := strconv.Atoi(fields[exitStatusField-firstField])
+	return syscall.WaitStatus(status), err
 }
 
 // listProcesses returns the processes for which isSelected holds, oldest first.
-func listProcesses(isSelected func(pid int) bool) (processes []processStat, err error) {
-	directories, err := os.ReadDir("/proc")
-	for _, directory := range directories {
-		if pid, err := strconv.Atoi(directory.Name()); err == nil && isSelected(pid) {
+func listProcesses(isSelected func(pid int) bool) (processes []procfs.ProcStat, err error) {
+	all, err := procfs.AllProcs()
+	for _, process := range all {
+		if isSelected(process.PID) {
 			// The process may have exited.
-			if stat, err := readProcessStat(pid); err == nil {
+			if stat, err := process.Stat(); err == nil {
 				processes = append(processes, stat)
 			}
 		}
 	}
-	slices.SortFunc(processes, func(a, b processStat) int {
-		return cmp.Or(cmp.Compare(a.startTicks, b.startTicks), cmp.Compare(a.pid, b.pid))
+	slices.SortFunc(processes, func(a, b procfs.ProcStat) int {
+		return cmp.Or(cmp.Compare(a.Starttime, b.Starttime), cmp.Compare(a.PID, b.PID))
 	})
 	return processes, err
 }
 
 // listProcessesWithTokens returns the processes that have one of tokens in their environment.
-func listProcessesWithTokens(tokens map[string]bool) ([]processStat, error) {
+func listProcessesWithTokens(tokens map[string]bool) ([]procfs.ProcStat, error) {
 	// The start times are read first, so that none is that of a later owner of the PID.
 	processes, err := listProcesses(func(int) bool { return true })
-	return slices.DeleteFunc(processes, func(stat processStat) bool {
-		// The environment of a process that has exited, or is another user's, cannot be read.
-		environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", stat.pid))
+	return slices.DeleteFunc(processes, func(stat procfs.ProcStat) bool {
+		// The environment of a process that has exited, or is another user's, cannot be read. It can exceed the 1 MiB
+		// at which procfs.Proc.Environ truncates it.
+		environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", stat.PID))
 		for variable := range bytes.SplitSeq(environment, []byte{0}) {
 			if token, found := bytes.CutPrefix(variable, []byte(tokenVariable+"=")); found && tokens[string(token)] {
 				return false

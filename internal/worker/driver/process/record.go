@@ -49,8 +49,8 @@ func (d *Driver) listRunningEntries() (entries []entry, err error) {
 		return target == expectedTarget
 	})
 	for _, stat := range processes {
-		if found, isValid := readRecordedEntry(stat.pid); isValid {
-			found.PID, found.StartTicks = stat.pid, stat.startTicks
+		if found, isValid := readRecordedEntry(stat.PID); isValid {
+			found.PID, found.StartTicks = stat.PID, stat.Starttime
 			entries = append(entries, found)
 		}
 	}

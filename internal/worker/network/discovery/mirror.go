@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 // View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.
@@ -21,21 +22,12 @@ type Consumer interface {
 	ApplyView(workerKey certificate.PublicKey, view View)
 }
 
-// Position assignment updates the checkpoints of one cluster. The height alone does not: a new epoch starts from the
-// reconfiguration block, even if the old epoch committed descendants of it.
-type Position struct{ Epoch, Height uint64 }
-
-// IsBefore reports whether p is older than other.
-func (p Position) IsBefore(other Position) bool {
-	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Height < other.Height
-}
-
 // subscription is the state of one selection.
 type subscription struct {
 	// root is the verified copy, or nil.
 	root *directory.Node
 	// position is that of root or, without one, the oldest that is acceptable.
-	position Position
+	position guard.Position
 	// needsWholeProof is set after a proof that referred to a node outside root.
 	needsWholeProof bool
 }
@@ -45,7 +37,7 @@ type Mirror struct {
 	workerKey     certificate.PublicKey
 	subscriptions map[directory.Selection]*subscription
 	// newest is the highest position that the worker has verified.
-	newest Position
+	newest guard.Position
 }
 
 // NewMirror returns a mirror without subscriptions.
@@ -55,7 +47,7 @@ func NewMirror(workerKey certificate.PublicKey) *Mirror {
 
 // Subscribe replaces the selections, and reports whether that has dropped a copy. mark is the position of the worker's
 // assignment. A new selection accepts nothing older than mark, or than any copy that the mirror has held.
-func (m *Mirror) Subscribe(selections []directory.Selection, mark Position) (hasChanged bool) {
+func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position) (hasChanged bool) {
 	if m.newest.IsBefore(mark) {
 		m.newest = mark
 	}
@@ -101,7 +93,7 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 	if err != nil {
 		return false, err
 	}
-	position := Position{checkpoint.Epoch, checkpoint.Height}
+	position := guard.Position{Epoch: checkpoint.Epoch, Height: checkpoint.Height}
 	if m.newest.IsBefore(position) {
 		m.newest = position
 	}

@@ -17,15 +17,16 @@ import (
 )
 
 // tunnel is the VXLAN device of a worker. For each peer it has a route to the peer's subnet through that subnet's first
-// address, a neighbor entry from there to the peer's MAC address, and a forwarding entry from there to the peer's machine.
-// It learns nothing from packets.
+// address, a neighbor entry from there to the peer's MAC address, and a forwarding entry from there to the peer's
+// machine. It learns nothing from packets.
 type tunnel struct {
 	subnet Subnet
 	// link is nil until a worker on another machine needs it.
 	link netlink.Link
 	// source is the worker's own address, if this machine has it.
 	source netip.Addr
-	// adoptedPeers is what the kernel had at first, and peers what has been written since. Both are nil before the first plan.
+	// adoptedPeers is what the kernel had at first, and peers what has been written since. Both are nil before the
+	// first plan.
 	adoptedPeers, peers map[Subnet]netip.Addr
 	localAddresses      map[netip.Addr]bool
 }
@@ -68,7 +69,8 @@ func (t *tunnel) readKernel() (err error) {
 	return cmp.Or(addressErr, err)
 }
 
-// planPeers returns the address of each worker on another machine. One whose host name is not resolved keeps its last address.
+// planPeers returns the address of each worker on another machine. One whose host name is not resolved keeps its last
+// address.
 func (t *tunnel) planPeers(in *inputs) (map[Subnet]netip.Addr, error) {
 	if t.peers == nil {
 		if err := t.readKernel(); err != nil {
@@ -91,7 +93,8 @@ func (t *tunnel) planPeers(in *inputs) (map[Subnet]netip.Addr, error) {
 	return peers, nil
 }
 
-// ensureLink creates the device, or replaces it if the worker's address has changed. Peers accept only that source address.
+// ensureLink creates the device, or replaces it if the worker's address has changed. Peers accept only that source
+// address.
 func (t *tunnel) ensureLink() error {
 	if existing, _ := t.link.(*netlink.Vxlan); existing == nil || convertIP(existing.SrcAddr) != t.source {
 		attributes := netlink.NewLinkAttrs()
@@ -141,8 +144,8 @@ func (t *tunnel) describePeer(subnet Subnet, address netip.Addr) (forwarding, ne
 		&netlink.Route{LinkIndex: index, Dst: subnet.convertToIPNet(), Gw: nextHop, Src: t.subnet.GetGateway().AsSlice(), Flags: int(netlink.FLAG_ONLINK)}
 }
 
-// resolveHosts keeps inputs.hostAddresses current until ctx ends. It has its own goroutine, so that a slow DNS server delays
-// no endpoint.
+// resolveHosts keeps inputs.hostAddresses current until ctx ends. It has its own goroutine, so that a slow DNS server
+// delays no endpoint.
 func (r *Router) resolveHosts(ctx context.Context) {
 	for waitForSignal(ctx, r.routesChanged, resyncInterval) {
 		r.mutex.Lock()

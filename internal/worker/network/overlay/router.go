@@ -2,7 +2,8 @@
 //
 // Each worker has one subnet on a bridge, and reaches the other subnets through VXLAN (tunnel.go). An nftables table
 // translates the virtual addresses of services and the ingress ports to endpoints, and drops traffic between tasks that
-// share no network (rules.nft). A separate process answers DNS queries (package resolver). All of these outlive the agent.
+// share no network (rules.nft). A separate process answers DNS queries (package resolver). All of these outlive the
+// agent.
 //
 // plan.go computes their state from the verified directory and the local tasks, and kernel.go writes it.
 package overlay
@@ -19,8 +20,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/directory"
-	"github.com/quorate/quorate/internal/worker/discovery"
-	"github.com/quorate/quorate/internal/worker/overlay/resolver"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/overlay/resolver"
 )
 
 // Attachment is what the router knows of a local task.
@@ -35,7 +36,8 @@ type Attachment struct {
 
 // Engine manages the bridge of a subnet, to which it connects containers.
 type Engine interface {
-	// EnsureBridge creates the bridge unless it exists. The engine must drop all traffic to it that the router has not accepted.
+	// EnsureBridge creates the bridge unless it exists. The engine must drop all traffic to it that the router has not
+	// accepted.
 	EnsureBridge(ctx context.Context, subnet Subnet) error
 	// RemoveBridge removes the bridge if it exists.
 	RemoveBridge(ctx context.Context, subnet Subnet) error

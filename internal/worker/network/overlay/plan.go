@@ -10,8 +10,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
-	"github.com/quorate/quorate/internal/worker/discovery"
-	"github.com/quorate/quorate/internal/worker/overlay/resolver"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/overlay/resolver"
 )
 
 var (
@@ -34,7 +34,8 @@ type ingressPlan struct {
 	Targets []netip.AddrPort
 }
 
-// listValues iterates over the values in trie. Being certified, they fail to decode only if a later release changes their type.
+// listValues iterates over the values in trie. Being certified, they fail to decode only if a later release changes
+// their type.
 func listValues[M any, P interface {
 	*M
 	api.Message

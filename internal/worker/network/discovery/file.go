@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 const fileVersion = 1
@@ -16,13 +17,13 @@ const fileVersion = 1
 type storedMirror struct {
 	FormatVersion int              `json:"format_version"`
 	ClusterID     certificate.Hash `json:"cluster_id"`
-	Newest        Position         `json:"newest"`
+	Newest        guard.Position   `json:"newest"`
 	Copies        []storedCopy     `json:"copies"`
 }
 
 type storedCopy struct {
 	Selection directory.Selection `json:"selection"`
-	Position  Position            `json:"position"`
+	Position  guard.Position      `json:"position"`
 	RootHash  certificate.Hash    `json:"root_hash"`
 	Proof     []byte              `json:"proof"`
 }
@@ -43,8 +44,8 @@ func (m *Mirror) Save(path string, clusterID certificate.Hash) error {
 	return renameio.WriteFile(path, encoded, 0o600)
 }
 
-// Load adds the copies in the file at path. After a restore, the file is of another cluster than clusterID. Its copies then
-// serve until the first update, whatever that one's position.
+// Load adds the copies in the file at path. After a restore, the file is of another cluster than clusterID. Its copies
+// then serve until the first update, whatever that one's position.
 func (m *Mirror) Load(path string, clusterID certificate.Hash) error {
 	var stored storedMirror
 	encoded, err := os.ReadFile(path)

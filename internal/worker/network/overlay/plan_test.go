@@ -11,7 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
-	"github.com/quorate/quorate/internal/worker/discovery"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
 func planEndpoints(port *api.Port, endpoints ...*workerpb.DirectoryEndpoint) *rulesPlan {

@@ -1,10 +1,11 @@
-package worker
+package guard
 
 import (
 	"testing"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/link/linktest"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -21,7 +22,7 @@ const (
 )
 
 type guardModelState struct {
-	guard guard
+	guard Guard
 	tick  int
 }
 
@@ -42,7 +43,7 @@ func (s guardModelState) listSuccessors() (successors []guardModelState) {
 				}
 				next := s
 				reply := &workerpb.HeartbeatReply{Epoch: s.guard.managers.Epoch(), ChangeCounter: counter}
-				next.guard.recordHeartbeatReply(index, reply, getTickTime(sentTick), getTickTime(s.tick))
+				next.guard.RecordHeartbeatReply(index, reply, getTickTime(sentTick), getTickTime(s.tick))
 				successors = append(successors, next)
 			}
 		}
@@ -51,9 +52,9 @@ func (s guardModelState) listSuccessors() (successors []guardModelState) {
 }
 
 func TestNoInterleavingAuthorizesAnAssignmentUpdateEightSecondsAfterItsSuccessor(t *testing.T) {
-	initial := guardModelState{guard: guard{managers: newAuthority("model").trust.Current(), assignment: &workerpb.Assignment{ChangeCounter: 1}}}
+	initial := guardModelState{guard: Guard{managers: linktest.NewEpoch(t).Trust.Current(), assignment: &workerpb.Assignment{ChangeCounter: 1}}}
 	for index := range certificate.ManagerCount {
-		initial.guard.recordHeartbeatReply(index, &workerpb.HeartbeatReply{Epoch: initial.guard.managers.Epoch(), ChangeCounter: 1}, getTickTime(0), getTickTime(0))
+		initial.guard.RecordHeartbeatReply(index, &workerpb.HeartbeatReply{Epoch: initial.guard.managers.Epoch(), ChangeCounter: 1}, getTickTime(0), getTickTime(0))
 	}
 	initial.guard.hasRead = true
 
@@ -61,10 +62,10 @@ func TestNoInterleavingAuthorizesAnAssignmentUpdateEightSecondsAfterItsSuccessor
 	visited := map[guardModelState]bool{initial: true}
 	for queue := []guardModelState{initial}; len(queue) > 0; queue = queue[1:] {
 		current := queue[0]
-		if _, err := current.guard.authorizeAction(getTickTime(current.tick)); err == nil {
+		if _, err := current.guard.AuthorizeAction(getTickTime(current.tick)); err == nil {
 			lastActionTick = max(lastActionTick, current.tick)
 		}
-		if current.guard.checkLease(getTickTime(current.tick)) == nil {
+		if current.guard.CheckLease(getTickTime(current.tick)) == nil {
 			lastLeaseTick = max(lastLeaseTick, current.tick)
 		}
 		for _, next := range current.listSuccessors() {

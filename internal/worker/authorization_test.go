@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 // listForgedAssignments returns assignment updates for task 666 that a worker of a must refuse, if it has verified
@@ -95,7 +96,7 @@ func TestAssignmentUpdateWaitsForLease(t *testing.T) {
 		c.commitTasks(createTasks(1), 0)
 		advanceClock(time.Minute)
 		c.expectStarts()
-		if err := c.agent.CheckReady(); !errors.Is(err, errNoLease) {
+		if err := c.agent.CheckReady(); !errors.Is(err, guard.ErrNoLease) {
 			t.Fatalf("CheckReady returned %v, expected no lease", err)
 		}
 
@@ -401,26 +402,26 @@ func FuzzAcceptAssignmentUpdate(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, isReadResponse bool) {
-		g := guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
-		first := lo.Must(decodeAssignmentUpdate(current))
-		if err := g.acceptAssignmentUpdate(&first, false); err != nil {
+		g := guard.New(workerKey.Public(), a.trust.Current())
+		first := lo.Must(guard.DecodeAssignmentUpdate(current))
+		if err := g.AcceptAssignmentUpdate(&first, false); err != nil {
 			t.Fatal(err)
 		}
 		update := &workerpb.AssignmentUpdate{}
 		if update.UnmarshalVT(encoded) != nil {
 			return
 		}
-		decoded, err := decodeAssignmentUpdate(update)
+		decoded, err := guard.DecodeAssignmentUpdate(update)
 		if err != nil {
 			return
 		}
 		_, _ = collectSpecs(nil, &decoded)
-		err = g.acceptAssignmentUpdate(&decoded, isReadResponse)
-		if g.assignment == first.assignment && g.mark == (position{2, 5}) {
+		err = g.AcceptAssignmentUpdate(&decoded, isReadResponse)
+		if g.GetAssignment() == first.GetClaimedAssignment() && g.GetMark() == (guard.Position{Epoch: 2, Height: 5}) {
 			return
 		}
-		if err != nil || !bytes.Equal(update.Assignment, valid.Assignment) || g.mark != (position{2, 100}) {
-			t.Fatalf("the guard moved to %v at %v, with error %v", g.assignment, g.mark, err)
+		if err != nil || !bytes.Equal(update.Assignment, valid.Assignment) || g.GetMark() != (guard.Position{Epoch: 2, Height: 100}) {
+			t.Fatalf("the guard moved to %v at %v, with error %v", g.GetAssignment(), g.GetMark(), err)
 		}
 	})
 }
@@ -430,14 +431,14 @@ func BenchmarkAcceptAssignmentUpdate(b *testing.B) {
 	update := a.createAssignmentUpdate(5, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15)
 	for name, isFirst := range map[string]bool{"first copy": true, "later copy": false} {
 		b.Run(name, func(b *testing.B) {
-			var g guard
+			var g *guard.Guard
 			for b.Loop() {
-				if isFirst || g.managers == nil {
-					g = guard{workerKey: workerKey.Public(), managers: a.trust.Current()}
+				if isFirst || g == nil {
+					g = guard.New(workerKey.Public(), a.trust.Current())
 				}
-				decoded := lo.Must(decodeAssignmentUpdate(update))
+				decoded := lo.Must(guard.DecodeAssignmentUpdate(update))
 				lo.Must(collectSpecs(nil, &decoded))
-				if err := g.acceptAssignmentUpdate(&decoded, false); err != nil && !errors.Is(err, errStaleUpdate) {
+				if err := g.AcceptAssignmentUpdate(&decoded, false); err != nil && !errors.Is(err, guard.ErrStaleUpdate) {
 					b.Fatal(err)
 				}
 			}

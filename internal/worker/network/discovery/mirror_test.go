@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 var selections = []directory.Selection{{Scope: "backend"}}
@@ -39,7 +40,7 @@ func expectName(t *testing.T, m *Mirror, expected string) {
 
 func createMirror(epoch *linktest.Epoch) *Mirror {
 	m := NewMirror(certificate.PublicKey{})
-	m.Subscribe(selections, Position{})
+	m.Subscribe(selections, guard.Position{})
 	lo.Must(m.AcceptUpdate(createUpdate(epoch, 10, "current", 0, 0, 1, 2), epoch.Trust.Current()))
 	return m
 }
@@ -73,7 +74,7 @@ func TestNoManagerCanChangeOrRollBackACopy(t *testing.T) {
 
 func TestNewSelectionAcceptsNothingOlderThanTheWorkerHasVerified(t *testing.T) {
 	epoch := linktest.NewEpoch(t)
-	for height, mark := range map[uint64]Position{9: {}, 19: {1, 20}} {
+	for height, mark := range map[uint64]guard.Position{9: {}, 19: {Epoch: 1, Height: 20}} {
 		m := createMirror(epoch)
 		m.Subscribe(nil, mark)
 		m.Subscribe(selections, mark)

@@ -126,8 +126,8 @@ func (p *rulesPlan) removeOccupiedPorts() (removed []ingressPort, _ error) {
 	return removed, nil
 }
 
-// staleFlowFilter selects the UDP flows that were translated to a removed target, or that began before their ingress port was
-// served. Unlike a TCP connection, such a flow would keep its destination for as long as the client sends.
+// staleFlowFilter selects the UDP flows that were translated to a removed target, or that began before their ingress
+// port was served. Unlike a TCP connection, such a flow would keep its destination for as long as the client sends.
 type staleFlowFilter struct {
 	removedTargets map[netip.Addr]bool
 	addedPorts     map[uint16]bool
@@ -172,8 +172,8 @@ func runProgram(ctx context.Context, input, name string, arguments ...string) er
 	return nil
 }
 
-// setPermitRules adds or deletes the iptables rules that accept packets with permitMark. A packet must pass every table, so
-// an accept in the router's own would not override the engine's rules.
+// setPermitRules adds or deletes the iptables rules that accept packets with permitMark. A packet must pass every
+// table, so an accept in the router's own would not override the engine's rules.
 func setPermitRules(ctx context.Context, subnet Subnet, isPresent bool) error {
 	for _, chain := range []string{"DOCKER-USER", "INPUT"} {
 		runAction := func(action string) error {

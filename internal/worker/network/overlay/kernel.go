@@ -19,7 +19,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/quorate/quorate/internal/worker/overlay/resolver"
+	"github.com/quorate/quorate/internal/worker/network/overlay/resolver"
 )
 
 // CheckRequirements says why this process cannot run a Router, if it cannot.
@@ -116,7 +116,8 @@ func (k *kernel) ensureSubnet(ctx context.Context) error {
 	return errors.Join(enableSysctl("bridge/bridge-nf-call-iptables"), enableLoopbackRouting(k.subnet.GetName()), setPermitRules(ctx, k.subnet, true))
 }
 
-// enableHairpin lets the bridge return a packet to its sender, so that a task can reach itself through its service's address.
+// enableHairpin lets the bridge return a packet to its sender, so that a task can reach itself through its service's
+// address.
 func (k *kernel) enableHairpin() error {
 	bridge, err := netlink.LinkByName(k.subnet.GetName())
 	if err != nil {

@@ -14,10 +14,11 @@ import (
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
-// session is one stream to one manager. Nothing in it is trusted. Agent.mutex guards its mutable fields.
-type session struct {
+// managerStream is one stream to one manager. Nothing in it is trusted. Agent.mutex guards its mutable fields.
+type managerStream struct {
 	index  int
 	stream transport.Stream
 	// specs holds the encoded specs that the stream's last assignment update refers to, under hashes that the agent
@@ -49,9 +50,9 @@ type session struct {
 
 // serveManager handles the messages of manager index, whose key package link has checked.
 func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
-	s := &session{index: index, stream: stream}
-	a.openSession(s)
-	defer a.closeSession(s)
+	s := &managerStream{index: index, stream: stream}
+	a.openStream(s)
+	defer a.closeStream(s)
 	for {
 		response := &workerpb.WorkerResponse{}
 		size, err := link.ReceiveBounded(stream, response)
@@ -83,7 +84,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			return
 		}
 		switch {
-		case errors.Is(err, errEpochEnded):
+		case errors.Is(err, guard.ErrEpochEnded):
 			// The next greeting brings the reconfiguration.
 			return
 		case err != nil:
@@ -96,15 +97,15 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 }
 
 // receiveDeltaAndProbe replaces the delta of response with the whole assignment update, and echoes its probe.
-func (s *session) receiveDeltaAndProbe(response *workerpb.WorkerResponse) error {
-	err := s.deltaBase.Expand(response, maxAssignmentBytes)
+func (s *managerStream) receiveDeltaAndProbe(response *workerpb.WorkerResponse) error {
+	err := s.deltaBase.Expand(response, guard.MaxAssignmentBytes)
 	if err == nil && response.Probe != 0 {
 		s.stream.Send(&workerpb.WorkerRequest{ProbeReply: response.Probe})
 	}
 	return err
 }
 
-func (a *Agent) openSession(s *session) {
+func (a *Agent) openStream(s *managerStream) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := time.Now()
@@ -112,34 +113,34 @@ func (a *Agent) openSession(s *session) {
 	// has.
 	a.sendStatus()
 	// The refusal of a duplicate follows the opening of the stream, so only a heartbeat reply disproves it.
-	if a.sessions[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
+	if a.streams[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
 		a.dialErrors[s.index] = nil
 	}
 	s.stream.Send(&workerpb.WorkerRequest{
 		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true, Agent: a.description,
 	})
-	if err := a.guard.checkLease(now); err != nil {
+	if err := a.guard.CheckLease(now); err != nil {
 		a.retrySoon()
 	}
 }
 
-func (a *Agent) closeSession(s *session) {
+func (a *Agent) closeStream(s *managerStream) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.sessions[s.index] = nil
+	a.streams[s.index] = nil
 	for _, fetch := range a.fetches {
 		fetch.requestedAt[s.index] = time.Time{}
 	}
 }
 
 // receiveAssignmentAndHeartbeat passes the assignment update and the heartbeat reply of response to the guard.
-// It reports whether an honest manager could have sent response. The error is errEpochEnded, or why the assignment
+// It reports whether an honest manager could have sent response. The error is guard.ErrEpochEnded, or why the assignment
 // update is invalid.
-func (a *Agent) receiveAssignmentAndHeartbeat(s *session, response *workerpb.WorkerResponse) (isExpected bool, _ error) {
-	var update *unverifiedUpdate
+func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *workerpb.WorkerResponse) (isExpected bool, _ error) {
+	var update *guard.UnverifiedUpdate
 	specs := s.specs
 	if response.AssignmentUpdate != nil {
-		decoded, err := decodeAssignmentUpdate(response.AssignmentUpdate)
+		decoded, err := guard.DecodeAssignmentUpdate(response.AssignmentUpdate)
 		if err != nil {
 			return false, err
 		}
@@ -154,19 +155,19 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *session, response *workerpb.Wor
 	defer a.mutex.Unlock()
 	s.specs = specs
 	now := time.Now()
-	previous := a.guard.assignment
-	before, _ := a.guard.authorizeAction(now)
+	previous := a.guard.GetAssignment()
+	before, _ := a.guard.AuthorizeAction(now)
 	var err error
 	sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now)
 	isReadResponse := found && sent.read && update != nil
 	if isReadResponse {
-		a.peers[s.index].startedTaskIDs = slices.Clone(response.StartedTaskIds[:min(len(response.StartedTaskIds), maxAssignmentFields)])
-		err = a.guard.acceptRead(s.index, update, sent.sentAt, now)
+		a.peers[s.index].startedTaskIDs = slices.Clone(response.StartedTaskIds[:min(len(response.StartedTaskIds), guard.MaxAssignmentFields)])
+		err = a.guard.AcceptRead(s.index, update, sent.sentAt, now)
 	} else if update != nil {
-		err = a.guard.acceptAssignmentUpdate(update, false)
+		err = a.guard.AcceptAssignmentUpdate(update, false)
 	}
-	after, _ := a.guard.authorizeAction(now)
-	isChange := a.guard.assignment.GetChangeCounter() != previous.GetChangeCounter()
+	after, _ := a.guard.AuthorizeAction(now)
+	isChange := a.guard.GetAssignment().GetChangeCounter() != previous.GetChangeCounter()
 	isExpected = update == nil || isReadResponse && !isChange || a.countAssignmentUpdate(s.index, isChange)
 	if isChange {
 		a.updateSpecs = specs
@@ -178,12 +179,12 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *session, response *workerpb.Wor
 		a.requestReconcile()
 	}
 	a.scheduleMarkWrite()
-	if errors.Is(err, errStaleUpdate) {
+	if errors.Is(err, guard.ErrStaleUpdate) {
 		a.counters.staleUpdates++
 		err = nil
 	}
 	if err == nil && update != nil {
-		s.assignmentCounter = update.assignment.ChangeCounter
+		s.assignmentCounter = update.GetClaimedAssignment().ChangeCounter
 		a.receivePushedShares(s, response.Shares)
 	}
 	return isExpected, err
@@ -191,13 +192,13 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *session, response *workerpb.Wor
 
 // collectSpecs returns the specs that assignment update refers to, from among its own and those of the previous
 // assignment update.
-func collectSpecs(previous map[certificate.Hash][]byte, update *unverifiedUpdate) (map[certificate.Hash][]byte, error) {
+func collectSpecs(previous map[certificate.Hash][]byte, update *guard.UnverifiedUpdate) (map[certificate.Hash][]byte, error) {
 	received := make(map[certificate.Hash][]byte)
 	for _, encoded := range update.Specs {
 		received[certificate.HashTaskSpec(encoded)] = encoded
 	}
 	specs, totalBytes := make(map[certificate.Hash][]byte, len(previous)), 0
-	for _, assigned := range update.assignment.Tasks {
+	for _, assigned := range update.GetClaimedAssignment().Tasks {
 		hash := certificate.Hash(assigned.SpecHash)
 		encoded, found := previous[hash]
 		if !found {
@@ -217,7 +218,7 @@ func collectSpecs(previous map[certificate.Hash][]byte, update *unverifiedUpdate
 // findSpec returns the encoded spec with hash from any stream: the first to deliver an assignment update may withhold
 // its specs.
 func (a *Agent) findSpec(hash certificate.Hash) ([]byte, bool) {
-	for _, s := range a.sessions {
+	for _, s := range a.streams {
 		if s != nil {
 			if encoded, found := s.specs[hash]; found {
 				return encoded, true
@@ -228,7 +229,7 @@ func (a *Agent) findSpec(hash certificate.Hash) ([]byte, bool) {
 	return encoded, found
 }
 
-func (a *Agent) recordInvalidUpdate(s *session, err error) {
+func (a *Agent) recordInvalidUpdate(s *managerStream, err error) {
 	a.mutex.Lock()
 	a.counters.invalidUpdates[s.index]++
 	name := a.getManager(s.index).Name
