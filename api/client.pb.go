@@ -139,7 +139,7 @@ func (x *ClientRequest) GetReadHeight() bool {
 type ClientResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Why the manager cannot answer request id.
+	// Why the manager cannot respond to request id.
 	Error     string         `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Readiness *Readiness     `protobuf:"bytes,3,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	Receipts  *ReceiptBatch  `protobuf:"bytes,4,opt,name=receipts,proto3" json:"receipts,omitempty"`
@@ -273,7 +273,7 @@ type Readiness struct {
 	ClockMs int64  `protobuf:"varint,3,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// How many commands without a result the stream may have.
 	Credits uint32 `protobuf:"varint,4,opt,name=credits,proto3" json:"credits,omitempty"`
-	// As ClientResponse.read_height, or 0 if the manager cannot tell.
+	// As ClientResponse.read_height, or 0 if the manager does not know it.
 	ReadHeight    uint64 `protobuf:"varint,5,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -403,12 +403,12 @@ type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Query.
 	Query []byte `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
-	// If not 0, the manager answers from the state at this height, waiting for it if necessary.
-	// Otherwise it answers from its committed state after the read wait.
+	// If not 0, the manager responds from the state at this height, waiting for it if necessary.
+	// Otherwise it responds from its committed state after the read wait.
 	PinnedHeight uint64 `protobuf:"varint,2,opt,name=pinned_height,json=pinnedHeight,proto3" json:"pinned_height,omitempty"`
 	DigestOnly   bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
-	// The manager answers from its first state after pinned_height with another result. After ChangeWaitTimeout, it
-	// answers with an empty reply.
+	// The manager responds from its first state after pinned_height with another result. After ChangeWaitTimeout, it
+	// responds with an empty reply.
 	WaitForChange bool `protobuf:"varint,4,opt,name=wait_for_change,json=waitForChange,proto3" json:"wait_for_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -517,7 +517,7 @@ func (x *ReadOptions) GetChangedSince() uint64 {
 	return 0
 }
 
-// ReadReply answers ReadRequest.
+// ReadReply is the response to ReadRequest.
 type ReadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The certificate of the state that was read. Absent for a pinned read that waits for no change.
@@ -866,7 +866,7 @@ func (x *BackupRequest) GetDigestOnly() bool {
 	return false
 }
 
-// BackupReply answers BackupRequest.
+// BackupReply is the response to BackupRequest.
 type BackupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 and size of the whole snapshot.
@@ -937,7 +937,7 @@ func (x *BackupReply) GetCertificate() *CommitCertificate {
 	return nil
 }
 
-// RelayMessage is an opaque request from an operator to a worker, or its answer.
+// RelayMessage is an opaque request from an operator to a worker, or its response.
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -762,7 +762,7 @@ func (x *Query) GetSlot() uint32 {
 	return 0
 }
 
-// QueryResult is one page of an answer. It depends only on the state, the query and the reader's rights,
+// QueryResult is one page of a result. It depends only on the state, the query and the reader's rights,
 // and holds nothing that changes with every block, except in cluster.
 type QueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -13,7 +13,7 @@ const EvidenceVersion = 1
 
 // Misbehavior is what verified evidence proves.
 type Misbehavior struct {
-	// Faulty signer is an index in the manager set of Epoch.
+	// FaultySigner is an index in the manager set of Epoch.
 	FaultySigner int
 	Epoch        uint64
 	View         uint64

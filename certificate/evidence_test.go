@@ -3,6 +3,8 @@ package certificate_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
@@ -14,9 +16,7 @@ func TestEvidenceProvesOnlyRealConflicts(t *testing.T) {
 		set.Managers = append(set.Managers, &api.Manager{SigningKey: key[:]})
 	}
 	trust, err := certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set}))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	sign := func(signer byte, domain certificate.Domain, message []byte) *api.SignedStatement {
 		signature := certificate.NewKeyFromSeed([32]byte{signer}).Sign(trust.Current().Scope(domain), message)
 		return &api.SignedStatement{Domain: string(domain), Message: message, Signature: signature}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
@@ -29,9 +31,7 @@ func newTrust(t testing.TB, nonce string) *certificate.Trust {
 	trust, err := certificate.NewTrust(api.Encode(&api.Genesis{
 		FormatVersion: certificate.GenesisVersion, Managers: newManagerSet(1), Nonce: []byte(nonce),
 	}))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return trust
 }
 

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -22,9 +22,7 @@ func getCPUTime(b *testing.B) time.Duration {
 func BenchmarkVerify(b *testing.B) {
 	key := newKey(1, 0)
 	verifier, err := certificate.NewVerifier(key.Public())
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	for _, forgedCount := range []int{0, 1} {
 		for _, size := range []int{1, 2, 3, 4, 8, 16, 32, 64, 128, 256} {
 			messages, signatures := make([][]byte, size), make([][]byte, size)

@@ -158,13 +158,13 @@ func (m *Managers) TrimCommit(commit *api.CommitCertificate) *api.CommitCertific
 func (m *Managers) VerifyReconfiguration(reconfiguration *api.Reconfiguration) (*Managers, error) {
 	checkpoint, err := m.VerifyCommit(reconfiguration.GetCertificate())
 	if err != nil {
-		return nil, fmt.Errorf("handover: %w", err)
+		return nil, fmt.Errorf("reconfiguration: %w", err)
 	}
 	if hash := HashManagerSet(reconfiguration.NextManagers); hash != checkpoint.NextManagersHash {
-		return nil, fmt.Errorf("handover holds manager set %s, but its checkpoint names %s", hash, checkpoint.NextManagersHash)
+		return nil, fmt.Errorf("reconfiguration holds manager set %s, but its checkpoint names %s", hash, checkpoint.NextManagersHash)
 	}
 	if epoch := reconfiguration.NextManagers.GetEpoch(); epoch != m.Epoch()+1 {
-		return nil, fmt.Errorf("handover names epoch %d, expected %d", epoch, m.Epoch()+1)
+		return nil, fmt.Errorf("reconfiguration names epoch %d, expected %d", epoch, m.Epoch()+1)
 	}
 	return NewManagers(m.clusterID, reconfiguration.NextManagers)
 }

@@ -92,12 +92,12 @@ func TestInvalidManagerSetIsRejectedEvenIfCertified(t *testing.T) {
 		next := newManagerSet(2)
 		edit(next)
 		if _, err := managers.VerifyReconfiguration(signReconfiguration(managers, next)); err == nil {
-			t.Errorf("%s: the handover was accepted", name)
+			t.Errorf("%s: the reconfiguration was accepted", name)
 		}
 	}
 	ordinary := &api.Reconfiguration{Certificate: signCommit(managers, newCheckpoint(managers), 0, 1, 2), NextManagers: newManagerSet(2)}
 	if _, err := managers.VerifyReconfiguration(ordinary); err == nil {
-		t.Error("a certificate that names no next set was accepted as a handover")
+		t.Error("a certificate that names no next set was accepted as a reconfiguration")
 	}
 }
 
@@ -106,17 +106,17 @@ func TestTrustFollowsReconfigurationsOneEpochAtATime(t *testing.T) {
 	fourth := extendTrust(t, first, 3)
 	reconfigurations := fourth.ListReconfigurationsSince(1)
 	if _, err := first.Extend(reconfigurations[1:]...); err == nil {
-		t.Error("Extend accepted a chain without its first handover")
+		t.Error("Extend accepted a chain without its first reconfiguration")
 	}
 	if _, err := newTrust(t, "b").Extend(reconfigurations...); err == nil {
-		t.Error("Extend accepted the handovers of another cluster")
+		t.Error("Extend accepted the reconfigurations of another cluster")
 	}
 	if same, err := fourth.Extend(reconfigurations...); same != fourth || err != nil {
-		t.Errorf("Extend with known handovers returned a new chain, or error %v", err)
+		t.Errorf("Extend with known reconfigurations returned a new chain, or error %v", err)
 	}
 	for epoch, expected := range map[uint64]int{0: 3, 1: 3, 3: 1, 4: 0, 1 << 63: 0} {
 		if count := len(fourth.ListReconfigurationsSince(epoch)); count != expected {
-			t.Errorf("ListHandoversSince(%d) has %d handovers, expected %d", epoch, count, expected)
+			t.Errorf("ListReconfigurationsSince(%d) has %d reconfigurations, expected %d", epoch, count, expected)
 		}
 	}
 	text, _ := fourth.MarshalText()
@@ -142,7 +142,7 @@ func TestTrustKeepsNoUnverifiedBytesOfAReconfiguration(t *testing.T) {
 		"fourth signature": func(reconfiguration *api.Reconfiguration) {
 			reconfiguration.Certificate.Signatures = append(reconfiguration.Certificate.Signatures, &api.Signature{Signature: make([]byte, 1024)})
 		},
-		"handover": func(reconfiguration *api.Reconfiguration) { reconfiguration.ProtoReflect().SetUnknown(unknownField) },
+		"reconfiguration": func(reconfiguration *api.Reconfiguration) { reconfiguration.ProtoReflect().SetUnknown(unknownField) },
 		"certificate": func(reconfiguration *api.Reconfiguration) {
 			reconfiguration.Certificate.ProtoReflect().SetUnknown(unknownField)
 		},

@@ -113,7 +113,7 @@ func TestEveryMutationOfACertificateIsRejected(t *testing.T) {
 			return err
 		})
 	})
-	t.Run("handover", func(t *testing.T) {
+	t.Run("reconfiguration", func(t *testing.T) {
 		expectMutationsRejected(t, signReconfiguration(managers, newManagerSet(2)), func(reconfiguration *api.Reconfiguration) error {
 			_, err := managers.VerifyReconfiguration(reconfiguration)
 			return err

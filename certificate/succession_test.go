@@ -10,7 +10,7 @@ import (
 )
 
 // successionFixture has the managers of epoch 1 (keys 0 to 3) and of epoch 2 (4 to 7), an administrator (8) and a
-// stranger (9).
+// unrelated key (9).
 type successionFixture struct {
 	keys          [10]*certificate.PrivateKey
 	first, second *certificate.Trust
@@ -63,8 +63,8 @@ func TestSuccessionNeedsThreeKeysOfWhichTwoAreCurrentManagers(t *testing.T) {
 	}{
 		{"three managers", f.first, f.buildSuccession(f.first, 9, 0, 1, 2), true},
 		{"two managers and the administrator", f.first, f.buildSuccession(f.first, 8, 0, 1), true},
-		{"a worker that has missed a handover", f.first, f.buildSuccession(f.second, 8, 4, 5), true},
-		{"two managers and a stranger", f.first, f.buildSuccession(f.first, 9, 0, 1), false},
+		{"a worker that has missed a reconfiguration", f.first, f.buildSuccession(f.second, 8, 4, 5), true},
+		{"two managers and an unrelated key", f.first, f.buildSuccession(f.first, 9, 0, 1), false},
 		{"one manager twice and the administrator", f.first, f.buildSuccession(f.first, 8, 0, 0), false},
 		{"retired managers", f.second, f.buildSuccession(f.first, 8, 0, 1, 2, 3), false},
 		{"another successor", f.first, redirected, false},

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
@@ -22,19 +24,13 @@ func TestOfflineClientCatchesUpAndSavesReconfigurations(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		path, symlink := filepath.Join(directory, "admin.yaml"), filepath.Join(directory, "link.yaml")
 		pinned := Config{Name: "admin", Key: certificate.GenerateKey(), Trust: f.epoch.Trust}
-		if err := pinned.Save(path); err != nil {
-			t.Fatal(err)
-		}
-		if err := os.Symlink(path, symlink); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, pinned.Save(path))
+		require.NoError(t, os.Symlink(path, symlink))
 		for index := range 3 {
-			f.handOver(index)
+			f.replaceManager(index)
 		}
 		config, err := LoadConfig(symlink)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		expectStatus(t, f.dialConfig(config).ScaleService(t.Context(), "web", 1), StatusApplied)
 		saved, err := LoadConfig(path)
 		if err != nil || saved.Trust.Current().Epoch() != 4 || saved.Key.Public() != pinned.Key.Public() || saved.Name != "admin" {
@@ -44,7 +40,7 @@ func TestOfflineClientCatchesUpAndSavesReconfigurations(t *testing.T) {
 			t.Errorf("the config file is %v, with error %v", info, err)
 		}
 
-		f.handOver(3)
+		f.replaceManager(3)
 		if err := f.dialConfig(pinned).WaitUntilReady(t.Context()); err == nil || !strings.Contains(err.Error(), "get a current config") {
 			t.Errorf("a client that knows only retired managers gets %v", err)
 		}
@@ -54,9 +50,7 @@ func TestOfflineClientCatchesUpAndSavesReconfigurations(t *testing.T) {
 func TestDecodeConfigAcceptsEditedFilesAndNamesErrors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "admin.yaml")
 	key := certificate.GenerateKey()
-	if err := (Config{Key: key, Trust: linktest.NewEpoch(t).Trust}).Save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, (Config{Key: key, Trust: linktest.NewEpoch(t).Trust}).Save(path))
 	content, _ := os.ReadFile(path)
 	text := string(content)
 	if _, err := decodeConfig([]byte("\ufeff# comment\r\n" + strings.ReplaceAll(text, "\n", "\r\n"))); err != nil {
@@ -80,7 +74,7 @@ func TestSecretDelayedPastReconfigurationIsSealedAgain(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.update(func() { f.held = true })
 		time.AfterFunc(time.Second, func() {
-			f.handOver(0)
+			f.replaceManager(0)
 			f.update(func() { f.held = false })
 		})
 		expectStatus(t, f.dial().PutSecret(t.Context(), "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil), StatusApplied)
@@ -103,7 +97,7 @@ func TestJoinTokenSignsWithoutRevealingItsKey(t *testing.T) {
 		token, outcome := f.dial().CreateJoinToken(t.Context(), JoinTokenOptions{Name: "rack", Lifetime: time.Hour, Uses: 1})
 		expectStatus(t, outcome, StatusApplied)
 		expiresAtMs := time.Now().Add(time.Hour).UnixMilli()
-		f.handOver(0)
+		f.replaceManager(0)
 		trust, outcome := JoinWorker(t.Context(), " "+token[:80]+"\r\n"+token[80:]+"\n", &api.WorkerSpec{Name: "w"}, link.WithNetwork[Option](f.network))
 		if expectStatus(t, outcome, StatusApplied); trust.Current().Epoch() != 2 {
 			t.Errorf("the worker would pin epoch %d", trust.Current().Epoch())
@@ -151,25 +145,25 @@ func TestSubstitutedKeyOffersAreRefused(t *testing.T) {
 	}
 }
 
-func TestBackupSurvivesLyingWitnessAndDetectsEveryChangedByte(t *testing.T) {
-	lies := map[string]func(reply *api.BackupReply) bool{
-		"false digest":  func(reply *api.BackupReply) bool { reply.Digest[0]++; return true },
-		"huge size":     func(reply *api.BackupReply) bool { reply.Size = 1 << 62; return true },
-		"false chunks":  func(reply *api.BackupReply) bool { clear(reply.Chunk); return true },
-		"empty chunks":  func(reply *api.BackupReply) bool { reply.Chunk = nil; return true },
-		"long chunks":   func(reply *api.BackupReply) bool { reply.Chunk = make([]byte, 1<<20); return true },
-		"silent chunks": func(reply *api.BackupReply) bool { return len(reply.Chunk) == 0 },
+func TestBackupSurvivesFaultyWitnessAndDetectsEveryChangedByte(t *testing.T) {
+	behaviors := map[string]func(reply *api.BackupReply) bool{
+		"false digest": func(reply *api.BackupReply) bool { reply.Digest[0]++; return true },
+		"huge size":    func(reply *api.BackupReply) bool { reply.Size = 1 << 62; return true },
+		"false chunks": func(reply *api.BackupReply) bool { clear(reply.Chunk); return true },
+		"empty chunks": func(reply *api.BackupReply) bool { reply.Chunk = nil; return true },
+		"long chunks":  func(reply *api.BackupReply) bool { reply.Chunk = make([]byte, 1<<20); return true },
+		"no chunks":    func(reply *api.BackupReply) bool { return len(reply.Chunk) == 0 },
 	}
 	var content []byte
-	for name, lie := range lies {
+	for name, behavior := range behaviors {
 		directory := t.TempDir()
 		runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 			var expected []byte
 			f.update(func() { expected = f.getSnapshot(f.appendState("a", "b", "c")) })
 			f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
-				return response.Backup == nil || lie(response.Backup)
+				return response.Backup == nil || behavior(response.Backup)
 			}, 0)
-			// The faulty manager is among the first two to answer.
+			// The faulty manager is among the first two to respond.
 			startedAt := time.Now()
 			f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
 				if request.Backup != nil && time.Since(startedAt) == 0 {
@@ -225,9 +219,9 @@ func TestManagerStatusesNeedNoQuorum(t *testing.T) {
 
 func TestNewEpochIsConfirmedAfterAGapLongerThanTheReadyTimeout(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
-		answersFrom := time.Now().Add(2 * DefaultReadyTimeout)
+		respondsFrom := time.Now().Add(2 * DefaultReadyTimeout)
 		f.setFilter(func(request *api.ClientRequest, _ *api.ClientResponse) bool {
-			return request.GetRead() == nil || time.Now().After(answersFrom)
+			return request.GetRead() == nil || time.Now().After(respondsFrom)
 		}, 0, 1, 2, 3)
 		c := f.dial()
 		if _, err := c.GetCluster(t.Context()); err == nil {

@@ -43,7 +43,7 @@ type snapshotClaim struct {
 // downloadBackup fetches the snapshot from both of its witnesses at once. A false or trickled copy shows only at its
 // end, when the honest witness might no longer hold the height.
 func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page, path string) (*BackupInfo, error) {
-	claim, witnesses, err := c.agreeOnSnapshot(ctx, current, fresh.height)
+	claim, witnesses, err := c.getAgreedSnapshot(ctx, current, fresh.height)
 	if err != nil {
 		return nil, err
 	}
@@ -73,15 +73,15 @@ func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer[struct{}], len(witnesses))
+	attempts := make(chan attempt[struct{}], len(witnesses))
 	for _, index := range witnesses {
 		go func() {
-			answers <- answer[struct{}]{index: index, err: c.copySnapshot(ctx, current, index, fresh.height, claim, files[index])}
+			attempts <- attempt[struct{}]{index: index, err: c.copySnapshot(ctx, current, index, fresh.height, claim, files[index])}
 		}()
 	}
 	var problems [certificate.ManagerCount]error
 	for range witnesses {
-		received := <-answers
+		received := <-attempts
 		if received.err == nil {
 			if err := files[received.index].CloseAtomicallyReplace(); err != nil {
 				return nil, err
@@ -97,21 +97,21 @@ func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page,
 	return nil, refusal
 }
 
-// agreeOnSnapshot returns the first claim that two managers make, and their indexes.
-func (c *Client) agreeOnSnapshot(ctx context.Context, current *epoch, height uint64) (snapshotClaim, []int, error) {
+// getAgreedSnapshot returns the first claim that two managers make, and their indexes.
+func (c *Client) getAgreedSnapshot(ctx context.Context, current *epoch, height uint64) (snapshotClaim, []int, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, backupTimeout, errReadyTimeout)
 	defer cancel()
-	answers := make(chan answer[snapshotClaim])
+	attempts := make(chan attempt[snapshotClaim])
 	var problems [certificate.ManagerCount]error
 	for index := range problems {
 		problems[index] = errReadyTimeout
-		askManager(ctx, index, answers, func() (snapshotClaim, error) {
+		retryRequest(ctx, index, attempts, func() (snapshotClaim, error) {
 			response, err := c.callManager(ctx, current, index, &api.ClientRequest{Backup: &api.BackupRequest{Height: height, DigestOnly: true}})
 			if err != nil {
 				return snapshotClaim{}, err
 			}
 			if len(response.Backup.GetDigest()) != len(certificate.Hash{}) || response.Backup.Size > math.MaxInt64 {
-				return snapshotClaim{}, errors.New("answered without a valid digest and size")
+				return snapshotClaim{}, errors.New("responded without a valid digest and size")
 			}
 			return snapshotClaim{certificate.Hash(response.Backup.Digest), response.Backup.Size}, nil
 		})
@@ -122,7 +122,7 @@ func (c *Client) agreeOnSnapshot(ctx context.Context, current *epoch, height uin
 	for {
 		cause := errReadyTimeout
 		select {
-		case received := <-answers:
+		case received := <-attempts:
 			problems[received.index], failed[received.index] = received.err, received.err != nil
 			if claim := received.value; received.err == nil {
 				problems[received.index], claimants[claim] = errDigestDiffers, append(claimants[claim], received.index)

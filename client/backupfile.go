@@ -26,7 +26,7 @@ const (
 // BackupInfo describes a verified backup.
 //
 // A checkpoint does not commit to the bytes of a snapshot, so that the snapshot is the state at Checkpoint rests on
-// Signer, who heard it from two managers. Before trusting a backup from untrusted storage, compare Signer and the
+// Signer, who received it from two managers. Before trusting a backup from untrusted storage, compare Signer and the
 // cluster ID with known values.
 type BackupInfo struct {
 	// Trust is the chain of the cluster at the time of the backup.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -16,7 +18,7 @@ func reportLatencies(b *testing.B, operation func() error) {
 	var latencies []time.Duration
 	for b.Loop() {
 		startedAt := time.Now()
-		checkError(b, operation())
+		require.NoError(b, operation())
 		latencies = append(latencies, time.Since(startedAt))
 	}
 	slices.Sort(latencies)
@@ -31,7 +33,7 @@ func BenchmarkCluster(b *testing.B) {
 	c := cluster.Dial(cluster.AdminConfig, client.WithWaitForCredits())
 	for index := range serviceCount {
 		spec := &api.ServiceSpec{Name: fmt.Sprint("service", index), Replicas: new(uint32(replicas)), Task: &api.TaskSpec{Image: "registry.example/app:1.2.3"}}
-		checkError(b, c.DeployService(ctx, spec).Err)
+		require.NoError(b, c.DeployService(ctx, spec).Err)
 	}
 	for index := range serviceCount {
 		cluster.WaitForService(fmt.Sprint("service", index), replicas)
@@ -61,7 +63,7 @@ func BenchmarkCluster(b *testing.B) {
 		for index := range b.N + len(window) {
 			slot := &window[index%len(window)]
 			if *slot != nil {
-				checkError(b, (*slot).Wait(ctx).Err)
+				require.NoError(b, (*slot).Wait(ctx).Err)
 			}
 			if *slot = nil; index < b.N {
 				*slot = c.Submit(operation)

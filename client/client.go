@@ -1,4 +1,4 @@
-// Package client is the Go client of a Quorate cluster. It talks to all four managers and believes none of them alone.
+// Package client is the Go client of a Quorate cluster. It talks to all four managers and trusts no single one.
 //
 // A command has exactly one Outcome. It is applied or rejected only on proof that three managers certified its result.
 // The commands of one Client apply in the order of the calls to Submit or Execute. A read reflects every command

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
@@ -20,13 +22,6 @@ import (
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/streampb"
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newSecretConsumer(name string) *api.ServiceSpec {
 	return &api.ServiceSpec{Name: name, Task: &api.TaskSpec{Image: "app", Secrets: []*api.SecretReference{{Name: "db"}}}}
@@ -38,12 +33,12 @@ func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
 	defer cancel()
 	c := cluster.Client
-	checkError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
-	checkError(t, c.DeployService(ctx, newSecretConsumer("before")).Err)
+	require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, c.DeployService(ctx, newSecretConsumer("before")).Err)
 	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
-	checkError(t, err)
+	require.NoError(t, err)
 	otherKey, err := secret.GenerateSealingKey()
-	checkError(t, err)
+	require.NoError(t, err)
 	cluster.Managers[3].Stop()
 	options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
 
@@ -93,14 +88,14 @@ func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 	}
 	options.Progress = nil
 	startedAt := time.Now()
-	checkError(t, c.ReplaceManager(ctx, options))
+	require.NoError(t, c.ReplaceManager(ctx, options))
 	if elapsed, epoch := time.Since(startedAt), c.Trust().Current().Epoch(); elapsed < streampb.LeaseDuration || epoch != 2 {
 		t.Errorf("the last run ended after %s, in epoch %d", elapsed, epoch)
 	}
 
 	// The quorum now needs the learner, and the task needs the new shares.
 	cluster.Managers[0].Stop()
-	checkError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
+	require.NoError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
 	cluster.WaitForService("after", 1)
 }
 
@@ -110,7 +105,7 @@ func TestJoinTokenAndBackupOnRealManagers(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()
 	token, outcome := cluster.Client.CreateJoinToken(ctx, client.JoinTokenOptions{Name: "rack", Lifetime: time.Hour, Uses: 1})
-	checkError(t, outcome.Err)
+	require.NoError(t, outcome.Err)
 	for index, expected := range []client.Status{client.StatusApplied, client.StatusRejected} {
 		key := certificate.GenerateKey().Public()
 		spec := &api.WorkerSpec{Name: fmt.Sprint("joiner", index), Key: key[:], Region: "east", CpuMillis: 1000, MemoryMib: 1024}
@@ -122,12 +117,12 @@ func TestJoinTokenAndBackupOnRealManagers(t *testing.T) {
 	cluster.Managers[0].Stop()
 	path := filepath.Join(t.TempDir(), "backup")
 	created, err := cluster.Client.CreateBackup(ctx, path)
-	checkError(t, err)
+	require.NoError(t, err)
 	file, err := os.Open(path)
-	checkError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	verified, err := client.VerifyBackup(file, io.Discard)
-	checkError(t, err)
+	require.NoError(t, err)
 	if verified.Digest != created.Digest || verified.Checkpoint.Height < outcome.Result.Height {
 		t.Errorf("the backup is of height %d, and a command was acknowledged at %d", verified.Checkpoint.Height, outcome.Result.Height)
 	}
@@ -139,21 +134,21 @@ func TestReplacementPassesAMalformedSecret(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
 	defer cancel()
 	c := cluster.Client
-	checkError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+	require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 	malformed, err := c.SealSecret("malformed", []byte("value"), api.WriteMode_WRITE_MODE_CREATE, nil)
-	checkError(t, err)
+	require.NoError(t, err)
 	malformed.GetPutSecret().Payload.RecoverySealedKey[40]++
 	cluster.Apply(malformed)
 	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
-	checkError(t, err)
+	require.NoError(t, err)
 	var progress strings.Builder
-	checkError(t, c.ReplaceManager(ctx, client.ReplaceOptions{
+	require.NoError(t, c.ReplaceManager(ctx, client.ReplaceOptions{
 		OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity, RecoveryKey: recoveryKey,
 		Progress: func(line string) { fmt.Fprintln(&progress, line) },
 	}))
 	if text := progress.String(); !strings.Contains(text, `secret "malformed"`) || strings.Contains(text, `"db"`) {
 		t.Errorf("the progress is %q, expected it to name only the malformed secret", text)
 	}
-	checkError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
+	require.NoError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
 	cluster.WaitForService("after", 1)
 }

@@ -116,7 +116,7 @@ func TestRestartAndReconfigurationRefuseNothing(t *testing.T) {
 			f.stopManagers(0, 1, 2, 3)
 			// The backlog exceeds the credits.
 			time.Sleep(3 * time.Second)
-			f.handOver(0)
+			f.replaceManager(0)
 		}()
 		submitSequence(t, f, c, 500, 10*time.Millisecond)
 	})
@@ -162,18 +162,18 @@ func TestSessionIsAbandonedOnlyAfterClusterTimePassesItsExpiry(t *testing.T) {
 }
 
 func TestOneFaultyManagerMovesNeitherClockNorCredits(t *testing.T) {
-	lies := []*api.Readiness{
+	behaviors := []*api.Readiness{
 		{Ready: true, ClockMs: math.MaxInt64, Credits: math.MaxUint32},
 		{Ready: true, ClockMs: math.MinInt64},
 		{Ready: true, ClockMs: 1, Credits: 1},
 		{Ready: true, ClockMs: 1 << 50, Credits: fakeCredits + 1},
 	}
-	for _, lie := range lies {
+	for _, behavior := range behaviors {
 		for _, stopped := range [][]int{nil, {3}} {
 			runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 				f.stopManagers(stopped...)
 				f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
-					response.Readiness = lie
+					response.Readiness = behavior
 					return true
 				}, 0)
 				f.update(func() { f.held = true })

@@ -42,7 +42,7 @@ func (c *connection) fail(reason error) {
 }
 
 // handshakeRecorder is the client's network. It notes when each manager has proved its key, and whether it was
-// ready then, before the greeting is sent.
+// ready then, before streampb.Hello is sent.
 type handshakeRecorder struct {
 	transport.Network
 	client *Client
@@ -173,7 +173,7 @@ func (c *Client) callManager(ctx context.Context, current *epoch, index int, req
 			return nil, target.failure
 		}
 		if response.Error != "" {
-			return nil, errors.New("answered with the error " + link.QuoteRemoteText(response.Error))
+			return nil, errors.New("responded with the error " + link.QuoteRemoteText(response.Error))
 		}
 		return response, nil
 	case <-ctx.Done():
@@ -193,24 +193,24 @@ func (c *Client) disconnectManager(current *epoch, index int, reason error) {
 	}
 }
 
-// answer is the result of one attempt to get a value from a manager.
-type answer[T any] struct {
+// attempt is the result of one attempt to get a value from a manager.
+type attempt[T any] struct {
 	index int
 	value T
 	err   error
 }
 
-// askManager calls ask on a new goroutine, with backoff, until it succeeds or ctx ends. It sends the result of every
-// attempt to answers.
-func askManager[T any](ctx context.Context, index int, answers chan<- answer[T], ask func() (T, error)) {
+// retryRequest calls request on a new goroutine, with backoff, until it succeeds or ctx ends. It sends each result
+// on the channel attempts.
+func retryRequest[T any](ctx context.Context, index int, attempts chan<- attempt[T], request func() (T, error)) {
 	go func() {
 		for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-			value, err := ask()
+			value, err := request()
 			if ctx.Err() != nil {
 				return
 			}
 			select {
-			case answers <- answer[T]{index, value, err}:
+			case attempts <- attempt[T]{index, value, err}:
 			case <-ctx.Done():
 				return
 			}

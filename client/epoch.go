@@ -16,8 +16,8 @@ import (
 var (
 	errEpochEnded   = errors.New("the manager set has been replaced")
 	errConnecting   = errors.New("no connection yet")
-	errNoReadiness  = errors.New("connected, but silent")
-	errReadyTimeout = errors.New("no answer in time")
+	errNoReadiness  = errors.New("connected, but unresponsive")
+	errReadyTimeout = errors.New("no response in time")
 )
 
 // epoch is what the client knows of one manager set.
@@ -143,20 +143,20 @@ func (e *epoch) explainUnready(now time.Time) error {
 	}
 	managers := e.trust.Current()
 	var problems [certificate.ManagerCount]error
-	readyCount, answerCount := 0, 0
+	readyCount, respondingCount := 0, 0
 	for index := range problems {
 		if _, problems[index] = e.getReadiness(index, now); problems[index] == nil {
 			readyCount++
 		}
 		if _, refused := errors.AsType[*link.RefusalError](problems[index]); refused || e.connections[index] != nil {
-			answerCount++
+			respondingCount++
 		}
 	}
 	summary := fmt.Sprintf("%d of %d managers are ready, and %d are required", readyCount, certificate.ManagerCount, certificate.Quorum)
 	switch {
 	case e.ctx.Err() != nil:
 		summary = fmt.Sprintf("epoch %d has ended, and no manager has served the next manager set", managers.Epoch())
-	case answerCount == 0:
+	case respondingCount == 0:
 		summary += " (if all four have been replaced, get a current config or join token from an administrator)"
 	}
 	return newQuorumError(summary, managers, problems)

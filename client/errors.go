@@ -13,7 +13,7 @@ import (
 // Errors to test for with errors.Is.
 var (
 	// ErrRefused matches the error of a command that was sent to nobody and will never apply, and of a read that
-	// got no verified answer.
+	// got no verified response.
 	ErrRefused = errors.New("refused")
 	// ErrUnknown matches the error of a command that was sent and has no receipt. It may have applied, or apply later.
 	ErrUnknown = errors.New("outcome unknown")

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
@@ -22,7 +24,7 @@ func newScaleOperation(name string, replicas int) *api.Operation {
 }
 
 func deployReplicas(t *testing.T, cluster *testcluster.Cluster, name string, replicas uint32) {
-	checkError(t, cluster.Client.DeployService(t.Context(), &api.ServiceSpec{Name: name, Replicas: &replicas, Task: &api.TaskSpec{Image: "app"}}).Err)
+	require.NoError(t, cluster.Client.DeployService(t.Context(), &api.ServiceSpec{Name: name, Replicas: &replicas, Task: &api.TaskSpec{Image: "app"}}).Err)
 }
 
 // expectOnlyEvent checks the signer and the changes of the only event that query selects.
@@ -30,7 +32,7 @@ func expectOnlyEvent(t *testing.T, reader *client.Client, query *api.Query, expe
 	t.Helper()
 	var descriptions []string
 	for event, err := range reader.ListEvents(t.Context(), query) {
-		checkError(t, err)
+		require.NoError(t, err)
 		descriptions = append(descriptions, event.Signer+": "+api.FormatChanges(event.Changes))
 	}
 	if actual := strings.Join(descriptions, "; "); actual != expected {
@@ -49,7 +51,7 @@ func TestScalerCannotEraseOrHideEventsWithRepeatedCommands(t *testing.T) {
 	deployReplicas(t, cluster, "billing", 1)
 	cluster.Apply(newScaleOperation("billing", 2))
 	thief := cluster.Dial(client.Config{Trust: cluster.Trust, Key: key})
-	checkError(t, thief.Execute(t.Context(), newScaleOperation("shop-web", 0)).Err)
+	require.NoError(t, thief.Execute(t.Context(), newScaleOperation("shop-web", 0)).Err)
 	// 8,300 each of repeats, of rejected commands and of real changes.
 	for _, newOperation := range []func(index int) *api.Operation{
 		func(int) *api.Operation { return newScaleOperation("shop-web", 0) },
@@ -72,7 +74,7 @@ func TestScalerCannotEraseOrHideEventsWithRepeatedCommands(t *testing.T) {
 	expectOnlyEvent(t, cluster.Client, &api.Query{Signer: "admin", Action: "service.scale"}, "admin: replicas 1 -> 2")
 	eventCount := 0
 	for _, err := range cluster.Client.ListEvents(t.Context(), &api.Query{Signer: "thief"}) {
-		checkError(t, err)
+		require.NoError(t, err)
 		eventCount++
 	}
 	if eventCount != 1+3*8300 {
@@ -119,7 +121,7 @@ func TestEventsSurviveAFaultyManagerBesideOneThatRejoinedFromASnapshot(t *testin
 	}
 	listSegmentFiles := func(index int) []string {
 		paths, err := filepath.Glob(filepath.Join(cluster.Managers[index].DataDirectory, "events", "*.segment"))
-		checkError(t, err)
+		require.NoError(t, err)
 		return paths
 	}
 	// The peers must have removed the first blocks from their logs.
@@ -137,7 +139,7 @@ func TestEventsSurviveAFaultyManagerBesideOneThatRejoinedFromASnapshot(t *testin
 		return nil
 	})
 
-	// One damaged file of the rejoined manager is copied again, and then every answer needs that manager.
+	// One damaged file of the rejoined manager is copied again, and then every read needs that manager.
 	isGateClosed.Store(false)
 	waitForArchive := func(context.Context) error {
 		if actual, expected := len(listSegmentFiles(rejoined)), len(listSegmentFiles(faulty)); actual < expected {
@@ -146,7 +148,7 @@ func TestEventsSurviveAFaultyManagerBesideOneThatRejoinedFromASnapshot(t *testin
 		return nil
 	}
 	cluster.WaitUntil(waitForArchive)
-	checkError(t, os.WriteFile(listSegmentFiles(rejoined)[0], make([]byte, 100_000), 0o600))
+	require.NoError(t, os.WriteFile(listSegmentFiles(rejoined)[0], make([]byte, 100_000), 0o600))
 	cluster.Managers[2].Stop()
 	cluster.WaitUntil(func(ctx context.Context) error {
 		query.Kind = api.QueryKind_QUERY_KIND_EVENTS

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
@@ -24,10 +26,10 @@ const (
 // fakeCluster is four scripted managers that share one ledger. Its state is the list of applied scale operations,
 // which queries return as services. Managers are honest unless a test gives them a filter.
 type fakeCluster struct {
-	// tellsReadHeights is false for managers that answer reads only with certificates.
-	tellsReadHeights bool
-	t                testing.TB
-	network          *linktest.Network
+	// reportsReadHeights is false for managers that respond to reads only with certificates.
+	reportsReadHeights bool
+	t                  testing.TB
+	network            *linktest.Network
 
 	mutex sync.Mutex
 	epoch *linktest.Epoch
@@ -75,9 +77,7 @@ func (f *fakeCluster) dial(options ...Option) *Client {
 
 func (f *fakeCluster) dialConfig(config Config, options ...Option) *Client {
 	c, err := Dial(f.t.Context(), config, append(options, link.WithNetwork[Option](f.network))...)
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { c.Close() })
 	return c
 }
@@ -115,8 +115,8 @@ func (f *fakeCluster) stopManagers(indexes ...int) {
 	}
 }
 
-// handOver replaces manager index, and restarts the others with new keys.
-func (f *fakeCluster) handOver(index int) {
+// replaceManager replaces manager index, and restarts the others with new keys.
+func (f *fakeCluster) replaceManager(index int) {
 	f.stopManagers(index)
 	f.mutex.Lock()
 	f.epoch = f.epoch.Replace(f.t, index, f.appendState())
@@ -186,7 +186,7 @@ func (f *fakeCluster) serveStream(index int, stream transport.Stream) {
 				f.subscribers[id] = append(f.subscribers[id], notify)
 			}
 			if request.Id != 0 {
-				respond(request, f.answerRequest(index, request))
+				respond(request, f.buildResponse(index, request))
 			}
 		})
 	}
@@ -234,7 +234,7 @@ func newReceiptBatch(epoch *linktest.Epoch, result *api.Result, signers ...int) 
 	}
 }
 
-func (f *fakeCluster) answerRequest(index int, request *api.ClientRequest) *api.ClientResponse {
+func (f *fakeCluster) buildResponse(index int, request *api.ClientRequest) *api.ClientResponse {
 	response := &api.ClientResponse{Id: request.Id}
 	switch {
 	case request.Read.GetPinnedHeight() >= uint64(len(f.states)):
@@ -246,7 +246,7 @@ func (f *fakeCluster) answerRequest(index int, request *api.ClientRequest) *api.
 			height = uint64(len(f.states) - 1 - f.lag[index])
 			response.Read.Certificate = f.epoch.Certify(certificate.Checkpoint{Height: height}, 1, 2, 3)
 		}
-		setResult(request, response, f.answerQuery(request.Read.Query, height))
+		setResult(request, response, f.evaluateQuery(request.Read.Query, height))
 	case request.Backup != nil:
 		snapshot := f.getSnapshot(request.Backup.Height)
 		digest := sha256.Sum256(snapshot)
@@ -263,7 +263,7 @@ func (f *fakeCluster) answerRequest(index int, request *api.ClientRequest) *api.
 }
 
 func (f *fakeCluster) getReadHeight(index int) uint64 {
-	if !f.tellsReadHeights {
+	if !f.reportsReadHeights {
 		return 0
 	}
 	return uint64(len(f.states) - 1 - f.lag[index])
@@ -273,7 +273,7 @@ func (f *fakeCluster) getSnapshot(height uint64) []byte {
 	return api.Encode(&api.QueryResult{Services: f.states[height]})
 }
 
-// setResult makes result the answer to a read.
+// setResult makes result the response to a read.
 func setResult(request *api.ClientRequest, response *api.ClientResponse, result *api.QueryResult) {
 	digest := sha256.Sum256(api.Encode(result))
 	if response.Read.Digest = digest[:]; !request.Read.DigestOnly {
@@ -281,7 +281,7 @@ func setResult(request *api.ClientRequest, response *api.ClientResponse, result 
 	}
 }
 
-func (f *fakeCluster) answerQuery(encoded []byte, height uint64) *api.QueryResult {
+func (f *fakeCluster) evaluateQuery(encoded []byte, height uint64) *api.QueryResult {
 	query, result := &api.Query{}, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED}
 	if err := query.UnmarshalVT(encoded); err != nil {
 		f.t.Error(err)

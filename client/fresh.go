@@ -14,7 +14,7 @@ import (
 //
 // Each manager says at once how high it has voted. One of any three is an honest signer of every acknowledged command,
 // so the highest of three heights is fresh, and the nearest two managers then serve it. A faulty manager can name a
-// height that is far away, which the fourth reply replaces. If managers cannot tell their heights, or that takes too
+// height that is far away, which the fourth reply replaces. If managers cannot report their heights, or that takes too
 // long, the read waits for their certificates instead.
 func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Query) (page, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
@@ -24,10 +24,10 @@ func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Q
 	for index := range certificate.ManagerCount {
 		go func() { replies <- c.requestReadHeight(ctx, current, index, startedAt) }()
 	}
-	pinnedPages, certifiedPage := make(chan page, certificate.ManagerCount), make(chan answer[page], 1)
+	pinnedPages, certifiedPage := make(chan page, certificate.ManagerCount), make(chan attempt[page], 1)
 	readCertifiedPage := func() {
 		value, err := c.readPage(ctx, current, query, 0)
-		certifiedPage <- answer[page]{value: value, err: err}
+		certifiedPage <- attempt[page]{value: value, err: err}
 	}
 	certifiedRead := time.AfterFunc(min(certifiedReadDelay, c.readyTimeout/2), readCertifiedPage)
 	defer certifiedRead.Stop()
@@ -66,21 +66,21 @@ func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Q
 
 // requestReadHeight returns a read height that manager index has stated after startedAt, or 0.
 func (c *Client) requestReadHeight(ctx context.Context, current *epoch, index int, startedAt time.Time) (height uint64) {
-	canTell := false
+	reportsHeight := false
 	err := c.waitUntil(ctx, func() bool {
 		target := current.connections[index]
 		if target == nil {
 			return !errors.Is(current.dialErrors[index], errConnecting)
 		}
-		if canTell = target.readiness.GetReadHeight() != 0; current.authenticatedAt[index].After(startedAt) {
+		if reportsHeight = target.readiness.GetReadHeight() != 0; current.authenticatedAt[index].After(startedAt) {
 			height = target.firstReadHeight
 		}
 		return target.readiness != nil
 	})
-	if err != nil || height != 0 || !canTell {
+	if err != nil || height != 0 || !reportsHeight {
 		return height
 	}
-	// A failure counts like a manager that cannot tell.
+	// A failure counts like a manager that cannot report its height.
 	response, _ := c.callManager(ctx, current, index, &api.ClientRequest{ReadHeight: true})
 	return response.GetReadHeight()
 }

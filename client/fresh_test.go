@@ -16,7 +16,7 @@ func TestFalseReadHeightNeitherStalesNorDelaysARead(t *testing.T) {
 	for _, falseHeight := range []uint64{0, 1, 1 << 60} {
 		runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 			f.update(func() { f.appendState("old") })
-			f.update(func() { f.tellsReadHeights = true })
+			f.update(func() { f.reportsReadHeights = true })
 			c := f.dial()
 			expectServices(t, c, "old")
 			f.update(func() { f.appendState("new") })

@@ -39,15 +39,15 @@ type pageReply struct {
 
 // pageRead collects the replies for one page.
 //
-// Round one is unpinned. One of any three managers is an honest signer of every acknowledged command, and answers only
+// Round one is unpinned. One of any three managers is an honest signer of every acknowledged command, and responds only
 // from a state that includes it. So the highest of three certificates is fresh, and so is a digest that three return.
 // Otherwise two equal digests for the highest height, one of which is honest, select the result. Round two asks
 // for them.
 type pageRead struct {
-	client  *Client
-	epoch   *epoch
-	query   []byte
-	answers chan answer[pageReply]
+	client   *Client
+	epoch    *epoch
+	query    []byte
+	attempts chan attempt[pageReply]
 
 	// unpinned holds each manager's reply of round one.
 	unpinned [certificate.ManagerCount]*pageReply
@@ -56,7 +56,7 @@ type pageRead struct {
 	targetKnown bool
 	digests     [certificate.ManagerCount]*certificate.Hash
 	// Most managers are asked only for the digest. bodySource is the one whose result is awaited, or noManager.
-	bodies              map[certificate.Hash]answer[[]byte]
+	bodies              map[certificate.Hash]attempt[[]byte]
 	bodySource          int
 	pinnedBodyRequested [certificate.ManagerCount]bool
 
@@ -70,21 +70,21 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 	defer cancel()
 	r := &pageRead{
 		client: c, epoch: current, query: api.Encode(query), target: page{height: height}, targetKnown: height != 0,
-		answers: make(chan answer[pageReply], certificate.ManagerCount), bodies: map[certificate.Hash]answer[[]byte]{},
+		attempts: make(chan attempt[pageReply], certificate.ManagerCount), bodies: map[certificate.Hash]attempt[[]byte]{},
 	}
 	// A small result is cheaper to receive four times than to risk a round trip for.
 	small := isResultSmall(query)
 	r.bodySource = int(c.preferredManager.Load())
 	for index := range certificate.ManagerCount {
-		r.askManager(ctx, index, height, small || index == r.bodySource)
+		r.retryRequest(ctx, index, height, small || index == r.bodySource)
 	}
 
 	startedAt := time.Now()
 	var bodyTimer, failureTimer <-chan time.Time
 	for secondRound := height != 0; ; {
 		select {
-		case received := <-r.answers:
-			r.recordAnswer(received)
+		case received := <-r.attempts:
+			r.recordAttempt(received)
 		case <-bodyTimer:
 			bodyTimer, r.bodySource = nil, noManager
 		case <-failureTimer:
@@ -109,7 +109,7 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 			secondRound = true
 			for index, digest := range r.digests {
 				if digest == nil {
-					r.askManager(ctx, index, r.target.height, small)
+					r.retryRequest(ctx, index, r.target.height, small)
 				}
 			}
 		}
@@ -134,12 +134,12 @@ func countTrue(flags [certificate.ManagerCount]bool) (count int) {
 	return count
 }
 
-func (r *pageRead) askManager(ctx context.Context, index int, height uint64, withBody bool) {
+func (r *pageRead) retryRequest(ctx context.Context, index int, height uint64, withBody bool) {
 	if withBody && height != 0 {
 		r.pinnedBodyRequested[index] = true
 	}
 	request := &api.ReadRequest{Query: r.query, PinnedHeight: height, DigestOnly: !withBody}
-	askManager(ctx, index, r.answers, func() (pageReply, error) {
+	retryRequest(ctx, index, r.attempts, func() (pageReply, error) {
 		reply := pageReply{page: page{height: height}, pinned: height != 0, withBody: withBody}
 		response, err := r.client.callManager(ctx, r.epoch, index, &api.ClientRequest{Read: request})
 		if err != nil {
@@ -183,7 +183,7 @@ func (r *pageRead) verifyReply(reply *pageReply, received *api.ReadReply) error 
 	return nil
 }
 
-func (r *pageRead) recordAnswer(received answer[pageReply]) {
+func (r *pageRead) recordAttempt(received attempt[pageReply]) {
 	index, reply := received.index, &received.value
 	if reply.pinned {
 		r.pinnedFailed[index] = received.err != nil
@@ -195,7 +195,7 @@ func (r *pageRead) recordAnswer(received answer[pageReply]) {
 		return
 	}
 	if reply.withBody {
-		r.bodies[reply.digest] = answer[[]byte]{index: index, value: reply.body}
+		r.bodies[reply.digest] = attempt[[]byte]{index: index, value: reply.body}
 	}
 	if reply.pinned {
 		r.digests[index] = &reply.digest
@@ -266,13 +266,13 @@ func (r *pageRead) requestBody(ctx context.Context, digest certificate.Hash) boo
 		}
 	}
 	if r.bodySource != noManager {
-		r.askManager(ctx, r.bodySource, r.target.height, true)
+		r.retryRequest(ctx, r.bodySource, r.target.height, true)
 	}
 	return r.bodySource != noManager
 }
 
 func (r *pageRead) explainFailure() error {
-	summary := fmt.Sprintf("fewer than %d managers answered the read", certificate.Quorum)
+	summary := fmt.Sprintf("fewer than %d managers responded to the read", certificate.Quorum)
 	if r.targetKnown {
 		summary = fmt.Sprintf("no %d managers returned the same result for height %d", certificate.Witnesses, r.target.height)
 	}

@@ -13,7 +13,7 @@ import (
 //
 // Read merges pages, which are all of one state, until the end or until it has query.Limit items.
 // The result is that of a state no newer than height, and no older than any acknowledged command. A query that the
-// cluster rejects gives a *RejectedError with its height, and one without a verified answer an error that matches
+// cluster rejects gives a *RejectedError with its height, and one without a verified response an error that matches
 // ErrRefused.
 func (c *Client) Read(ctx context.Context, query *api.Query) (result *api.QueryResult, height uint64, err error) {
 	return c.readFrom(ctx, query, c.readFreshPage)

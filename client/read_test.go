@@ -35,13 +35,13 @@ func filterReads(change func(*api.ClientRequest, *api.ClientResponse)) responseF
 
 func isPinned(request *api.ClientRequest) bool { return request.Read.GetPinnedHeight() != 0 }
 
-// The faulty manager takes every position, with one honest manager that lags because the faulty manager starves it, in every other.
+// The faulty manager takes every index. At every other index in turn is an honest manager that lags, because it gets no blocks.
 func TestReadsAndReceiptsSurviveFaultyManagerAndStarvedManager(t *testing.T) {
 	forged := &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED, Services: []*api.ServiceInfo{{Spec: &api.ServiceSpec{Name: "forged"}}}}
-	lies := map[string]func(f *fakeCluster, request *api.ClientRequest, response *api.ClientResponse){
-		"silence": nil,
-		"error":   func(_ *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) { response.Error = "busy" },
-		"empty":   func(_ *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) { response.Read = nil },
+	behaviors := map[string]func(f *fakeCluster, request *api.ClientRequest, response *api.ClientResponse){
+		"no response": nil,
+		"error":       func(_ *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) { response.Error = "busy" },
+		"empty":       func(_ *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) { response.Read = nil },
 		"forged result": func(_ *fakeCluster, request *api.ClientRequest, response *api.ClientResponse) {
 			setResult(request, response, forged)
 		},
@@ -52,28 +52,28 @@ func TestReadsAndReceiptsSurviveFaultyManagerAndStarvedManager(t *testing.T) {
 			setResult(request, response, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED, NextPageToken: []byte{0}})
 		},
 		"stale result, fresh certificate": func(f *fakeCluster, request *api.ClientRequest, response *api.ClientResponse) {
-			setResult(request, response, f.answerQuery(request.Read.Query, uint64(len(f.states)-2)))
+			setResult(request, response, f.evaluateQuery(request.Read.Query, uint64(len(f.states)-2)))
 		},
 		"stale result and certificate": func(f *fakeCluster, request *api.ClientRequest, response *api.ClientResponse) {
 			height := uint64(len(f.states) - 2)
 			response.Read.Certificate = f.epoch.Certify(certificate.Checkpoint{Height: height}, 0, 1, 2)
-			setResult(request, response, f.answerQuery(request.Read.Query, height))
+			setResult(request, response, f.evaluateQuery(request.Read.Query, height))
 		},
 		"uncertified height": func(f *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) {
 			response.Read.Certificate = f.epoch.Certify(certificate.Checkpoint{Height: 1 << 60}, 0, 1)
 		},
-		"uncertified handover": func(f *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) {
+		"uncertified reconfiguration": func(f *fakeCluster, _ *api.ClientRequest, response *api.ClientResponse) {
 			response.Read.Certificate = f.epoch.Certify(certificate.Checkpoint{NextManagersHash: certificate.Hash{1}}, 0, 1)
 		},
 	}
-	for name, lie := range lies {
+	for name, behavior := range behaviors {
 		for position := range 16 {
 			faulty, starved := position/4, position%4
-			t.Run(fmt.Sprintf("%s/liar %d/starved %d", name, faulty, starved), func(t *testing.T) {
+			t.Run(fmt.Sprintf("%s/faulty %d/starved %d", name, faulty, starved), func(t *testing.T) {
 				runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 					f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
-						if request.Read != nil && lie != nil {
-							lie(f, request, response)
+						if request.Read != nil && behavior != nil {
+							behavior(f, request, response)
 							return true
 						}
 						return response.Readiness != nil
@@ -87,7 +87,7 @@ func TestReadsAndReceiptsSurviveFaultyManagerAndStarvedManager(t *testing.T) {
 						expectServices(t, c, expected...)
 					}
 					if elapsed := time.Since(startedAt); elapsed > 100*time.Millisecond {
-						t.Errorf("the liar delayed the reads by %s", elapsed)
+						t.Errorf("the faulty manager delayed the reads by %s", elapsed)
 					}
 				})
 			})
@@ -140,7 +140,7 @@ func TestThreeEqualDigestsDoNotPinTheNextPage(t *testing.T) {
 			f.states[height], f.lag = f.states[height][1:], [4]int{0, 1, 1}
 		})
 		f.setFilter(filterReads(func(request *api.ClientRequest, response *api.ClientResponse) {
-			setResult(request, response, f.answerQuery(request.Read.Query, uint64(len(f.states)-2)))
+			setResult(request, response, f.evaluateQuery(request.Read.Query, uint64(len(f.states)-2)))
 		}), 0)
 		expectServices(t, f.dial(), "b", "c", "d")
 	})
@@ -166,7 +166,7 @@ func TestReadWithTwoManagersIsRefused(t *testing.T) {
 		f.setFilter(dropAllButReadiness, 1)
 		c := f.dial()
 		_, err := c.ListServices(t.Context(), "")
-		if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "m0:1: connection refused") || !strings.Contains(err.Error(), "m1:1: no answer") {
+		if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "m0:1: connection refused") || !strings.Contains(err.Error(), "m1:1: no response") {
 			t.Errorf("the read gives %v", err)
 		}
 		time.AfterFunc(2*time.Second, func() { f.startManagers(0) })
@@ -176,9 +176,9 @@ func TestReadWithTwoManagersIsRefused(t *testing.T) {
 	})
 }
 
-// A client of the old epoch hears only the faulty manager, the retired manager and a cut-off honest manager. The honest one has
+// A client of the old epoch reaches only the faulty manager, the retired manager and a cut-off honest manager. The honest one has
 // voted for the reconfiguration, so its read wait ends only on a checkpoint that names the next set.
-func TestReadNeverAnswersFromAnEndedEpoch(t *testing.T) {
+func TestReadNeverReturnsTheStateOfAnEndedEpoch(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		old, c := f.epoch, f.dial()
 		expectServices(t, c)
@@ -212,7 +212,7 @@ func TestReadNeverAnswersFromAnEndedEpoch(t *testing.T) {
 func TestReadRejectsCertificatesOfRetiredSet(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		retired := f.epoch
-		f.handOver(0)
+		f.replaceManager(0)
 		f.setFilter(filterReads(func(_ *api.ClientRequest, response *api.ClientResponse) {
 			response.Read.Certificate = retired.Certify(certificate.Checkpoint{Height: 1 << 60}, 0, 1, 2)
 		}), 1)
@@ -221,7 +221,7 @@ func TestReadRejectsCertificatesOfRetiredSet(t *testing.T) {
 	})
 }
 
-func TestFaultyManagerAndLaggingManagerCannotAnswerARead(t *testing.T) {
+func TestFaultyAndLaggingManagersCannotDetermineARead(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.stopManagers(2, 3)
 		f.update(func() {

@@ -104,7 +104,7 @@ func findCommandID(receipt *api.Receipt) (certificate.Hash, bool) {
 }
 
 // handleReceipts resolves the commands in flight that batch proves. It verifies nothing for other commands.
-// An error means that the manager lied.
+// An error means that the manager is faulty.
 func (c *Client) handleReceipts(current *epoch, batch *api.ReceiptBatch) error {
 	c.receiptMutex.Lock()
 	defer c.receiptMutex.Unlock()

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
@@ -56,7 +58,7 @@ func TestForgedReceiptsResolveNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 				retired := f.epoch
-				f.handOver(0)
+				f.replaceManager(0)
 				pending, id := holdCommand(t, f, f.dial())
 				f.sendFrom(0, &api.ClientResponse{Receipts: forge(retired, f.epoch, &api.Result{CommandId: id, Code: api.ResultCode_RESULT_CODE_CONFLICT})})
 				expectStatus(t, waitFor(t, pending, time.Second), StatusUnknown)
@@ -73,7 +75,7 @@ func TestReceiptOfTheSendingEpochCountsAfterReconfiguration(t *testing.T) {
 		c := f.dial()
 		pending := c.Submit(newScale("web"))
 		synctest.Wait()
-		f.handOver(0)
+		f.replaceManager(0)
 		time.Sleep(time.Second)
 		f.setFilter(nil, 1)
 		expectStatus(t, waitFor(t, pending, time.Minute), StatusApplied)
@@ -193,9 +195,7 @@ func TestReceiptHoldsNoPadding(t *testing.T) {
 		honestSize, commit := batch.SizeVT(), batch.Checkpoint.Certificate
 		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: 3, Signature: make([]byte, 32<<10)})
 		for _, part := range []api.Message{batch.Checkpoint, commit, commit.Signatures[0]} {
-			if err := part.UnmarshalVT(bytes.Repeat([]byte{15 << 3, 0}, 16<<10)); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, part.UnmarshalVT(bytes.Repeat([]byte{15 << 3, 0}, 16<<10)))
 		}
 		f.sendFrom(0, &api.ClientResponse{Receipts: batch})
 		receipt := waitFor(t, pending, time.Second).Receipt

@@ -20,7 +20,7 @@ import (
 
 // ReplaceOptions describes the replacement of one manager.
 type ReplaceOptions struct {
-	// OldName names the manager to retire. It takes no part, so it may be dead or hostile.
+	// OldName names the manager to retire. It takes no part, so it may be down or faulty.
 	OldName string
 	// Learner is the identity of the new manager, obtained from its machine. The manager must be running.
 	Newcomer *api.Manager
@@ -41,16 +41,17 @@ type replacement struct {
 
 // ReplaceManager replaces one manager while the cluster runs, and gives the other three fresh keys. It requires those
 // three to be ready, so it never costs the quorum. All progress is in the cluster state: after an error, a call with the
-// same options resumes. That includes a *ProposedError, once the proposal has its approvals. It returns one lease after the reconfiguration, when no worker accepts the old set's orders any more.
+// same options resumes. That includes a *ProposedError, once the proposal has its approvals.
+// It returns one lease after the reconfiguration, when no worker accepts the old set's assignment updates any more.
 func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) error {
 	if options.Progress == nil {
 		options.Progress = func(string) {}
 	}
 	if _, err := certificate.ParsePublicKey(options.Newcomer.GetSigningKey()); err != nil {
-		return fmt.Errorf("the newcomer's signing key: %w", err)
+		return fmt.Errorf("the new manager's signing key: %w", err)
 	}
 	if err := secret.ValidatePublicKey(options.Newcomer.SealingKey); err != nil {
-		return fmt.Errorf("the newcomer's sealing key: %w", err)
+		return fmt.Errorf("the new manager's sealing key: %w", err)
 	}
 	cluster, err := c.GetCluster(ctx)
 	if err != nil {
@@ -58,13 +59,13 @@ func (c *Client) ReplaceManager(ctx context.Context, options ReplaceOptions) err
 	}
 	r := &replacement{ReplaceOptions: options, client: c, epoch: c.getEpoch()}
 	if !r.isComplete() {
-		if err := r.handOver(ctx, cluster); err != nil {
+		if err := r.commitReconfiguration(ctx, cluster); err != nil {
 			return err
 		}
 	}
 	// A read by the new set shows both that the reconfiguration has happened and that the new epoch works.
 	if err := c.confirmEpoch(ctx); err != nil {
-		return fmt.Errorf("the handover has committed, but the new manager set does not answer: %w", err)
+		return fmt.Errorf("the reconfiguration has committed, but the new manager set does not respond: %w", err)
 	}
 	r.Progress(fmt.Sprintf("epoch %d has begun; waiting %s for the old managers' leases to end", c.Trust().Current().Epoch(), streampb.LeaseDuration))
 	return wait.Sleep(ctx, streampb.LeaseDuration)
@@ -88,7 +89,7 @@ func (r *replacement) isComplete() bool {
 	return err == nil && index >= 0 && previous.Set().Managers[index].Name == r.OldName
 }
 
-func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) error {
+func (r *replacement) commitReconfiguration(ctx context.Context, cluster *api.ClusterInfo) error {
 	c := r.client
 	if err := r.begin(ctx, cluster); err != nil {
 		return err
@@ -106,7 +107,7 @@ func (r *replacement) handOver(ctx context.Context, cluster *api.ClusterInfo) er
 		// The recovery key is verified, so such a version was unreadable already, or its writer meant to cause this.
 		// It must not keep the old manager in.
 		count, err := c.reshareSecrets(ctx, r.RecoveryKey, staged, func(err error) {
-			r.Progress(fmt.Sprintf("warning: %v, and no new task can read it after the handover", err))
+			r.Progress(fmt.Sprintf("warning: %v, and no new task can read it after the reconfiguration", err))
 		})
 		if err != nil {
 			return err
@@ -190,24 +191,24 @@ func (r *replacement) waitForSurvivors(ctx context.Context) error {
 	return nil
 }
 
-// waitForLearner waits until the learner follows the commits closely. It takes the learner's word: one that lies
-// about it is the one faulty manager of the new set.
+// waitForLearner waits until the learner follows the commits closely. It trusts the learner's status: a learner
+// that reports a false one is the one faulty manager of the new set.
 func (r *replacement) waitForLearner(ctx context.Context) error {
 	r.Progress(fmt.Sprintf("waiting for %q at %s to catch up", r.Newcomer.Name, r.Newcomer.Address))
 	for lastProblem := ""; ; {
 		_, height, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})
 		if err != nil {
-			return fmt.Errorf("wait for the newcomer%s: %w", lastProblem, err)
+			return fmt.Errorf("wait for the new manager%s: %w", lastProblem, err)
 		}
 		if err = r.waitForLearnerHeight(ctx, height); err == nil {
 			return nil
 		}
 		if problem := fmt.Sprintf(" (%v)", err); problem != lastProblem && ctx.Err() == nil {
 			lastProblem = problem
-			r.Progress("the newcomer is not ready" + problem)
+			r.Progress("the new manager is not ready" + problem)
 		}
 		if err := wait.Sleep(ctx, catchUpInterval); err != nil {
-			return fmt.Errorf("wait for the newcomer%s: %w", lastProblem, err)
+			return fmt.Errorf("wait for the new manager%s: %w", lastProblem, err)
 		}
 	}
 }
@@ -273,7 +274,7 @@ func (r *replacement) collectOffers(ctx context.Context) ([]*api.KeyOffer, error
 	ctx, cancel := context.WithTimeoutCause(ctx, r.client.readyTimeout, errReadyTimeout)
 	defer cancel()
 	managers := r.epoch.trust.Current()
-	answers := make(chan answer[*api.KeyOffer])
+	attempts := make(chan attempt[*api.KeyOffer])
 	var offers [certificate.ManagerCount]*api.KeyOffer
 	var problems [certificate.ManagerCount]error
 	for index := range offers {
@@ -281,7 +282,7 @@ func (r *replacement) collectOffers(ctx context.Context) ([]*api.KeyOffer, error
 			continue
 		}
 		problems[index] = errReadyTimeout
-		askManager(ctx, index, answers, func() (*api.KeyOffer, error) {
+		retryRequest(ctx, index, attempts, func() (*api.KeyOffer, error) {
 			response, err := r.client.callManager(ctx, r.epoch, index, &api.ClientRequest{KeyOffer: true})
 			if err != nil {
 				return nil, err
@@ -291,7 +292,7 @@ func (r *replacement) collectOffers(ctx context.Context) ([]*api.KeyOffer, error
 	}
 	for errors.Join(problems[:]...) != nil {
 		select {
-		case received := <-answers:
+		case received := <-attempts:
 			offers[received.index], problems[received.index] = received.value, received.err
 		case <-ctx.Done():
 			summary := "a surviving manager offers no valid keys: cancel this replacement, and replace that manager first"

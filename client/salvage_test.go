@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/state"
@@ -19,9 +21,9 @@ func TestSalvageRecoversTheStateAfterTwoManagersAreLost(t *testing.T) {
 	// With this manager stopped, the two survivors have both signed the command's block.
 	cluster.Managers[0].Wipe()
 	spec := &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "nginx"}}
-	checkError(t, cluster.Client.DeployService(t.Context(), spec).Err)
+	require.NoError(t, cluster.Client.DeployService(t.Context(), spec).Err)
 	_, err := cluster.Client.GetCluster(t.Context())
-	checkError(t, err)
+	require.NoError(t, err)
 	administrator := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(client.DefaultReadyTimeout))
 	cluster.Managers[1].Wipe()
 
@@ -30,14 +32,14 @@ func TestSalvageRecoversTheStateAfterTwoManagersAreLost(t *testing.T) {
 		t.Fatalf("CreateBackup without a quorum returned %v, expected a refusal", err)
 	}
 	_, err = administrator.SalvageBackup(t.Context(), path)
-	checkError(t, err)
+	require.NoError(t, err)
 	content, err := os.ReadFile(path)
-	checkError(t, err)
+	require.NoError(t, err)
 	var snapshot bytes.Buffer
 	_, err = client.VerifyBackup(bytes.NewReader(content), &snapshot)
-	checkError(t, err)
+	require.NoError(t, err)
 	salvaged, err := state.ReadSnapshot(&snapshot)
-	checkError(t, err)
+	require.NoError(t, err)
 	if !salvaged.Fleet().HasService("web") {
 		t.Error("the salvaged state lacks the acknowledged service")
 	}

@@ -16,7 +16,7 @@ type ManagerReport struct {
 	Index int
 	// Manager is the certified identity, which the caller must not modify.
 	Manager *api.Manager
-	// Status is the manager's own word, and may be a lie. Only its evidence can be verified. It is nil if Err is set.
+	// Status is the manager's own claim, and may be false. Only its evidence can be verified. It is nil if Err is set.
 	Status *api.ManagerStatus
 	// Err says why the manager gave no status.
 	Err error
@@ -48,7 +48,7 @@ func (c *Client) GetManagerStatuses(ctx context.Context) []ManagerReport {
 
 func getStatus(response *api.ClientResponse) (*api.ManagerStatus, error) {
 	if response.Status == nil {
-		return nil, errors.New("answered without a status")
+		return nil, errors.New("responded without a status")
 	}
 	if size := response.Status.SizeVT(); size > maxStatusBytes {
 		return nil, fmt.Errorf("its status has %d bytes, limit %d", size, maxStatusBytes)
@@ -56,8 +56,8 @@ func getStatus(response *api.ClientResponse) (*api.ManagerStatus, error) {
 	return response.Status, nil
 }
 
-// Relay sends body to worker through manager managerIndex, and returns the answer. The manager can read, drop and
-// forge both, so the caller must authenticate the answer, and bound the wait through ctx.
+// Relay sends body to worker through manager managerIndex, and returns the response. The manager can read, drop and
+// forge both, so the caller must authenticate the response, and bound the wait through ctx.
 func (c *Client) Relay(ctx context.Context, managerIndex int, worker string, body []byte) ([]byte, error) {
 	if managerIndex < 0 || managerIndex >= certificate.ManagerCount {
 		return nil, fmt.Errorf("manager index is %d, expected 0 to %d", managerIndex, certificate.ManagerCount-1)

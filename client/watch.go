@@ -103,7 +103,7 @@ var errNoChange = errors.New("reports no change")
 func (c *Client) collectChanges(ctx context.Context, current *epoch, query *api.Query, height uint64) (first, second pageReply, isChanged bool) {
 	ctx, cancel := context.WithTimeout(ctx, api.ChangeWaitTimeout+changeWaitMargin)
 	defer cancel()
-	verifier, answers := &pageRead{client: c, epoch: current}, make(chan answer[pageReply], certificate.ManagerCount)
+	verifier, attempts := &pageRead{client: c, epoch: current}, make(chan attempt[pageReply], certificate.ManagerCount)
 	request := &api.ReadRequest{Query: api.Encode(query), PinnedHeight: height, WaitForChange: true, DigestOnly: !isResultSmall(query)}
 	for index := range certificate.ManagerCount {
 		go func() {
@@ -112,12 +112,12 @@ func (c *Client) collectChanges(ctx context.Context, current *epoch, query *api.
 			if err == nil && (verifier.verifyReply(&reply, response.Read) != nil || reply.height <= height) {
 				err = errNoChange
 			}
-			answers <- answer[pageReply]{index, reply, err}
+			attempts <- attempt[pageReply]{index, reply, err}
 		}()
 	}
 	var changes []pageReply
 	for failureCount := 0; failureCount < certificate.Witnesses; {
-		if received := <-answers; received.err != nil {
+		if received := <-attempts; received.err != nil {
 			failureCount++
 		} else if changes = append(changes, received.value); len(changes) == certificate.Witnesses {
 			return changes[0], changes[1], true

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -22,7 +24,7 @@ func TestWatchFollowsAServiceFromCreationToRemoval(t *testing.T) {
 		expectUpdate := func(operation *api.Operation, expectedReplicas uint32) {
 			t.Helper()
 			outcome := cluster.Client.Execute(ctx, operation)
-			checkError(t, outcome.Err)
+			require.NoError(t, outcome.Err)
 			for last.Height < outcome.Result.Height {
 				next := <-updates
 				if next.Height <= last.Height {

@@ -2,11 +2,11 @@
 # with names that start with quorate-manager and quorate-worker. The rules about single services need a job for
 # `quorate gateway`, with a name that starts with quorate-gateway.
 #
-# A target's metrics are its own word. Each rule therefore reads a metric only from the job that should export it, and
+# A target's metrics are its own unverified claims. Each rule therefore reads a metric only from the job that should export it, and
 # either takes the agreement of two targets or names only the target that makes the claim. The rules count instances,
 # because one target can export any number of series.
 groups:
-  - name: quorate-lies
+  - name: quorate-faulty-managers
     rules:
       # Managers forward evidence to one another, and report it until the manager set changes. The window bridges failed
       # scrapes.
@@ -15,7 +15,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: The manager with index {{ $labels.peer }} is lying. Two or more managers hold its conflicting signatures.
+          summary: The manager with index {{ $labels.peer }} is faulty. Two or more managers hold its conflicting signatures.
           description: Run `quorate status`, which verifies the evidence and names the manager, and replace that manager.
 
       - alert: QuorateManagerIsForgingOrders
@@ -23,7 +23,7 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: Two or more workers have refused invalid orders of the manager with index {{ $labels.manager }}.
+          summary: Two or more workers have refused invalid assignment updates of the manager with index {{ $labels.manager }}.
           description: No task was affected. Replace the manager.
 
       - alert: QuorateWorkerReportsInvalidOrders
@@ -31,7 +31,7 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: Worker {{ $labels.instance }} says that it has refused invalid orders.
+          summary: Worker {{ $labels.instance }} says that it has refused invalid assignment updates.
           description: Either this worker or the manager that its log names is faulty.
 
       - alert: QuorateManagerIsSuspected
@@ -84,7 +84,7 @@ groups:
           severity: warning
         annotations:
           summary: Manager {{ $labels.instance }} lacks part of the event history.
-          description: It cannot answer queries for those events, and has not been able to copy them from its peers.
+          description: It cannot serve queries for those events, and has not been able to copy them from its peers.
 
       - alert: QuorateManagerFileLimit
         expr: process_open_fds{job=~"quorate-manager.*"} / process_max_fds > 0.8

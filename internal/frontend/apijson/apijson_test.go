@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 )
 
@@ -25,9 +27,7 @@ func TestDecodeReversesConvertMessage(t *testing.T) {
 		&api.TaskInfo{ExitCode: -1, UpdatedAtMs: math.MinInt64},
 	} {
 		document, err := json.Marshal(ConvertMessage(original))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		decoded := original.ProtoReflect().New().Interface()
 		if err := Decode(append([]byte("\ufeff"), document...), decoded); err != nil || !proto.Equal(decoded, original) {
 			t.Errorf("%s decodes to %v, with error %v", document, decoded, err)

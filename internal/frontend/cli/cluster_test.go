@@ -11,6 +11,8 @@ import (
 	"testing"
 	"unicode"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/frontend/apijson"
@@ -61,13 +63,11 @@ func TestUnknownOutcomeIsResolvedByCommandStatus(t *testing.T) {
 	}
 }
 
-// signConflictingVotes returns evidence against manager faulty signer that manager signer has signed.
+// signConflictingVotes returns evidence against the manager with index faultySigner, signed with the key of index signer.
 func signConflictingVotes(t *testing.T, cluster *testcluster.Cluster, signer int, faultySigner uint32) []byte {
 	t.Helper()
 	keys, err := keystore.Open(cluster.KeyDirectories[signer])
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	signVote := func(height uint64) *api.SignedStatement {
 		vote := (&certificate.Checkpoint{View: 7, Height: height}).Encode()
 		signature := keys.GetOldestKeys().Signing.Sign(cluster.Trust.Current().Scope(certificate.DomainBlockVote), vote)
@@ -113,9 +113,7 @@ func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {
 		t.Errorf("got %q, expected %q", output, proven)
 	}
 	runCommand(t, cluster, app.ExitFailure, "receipt", "verify", path)
-	if err := app.SaveProof(path, apijson.EvidenceFormat, forged); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, app.SaveProof(path, apijson.EvidenceFormat, forged))
 	runCommand(t, cluster, app.ExitFailure, "evidence", "verify", path)
 }
 

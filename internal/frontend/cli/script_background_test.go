@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -14,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/rogpeppe/go-internal/testscript"
 	"golang.org/x/sys/unix"
 )
@@ -26,7 +26,7 @@ type background struct {
 	directory string
 	programs  map[string]*program
 	// tasks maps the PID of each task that has been seen under a program to its environment, which is unique.
-	tasks map[int][]byte
+	tasks map[int][]string
 }
 
 type program struct {
@@ -35,7 +35,7 @@ type program struct {
 }
 
 func newBackground(t testscript.T, directory string) *background {
-	return &background{t: t, directory: directory, programs: map[string]*program{}, tasks: map[int][]byte{}}
+	return &background{t: t, directory: directory, programs: map[string]*program{}, tasks: map[int][]string{}}
 }
 
 func getBackground(script *testscript.TestScript) *background {
@@ -134,7 +134,7 @@ func waitForExit(script *testscript.TestScript, arguments []string) {
 func (b *background) updateTasks() {
 	var visit func(pid int)
 	visit = func(pid int) {
-		if environment := readEnvironment(pid); bytes.Contains(environment, []byte("QUORATE_TASK_TOKEN=")) {
+		if environment := readEnvironment(pid); slices.ContainsFunc(environment, isTaskToken) {
 			b.tasks[pid] = environment
 			return
 		}
@@ -152,12 +152,18 @@ func (b *background) updateTasks() {
 			visit(running.command.Process.Pid)
 		}
 	}
-	maps.DeleteFunc(b.tasks, func(pid int, environment []byte) bool { return !bytes.Equal(readEnvironment(pid), environment) })
+	maps.DeleteFunc(b.tasks, func(pid int, environment []string) bool { return !slices.Equal(readEnvironment(pid), environment) })
 }
 
+func isTaskToken(entry string) bool { return strings.HasPrefix(entry, "QUORATE_TASK_TOKEN=") }
+
 // readEnvironment returns nil for a process that has exited.
-func readEnvironment(pid int) []byte {
-	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid))
+func readEnvironment(pid int) []string {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	environment, _ := process.Environ()
 	return environment
 }
 
@@ -167,7 +173,7 @@ func waitForTasks(script *testscript.TestScript, arguments []string) {
 	waitUntil(script, func() error {
 		b.updateTasks()
 		pids = slices.DeleteFunc(slices.Sorted(maps.Keys(b.tasks)), func(pid int) bool {
-			return !bytes.Contains(b.tasks[pid], []byte("QUORATE_SERVICE="+arguments[0]+"\x00"))
+			return !slices.Contains(b.tasks[pid], "QUORATE_SERVICE="+arguments[0])
 		})
 		if strconv.Itoa(len(pids)) != arguments[1] {
 			return fmt.Errorf("service %s has %d processes, expected %s", arguments[0], len(pids), arguments[1])

@@ -34,7 +34,7 @@ func getAddressPath() string {
 	return filepath.Join(os.Getenv("ADDRESS_DIR"), fmt.Sprintf("%020s", os.Getenv("QUORATE_TASK_ID")))
 }
 
-// runTestServer serves "$VERSION SECRET" on $PORT or on a free port. It answers 503 during its warm-up, and always if
+// runTestServer serves "$VERSION SECRET" on $PORT or on a free port. It responds with 503 during its warm-up, and always if
 // its version is "broken".
 func runTestServer() {
 	secret := mustSucceed(os.ReadFile(filepath.Join(os.Getenv("QUORATE_SECRETS_DIR"), "password")))
@@ -78,14 +78,14 @@ func runHTTPGet() { fmt.Print(mustSucceed(fetch(os.Args[1]))) }
 func runTestProbe() { mustSucceed(fetchFromTask(getAddressPath())) }
 
 // runTestWatch requests the tasks that are announced in a directory until SIGTERM. It prints each change of the
-// answer, and exits with code 1 at a moment when no task answers.
+// response, and exits with code 1 at a moment when no task responds.
 func runTestWatch() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	for previous := ""; wait.Sleep(ctx, 10*time.Millisecond) == nil; {
-		if answer := mustSucceed(fetchFromOldestHealthyTask(os.Args[1])); answer != previous {
-			fmt.Println(answer)
-			previous = answer
+		if response := mustSucceed(fetchFromOldestHealthyTask(os.Args[1])); response != previous {
+			fmt.Println(response)
+			previous = response
 		}
 	}
 }
@@ -104,8 +104,8 @@ func fetchFromOldestHealthyTask(directory string) (string, error) {
 		if next == "" {
 			return "", fmt.Errorf("no task in %s is healthy", directory)
 		}
-		if answer, err := fetchFromTask(next); err == nil {
-			return answer, nil
+		if response, err := fetchFromTask(next); err == nil {
+			return response, nil
 		}
 		tried = next
 	}

@@ -42,9 +42,9 @@ type Stack struct {
 	Notices []string
 }
 
-// silenceLibraryLog stops compose-go from writing to standard error. Of its warnings, only the one about unset
+// disableLibraryLog stops compose-go from writing to standard error. Of its warnings, only the one about unset
 // variables applies to stack files, and Load reports that in Stack.Notices.
-var silenceLibraryLog = sync.OnceFunc(func() { logrus.SetOutput(io.Discard) })
+var disableLibraryLog = sync.OnceFunc(func() { logrus.SetOutput(io.Discard) })
 
 // Load merges files in order, and returns the stack stackName. environment holds KEY=VALUE entries for interpolation.
 func Load(ctx context.Context, stackName string, files []File, environment []string) (*Stack, error) {
@@ -152,7 +152,7 @@ func (r *layerReader) loadProject(ctx context.Context, files []File, environment
 	if len(files) == 0 {
 		return nil, nil, errors.New("no stack file is given")
 	}
-	silenceLibraryLog()
+	disableLibraryLog()
 	// compose-go merges documents with unchecked type assertions before it validates them.
 	defer func() {
 		if cause := recover(); cause != nil {

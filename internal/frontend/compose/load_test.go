@@ -13,6 +13,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/prototext"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 )
 
@@ -23,9 +25,7 @@ var sampleEnvironment = []string{"TAG=1.2", "PASSED_THROUGH=yes"}
 func readSample(t testing.TB) []byte {
 	t.Helper()
 	content, err := os.ReadFile(samplePath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return content
 }
 
@@ -36,9 +36,7 @@ func loadContents(t testing.TB, contents ...string) *Stack {
 		files = append(files, File{Path: samplePath, Content: []byte(content)})
 	}
 	stack, err := Load(t.Context(), "shop", files, sampleEnvironment)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return stack
 }
 
@@ -54,9 +52,7 @@ func expectServices(t *testing.T, actual []*api.ServiceSpec, expectedTexts ...st
 	}
 	for index, text := range expectedTexts {
 		expected := &api.ServiceSpec{}
-		if err := prototext.Unmarshal([]byte(text), expected); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, prototext.Unmarshal([]byte(text), expected))
 		if expected.Task.Networks == nil && !expected.Task.GetContainer().GetHostNetwork() {
 			expected.Task.Networks = attachDefaultNetwork(strings.TrimPrefix(expected.Name, "shop_"))
 		}
@@ -140,9 +136,7 @@ func TestFileGivesTheSameStackHoweverItWasSaved(t *testing.T) {
 
 func TestEnvironmentFileFromWindows(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "web.env")
-	if err := os.WriteFile(path, []byte("\ufeffA=1\r\n# comment\r\nB=\"two words\"\r\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte("\ufeffA=1\r\n# comment\r\nB=\"two words\"\r\n"), 0o600))
 	stack := loadContents(t, "services: {web: {image: nginx, env_file: ["+path+"]}}")
 	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" env: ["A=1", "B=\"two words\""] }`)
 }

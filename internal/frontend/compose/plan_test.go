@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
@@ -13,9 +15,7 @@ import (
 
 func generateSealingKey(t *testing.T) hpke.PrivateKey {
 	key, err := secret.GenerateSealingKey()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return key
 }
 
@@ -26,17 +26,13 @@ func newSealer(t *testing.T) Sealer {
 		genesis.Managers.Managers = append(genesis.Managers.Managers, &api.Manager{SigningKey: key[:], SealingKey: generateSealingKey(t).PublicKey().Bytes()})
 	}
 	trust, err := certificate.NewTrust(api.Encode(genesis))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return Sealer{Trust: trust, OperatorKey: certificate.GenerateKey()}
 }
 
 func expectChanges(t *testing.T, plan *Plan, err error, expected string) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual := fmt.Sprint(plan.Changes); actual != expected {
 		t.Fatalf("changes are %s, expected %s", actual, expected)
 	}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli"
@@ -88,9 +90,7 @@ func TestPageFollowsClusterWithFaultyManager(t *testing.T) {
 	page.requireNoInjection()
 	page.clickLink("#navigation", "Overview")
 
-	if err := faultyManager.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, faultyManager.SetBehavior(byzantine.Behavior{Name: byzantine.Equivocate}))
 	cluster.WaitUntil(func(context.Context) error {
 		cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "nginx"}}))
 		if !strings.Contains(page.getText("#managers"), "Verified evidence") {
@@ -98,10 +98,10 @@ func TestPageFollowsClusterWithFaultyManager(t *testing.T) {
 		}
 		return nil
 	})
-	page.waitForText("#managers article:nth-child(3) h3", "Proven liar")
-	page.waitForText("#warnings", "manager3: proven liar")
-	if count := evaluateExpression[int](page, `document.body.textContent.split("Proven liar").length - 1`); count != 1 {
-		t.Errorf("the page names %d proven liars, expected 1", count)
+	page.waitForText("#managers article:nth-child(3) h3", "Proven faulty")
+	page.waitForText("#warnings", "manager3: proven faulty")
+	if count := evaluateExpression[int](page, `document.body.textContent.split("Proven faulty").length - 1`); count != 1 {
+		t.Errorf("the page names %d faulty managers, expected 1", count)
 	}
 
 	cluster.Managers[0].Stop()
@@ -134,15 +134,11 @@ func TestDataNeedsTokenAndIsReadOnly(t *testing.T) {
 		{method: http.MethodDelete, path: "v1/services/web", token: token, expectedStatus: http.StatusMethodNotAllowed},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, root+test.path, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		request.Host = test.host
 		request.Header.Set("Authorization", "Bearer "+test.token)
 		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		response.Body.Close()
 		if response.StatusCode != test.expectedStatus {
 			t.Errorf("%+v has the status %d", test, response.StatusCode)

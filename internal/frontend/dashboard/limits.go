@@ -9,7 +9,7 @@ const (
 	writeTimeout = 10 * time.Second
 	// minMessageInterval lets the results that arrive together share a message.
 	minMessageInterval = 10 * time.Millisecond
-	// staleAge is the age of the newest verified answer from which a stream reports that there is no quorum.
+	// staleAge is the age of the newest verified response from which a stream reports that there is no quorum.
 	// It outlasts statusInterval and the client's timeout, whose error is more precise.
 	staleAge = 7 * time.Second
 

@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/dashboard"
 )
 
-// mockReader answers each query with one result, which may hold what no cluster would accept, and never changes.
+// mockReader responds to each query with one result, which may hold what no cluster would accept, and never changes.
 type mockReader struct {
 	result *api.QueryResult
 	// isStalled makes each read block.

@@ -25,8 +25,8 @@ func (r *reading) getRejection() string {
 	return ""
 }
 
-// isAnswered reports whether the query has a verified result or a verified rejection.
-func (r *reading) isAnswered() bool { return r.result != nil || r.getRejection() != "" }
+// hasResponse reports whether the query has a verified result or a verified rejection.
+func (r *reading) hasResponse() bool { return r.result != nil || r.getRejection() != "" }
 
 type totals struct {
 	Height       uint64            `json:"height"`
@@ -40,7 +40,7 @@ type totals struct {
 	OperatorExpiresAtMs int64  `json:"operator_expires_at_ms"`
 }
 
-// buildSections returns the sections of v by name. It omits those whose queries are unanswered, and the page then
+// buildSections returns the sections of v by name. It omits those whose queries have no response, and the page then
 // keeps what it has.
 func (v *view) buildSections(current readings) map[string]any {
 	sections := map[string]any{}
@@ -61,7 +61,7 @@ func (v *view) buildSections(current readings) map[string]any {
 	if current[sourceServices].result != nil && current[sourceWorkers].result != nil {
 		sections["warnings"] = append(append([]warning{}, listWarnings("service", services)...), listWarnings("worker", workers)...)
 	}
-	if current[sourceProposals].isAnswered() {
+	if current[sourceProposals].hasResponse() {
 		sections["proposals"] = describeProposals(current[sourceProposals].result.GetProposals())
 	}
 	addSection := func(name string, from source, build func(*api.QueryResult) any) {
@@ -114,7 +114,7 @@ func (v *view) buildSections(current readings) map[string]any {
 }
 
 func (v *view) addTaskSections(sections map[string]any, current readings, hasHistory bool) {
-	if !current[sourceTasks].isAnswered() || !current[sourcePastTasks].isAnswered() {
+	if !current[sourceTasks].hasResponse() || !current[sourcePastTasks].hasResponse() {
 		return
 	}
 	var service *api.ServiceInfo

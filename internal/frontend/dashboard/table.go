@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// state is the word for the condition of a service, task or worker, with its severity.
+// state is the name of the condition of a service, task or worker, with its severity.
 type state struct {
 	Name string `json:"name"`
 	// Tone is the color class: bad, warning, accent, good or muted.

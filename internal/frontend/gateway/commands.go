@@ -130,7 +130,7 @@ func (g *gateway) newCommandHandler(parse func(*http.Request, []byte) (*api.Oper
 	}
 }
 
-// getCommand answers as the request that sent the command would have, had it waited.
+// getCommand responds as the request that sent the command would have, had it waited.
 func (g *gateway) getCommand(ctx context.Context, request *http.Request) (any, error) {
 	var id certificate.Hash
 	if err := id.UnmarshalText([]byte(request.PathValue("id"))); err != nil {
@@ -176,8 +176,8 @@ func describeOutcome(outcome client.Outcome) apijson.Object {
 	return document
 }
 
-// unknownCommands holds the newest commands that were answered as unknown. The client goes on to resolve and
-// acknowledge them, after which the cluster discards their results: only these entries can still tell the outcome.
+// unknownCommands holds the newest commands that were reported as unknown. The client goes on to resolve and
+// acknowledge them, after which the cluster discards their results: only these entries can still give the outcome.
 type unknownCommands struct {
 	mutex   sync.Mutex
 	entries map[certificate.Hash]*client.Pending

@@ -1,6 +1,6 @@
 // Package gateway offers a verifying client as HTTP and JSON, for programs in any language.
 //
-// Every answer is certified data: the gateway shows nothing on one manager's word. It does not authenticate requests
+// Every response is certified data: the gateway shows no claim of a single manager. It does not authenticate requests
 // and acts with its client's key, so it must be served through package localhttp.
 package gateway
 
@@ -67,7 +67,7 @@ func New(config Config) http.Handler {
 			g.serveRoute(&route, writer, request)
 		})
 	}
-	// The mux would answer these in plain text.
+	// The mux would respond to these in plain text.
 	for path, allowed := range methods {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Allow", strings.Join(allowed, ", "))

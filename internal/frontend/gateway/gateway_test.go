@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -39,16 +40,14 @@ type caller struct {
 	handler     http.Handler
 	description apijson.Object
 	compiler    *jsonschema.Compiler
-	// succeeded holds the patterns of the routes that have answered with status 200.
+	// succeeded holds the patterns of the routes that have responded with status 200.
 	succeeded map[string]bool
 }
 
 func newCaller(t *testing.T, config Config) *caller {
 	c := &caller{t: t, handler: New(config), compiler: jsonschema.NewCompiler(), succeeded: map[string]bool{}}
 	c.description = c.send(http.MethodGet, descriptionPath, "", http.StatusOK).(apijson.Object)
-	if err := c.compiler.AddResource("urn:openapi", c.description); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, c.compiler.AddResource("urn:openapi", c.description))
 	return c
 }
 
@@ -111,9 +110,7 @@ func verifyReceipt(t *testing.T, trust *certificate.Trust, document any) *api.Re
 		t.Fatalf("%s holds no receipt", encoded)
 	}
 	result, err := trust.Current().VerifyReceipt(receipt)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expectMember(t, certificate.Hash(result.CommandId).String(), document, "command_id")
 	return result
 }
@@ -286,15 +283,11 @@ func TestPythonAutoscalerDrivesAService(t *testing.T) {
 
 	tokenPath, loadPath := filepath.Join(t.TempDir(), "token"), filepath.Join(t.TempDir(), "load")
 	token, err := localhttp.LoadOrCreateToken(tokenPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server := httptest.NewServer(localhttp.RequireLocalOrigin(localhttp.RequireToken(token, handler)))
 	defer server.Close()
 	runAutoscaler := func(load string, stderr io.Writer) ([]byte, error) {
-		if err := os.WriteFile(loadPath, []byte(load), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(loadPath, []byte(load), 0o600))
 		command := exec.CommandContext(t.Context(), "python3", "-I", "-S", "../../../examples/autoscaler.py", "web", "--once",
 			"--url", server.URL, "--token-file", tokenPath, "--load-file", loadPath, "--max-replicas", "8")
 		command.Stderr = stderr
@@ -305,9 +298,7 @@ func TestPythonAutoscalerDrivesAService(t *testing.T) {
 		replicas uint32
 	}{{"450\n", 5}, {"1e9", 8}, {"0", 1}} {
 		output, err := runAutoscaler(step.load, t.Output())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		decision, _ := apijson.Parse(output)
 		verifyReceipt(t, cluster.Trust, decision)
 		cluster.WaitForService("web", step.replicas)
@@ -329,9 +320,7 @@ func TestUnknownKeyIsForbiddenOnlyOnTheWordOfReadyManagers(t *testing.T) {
 	dialUnknownKey := func() *client.Client {
 		config := client.Config{Name: "unknown", Key: certificate.GenerateKey(), Trust: cluster.Trust}
 		dialed, err := client.Dial(t.Context(), config, client.WithReadyTimeout(2*time.Second))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		t.Cleanup(func() { _ = dialed.Close() })
 		return dialed
 	}

@@ -11,6 +11,6 @@ const (
 	maxConcurrentReads = 32
 	// maxConcurrentWatches is the same for reads that wait for a change.
 	maxConcurrentWatches = 96
-	// maxUnknownCommands is how many commands that were answered as unknown are remembered.
+	// maxUnknownCommands is how many commands that were reported as unknown are remembered.
 	maxUnknownCommands = 8192
 )

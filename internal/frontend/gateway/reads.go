@@ -72,7 +72,7 @@ func (g *gateway) listReadRoutes() []route {
 	}
 }
 
-// newQueryRoute returns the route /v1/<member>, which answers with that field of the result of a query of kind.
+// newQueryRoute returns the route /v1/<member>, which responds with that field of the result of a query of kind.
 func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, operationID, summary string, parameters ...parameter) route {
 	field := getField(&api.QueryResult{}, member)
 	return route{

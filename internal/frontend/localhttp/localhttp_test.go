@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var acceptRequest = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })
@@ -62,9 +64,7 @@ func TestOnlyLoopbackHostsAreAccepted(t *testing.T) {
 
 func TestServeGuardsRequestsAndStopsWithItsContext(t *testing.T) {
 	listener, err := Listen("localhost:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	go func() { stopped <- Serve(ctx, listener, acceptRequest, slog.Default()) }()
@@ -72,9 +72,7 @@ func TestServeGuardsRequestsAndStopsWithItsContext(t *testing.T) {
 		request, _ := http.NewRequest(http.MethodGet, "http://"+listener.Addr().String(), nil)
 		request.Host = host
 		response, err := new(http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if response.Body.Close(); response.StatusCode != expected {
 			t.Errorf("Host %q gives status %d", host, response.StatusCode)
 		}
@@ -94,9 +92,7 @@ func TestLoadOrCreateToken(t *testing.T) {
 		t.Fatalf("created %q (%v), loaded %q (%v), file %v (%v)", created, createErr, loaded, loadErr, info, statErr)
 	}
 	for content, accepted := range map[string]bool{"\ufeff" + created + "\r\n": true, "": false, "short": false, created + "\n" + created: false} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if token, err := LoadOrCreateToken(path); (err == nil) != accepted || accepted && token != created {
 			t.Errorf("content %q gives %q and error %v", content, token, err)
 		}

@@ -92,7 +92,7 @@ var verificationBugs = []plantedBug{
 		name: "two equal digests of any height complete a read", file: "client/page.go",
 		original:    "countTrue(equal) >= certificate.Quorum",
 		replacement: "countTrue(equal) >= 2",
-		test:        "client TestFaultyManagerAndLaggingManagerCannotAnswerARead",
+		test:        "client TestFaultyAndLaggingManagersCannotDetermineARead",
 	},
 	{
 		name: "one digest completes a read", file: "client/page.go",

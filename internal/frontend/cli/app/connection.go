@@ -93,7 +93,7 @@ func (conn *Connection) Submit(ctx context.Context, send func(context.Context) c
 	defer cancel()
 	outcome := send(ctx)
 	if conn.receiptDirectory != "" && outcome.Result != nil {
-		// The exit code must tell the command's outcome, so a receipt that cannot be saved is only a warning.
+		// The exit code must report the command's outcome, so a receipt that cannot be saved is only a warning.
 		if err := saveReceipt(conn.receiptDirectory, outcome); err != nil {
 			output.PrintLine(conn.Stderr, "Warning: the receipt of command %s was not saved: %v", outcome.CommandID, err)
 		}

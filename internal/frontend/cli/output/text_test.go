@@ -9,6 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/frontend/apijson"
 )
@@ -36,9 +38,7 @@ func TestTableCellCannotAddRowsOrColumns(t *testing.T) {
 	var output bytes.Buffer
 	rows := NewTable("NAME", "MESSAGE")
 	rows.AddRow("x\ty\nz", "")
-	if err := rows.Write(&output); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, rows.Write(&output))
 	if expected := "NAME      MESSAGE\nx\\ty\\nz\n"; output.String() != expected {
 		t.Errorf("got %q, expected %q", output.String(), expected)
 	}
@@ -46,9 +46,7 @@ func TestTableCellCannotAddRowsOrColumns(t *testing.T) {
 
 func TestJSONIsSafeForTerminalsAndLossless(t *testing.T) {
 	var output bytes.Buffer
-	if err := apijson.Write(&output, controlText, true); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, apijson.Write(&output, controlText, true))
 	var decoded string
 	if err := json.Unmarshal(output.Bytes(), &decoded); err != nil || decoded != controlText || findNonGraphic(output.String()) >= 0 {
 		t.Errorf("%q decodes to %q, %v", output.String(), decoded, err)
@@ -62,9 +60,7 @@ func TestJSONSpellsValuesAsTheCommandLineDoes(t *testing.T) {
 		apijson.ConvertMessage(&api.Operator{Key: []byte{0xff, 0xff}, Role: 99}),
 		apijson.ConvertMessage(&api.RollbackService{Revision: 7}),
 	}
-	if err := apijson.Write(&output, values, false); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, apijson.Write(&output, values, false))
 	expected := `[{"command_id":"ab01","kind":"worker_down","signer":"","worker":""},{"backup_only":false,"expires_at_ms":0,"key":"__8","name":"","role":"99","service_prefix":"","suspended":false},{"name":"","revision":7}]` + "\n"
 	if output.String() != expected {
 		t.Errorf("got %s, expected %s", output.String(), expected)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/quorate/quorate/api"
@@ -16,9 +17,7 @@ import (
 func parseSpecText(t *testing.T, text string) *api.ServiceSpec {
 	t.Helper()
 	spec := &api.ServiceSpec{}
-	if err := prototext.Unmarshal([]byte(text), spec); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, prototext.Unmarshal([]byte(text), spec))
 	return spec
 }
 
@@ -38,9 +37,7 @@ func applyFlags(spec *api.ServiceSpec, forUpdate bool, commandLine string) error
 func TestFlagsEditSpec(t *testing.T) {
 	t.Setenv("INHERITED", "yes")
 	environmentPath := filepath.Join(t.TempDir(), "env")
-	if err := os.WriteFile(environmentPath, []byte("\ufeffA=file\r\n\r\n# comment\r\n  B=x y\r\nINHERITED\r\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(environmentPath, []byte("\ufeffA=file\r\n\r\n# comment\r\n  B=x y\r\nINHERITED\r\n"), 0o600))
 	for _, test := range []struct{ name, before, flags, expected string }{
 		{name: "no flag sets nothing", expected: `task{}`},
 		{
@@ -118,9 +115,7 @@ func TestFlagsEditSpec(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			spec := parseSpecText(t, test.before)
-			if err := applyFlags(spec, test.before != "", test.flags); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, applyFlags(spec, test.before != "", test.flags))
 			if expected := parseSpecText(t, test.expected); !spec.EqualVT(expected) {
 				t.Errorf("got %v, expected %v", spec, expected)
 			}

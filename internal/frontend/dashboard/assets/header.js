@@ -21,7 +21,7 @@ const failures = {
   stopped: ["Dashboard stopped", "The quorate dashboard process, or the tunnel to it, has ended. This says nothing about the cluster."],
   stalled: ["Connection stalled", "The quorate dashboard process, or the tunnel to it, sends nothing. This says nothing about the cluster."],
   key_refused: ["Operator key refused", "The operator that quorate dashboard runs as was removed, is suspended or has expired. Start it with another --config."],
-  no_quorum: ["No quorum", "Fewer than three managers give this machine a verified answer. Commands and reads are refused; running tasks keep running."],
+  no_quorum: ["No quorum", "Fewer than three managers give this machine a verified response. Commands and reads are refused; running tasks keep running."],
   read_failed: ["Read failed", "A part of this page could not be read."],
   bad_address: ["Invalid address", "Select a view above."],
 };

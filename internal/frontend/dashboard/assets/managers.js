@@ -46,7 +46,7 @@ function listAccusations(status, manager) {
  */
 export function classifyManager(status, manager) {
   const { evidence, suspicions } = listAccusations(status, manager);
-  if (evidence.length > 0) return { tone: "bad", name: "Proven liar" };
+  if (evidence.length > 0) return { tone: "bad", name: "Proven faulty" };
   if (!manager.unverified) return { tone: "bad", name: "Unreachable" };
   // Of two accusers, at least one is honest. A single one may be the faulty one.
   if (suspicions.length > 1) return { tone: "warning", name: `Suspected by ${suspicions.length}` };

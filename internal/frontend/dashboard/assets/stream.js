@@ -42,7 +42,7 @@ async function readStream(parameters, signal, onMessage) {
       }
     }
   } catch {
-    // The request has failed, and the two signals tell why.
+    // The request has failed, and the two signals give the cause.
   } finally {
     clearTimeout(stallTimer);
   }

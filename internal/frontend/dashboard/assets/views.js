@@ -90,11 +90,11 @@ function createOverview(sections, { rate, latency }) {
 /**
  * @param {import("./schema.js").State} state
  * @param {string} cause
- * @param {Record<string, Content>} facts
+ * @param {Record<string, Content>} properties
  */
-function createSummary(state, cause, facts) {
+function createSummary(state, cause, properties) {
   return createElement("div", "",
-    createElement("div", "facts", createBadge(state), ...Object.entries(facts).filter(([, value]) => value !== "").map(([label, value]) =>
+    createElement("div", "properties", createBadge(state), ...Object.entries(properties).filter(([, value]) => value !== "").map(([label, value]) =>
       createElement("span", "", createElement("small", "", label), value))),
     cause && createElement("p", state.tone === "good" ? "muted" : state.tone, cause));
 }

@@ -16,7 +16,7 @@ import (
 func NewTrustCommand(a *app.App) *cobra.Command {
 	return app.NewGroup("trust", "Export the public data by which others recognize this cluster", &cobra.Command{
 		Use:   "export",
-		Short: "Print the trust file: the genesis and all handovers",
+		Short: "Print the trust file: the genesis and all reconfigurations",
 		Args:  cobra.NoArgs,
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 			// The read follows any reconfiguration that the configuration lacks.

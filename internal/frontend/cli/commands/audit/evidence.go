@@ -45,16 +45,16 @@ func findMembershipStatus(sets []*api.ManagerSet, index int) membershipStatus {
 	isSame := func(before, after *api.Manager) bool {
 		return before.Name == after.Name && before.Address == after.Address
 	}
-	standing := membershipCurrent
+	status := membershipCurrent
 	for ; len(sets) > 1; sets = sets[1:] {
 		switch before, after := sets[0].Managers, sets[1].Managers; {
 		case !isSame(before[index], after[index]):
 			return membershipReplaced
 		case slices.EqualFunc(before, after, isSame):
-			standing = membershipUnknown
+			status = membershipUnknown
 		}
 	}
-	return standing
+	return status
 }
 
 func (e verifiedEvidence) String() string {

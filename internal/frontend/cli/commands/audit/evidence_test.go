@@ -27,8 +27,8 @@ func TestEvidenceSaysWhetherItsFaultySignerIsStillAManager(t *testing.T) {
 		{[]string{"abcd", "abcd", "aecd"}, membershipUnknown},
 		{[]string{"abcd", "abcd", "ebcd"}, membershipReplaced},
 	} {
-		if standing := findMembershipStatus(lists.Map(test.sets, buildSet), 0); standing != test.expected {
-			t.Errorf("sets %v: manager a is %q, expected %q", test.sets, standing, test.expected)
+		if status := findMembershipStatus(lists.Map(test.sets, buildSet), 0); status != test.expected {
+			t.Errorf("sets %v: manager a is %q, expected %q", test.sets, status, test.expected)
 		}
 	}
 }

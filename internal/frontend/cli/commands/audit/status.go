@@ -173,7 +173,7 @@ func (c *ClusterStatus) printText(a *app.App, readErr error) error {
 	}
 
 	if len(c.suspicions) > 0 {
-		fmt.Fprintln(a.Stdout, "\nSuspicions (each is one manager's word):")
+		fmt.Fprintln(a.Stdout, "\nSuspicions (each is one manager's unverified claim):")
 	}
 	for _, claim := range c.suspicions {
 		output.PrintLine(a.Stdout, "%s is suspected by %s: %s", claim.Suspect, claim.By, claim.Reason)

@@ -187,7 +187,7 @@ func newManagerReplaceCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace OLD NEW",
 		Short: "Replace a manager while the cluster runs",
-		Long: "Replace the manager named OLD, which may be dead or hostile, by the running manager whose identity file is NEW.\n" +
+		Long: "Replace the manager named OLD, which may be down or faulty, by the running manager whose identity file is NEW.\n" +
 			"The other three get fresh keys, and every secret is split afresh. After an interruption, run it again to resume.",
 	}
 	flags := command.Flags()

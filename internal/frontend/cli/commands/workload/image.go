@@ -20,7 +20,7 @@ import (
 const (
 	// registrySecretSuffix follows a service's name in that of the secret of --with-registry-auth.
 	registrySecretSuffix = "-registry-auth"
-	// owningServiceLabel tells that secret from one that an operator has created under the same name.
+	// owningServiceLabel distinguishes that secret from one that an operator has created under the same name.
 	owningServiceLabel = "quorate.service"
 	// maxConcurrentResolutions bounds a stack's requests to registries.
 	maxConcurrentResolutions = 8

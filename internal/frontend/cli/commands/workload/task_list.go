@@ -147,7 +147,7 @@ func listTasksWithHistory(ctx context.Context, conn *app.Connection, query *api.
 	}
 	// The current tasks matter most while managers are down, which is when too few may hold the archive.
 	timer := time.AfterFunc(pastTaskTimeout, func() {
-		cancelHistory(fmt.Errorf("no verified answer within %v; `quorate task history` waits longer", pastTaskTimeout))
+		cancelHistory(fmt.Errorf("no verified response within %v; `quorate task history` waits longer", pastTaskTimeout))
 	})
 	defer timer.Stop()
 	historyErr := historyRead.Wait()

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
@@ -66,9 +68,7 @@ func TestCommandIsSentBeforeTheThirdGreetingOnlyIfThatManagerAnnouncedReadiness(
 				}, 0)
 				c, err := Dial(t.Context(), Config{Key: certificate.GenerateKey(), Trust: f.epoch.Trust},
 					link.WithNetwork[Option](announcingNetwork{f.network, testCase.isAnnounced}))
-				if err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, err)
 				defer c.Close()
 				outcome := c.ScaleService(t.Context(), "web", 1)
 				isSent := f.countRequests(func(request *api.ClientRequest) bool { return len(request.Commands) > 0 }) > 0
