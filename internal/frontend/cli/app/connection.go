@@ -18,6 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 )
 
+// The environment variables that are the defaults of --config and --receipt-dir.
 const (
 	ConfigVariable           = "QUORATE_CONFIG"
 	receiptDirectoryVariable = "QUORATE_RECEIPT_DIR"
@@ -46,7 +47,7 @@ func (a *App) LoadConfig() (client.Config, error) {
 	return config, err
 }
 
-// Connect connects as config. The caller closes the session's client. options override the defaults, which suit
+// Connect connects as config. The caller closes Connection.Client. options override the defaults, which suit
 // a process that sends a few commands and exits.
 func (a *App) Connect(ctx context.Context, config client.Config, options ...client.Option) (*Connection, error) {
 	defaults := []client.Option{
@@ -61,7 +62,9 @@ func (a *App) Connect(ctx context.Context, config client.Config, options ...clie
 }
 
 // WithConnection adapts run to cobra.Command.RunE.
-func (a *App) WithConnection(run func(ctx context.Context, conn *Connection, arguments []string) error, options ...client.Option) func(*cobra.Command, []string) error {
+func (a *App) WithConnection(
+	run func(ctx context.Context, conn *Connection, arguments []string) error, options ...client.Option) func(*cobra.Command, []string,
+) error {
 	return func(command *cobra.Command, arguments []string) error {
 		config, err := a.LoadConfig()
 		if err != nil {

@@ -15,24 +15,24 @@ import (
 const (
 	ExitFailure = 1
 	ExitUsage   = 2
-	// exitRejected: the cluster ordered the command or read and said no. Nothing changed.
-	exitRejected = 3
-	// exitRefused: fewer than three managers were ready, so nothing was sent. The command will never apply.
-	exitRefused = 4
+	// ExitRejected: the cluster ordered the command or read and said no. Nothing changed.
+	ExitRejected = 3
+	// ExitRefused: fewer than three managers were ready, so nothing was sent. The command will never apply.
+	ExitRefused = 4
 	// ExitUnknown: the command was sent and no receipt arrived. It may still apply.
 	ExitUnknown = 5
 	// ExitNotConverged: the command applied, or its first steps did, but it did not reach the desired state.
 	ExitNotConverged = 6
-	// exitProposed: the change is stored as a proposal, and applies when other administrators approve it.
-	exitProposed = 7
+	// ExitProposed: the change is stored as a proposal, and applies when other administrators approve it.
+	ExitProposed = 7
 )
 
 var outcomesByExitCode = map[int]string{
-	exitRejected:     "rejected",
-	exitRefused:      "refused",
+	ExitRejected:     "rejected",
+	ExitRefused:      "refused",
 	ExitUnknown:      "unknown",
 	ExitNotConverged: "applied",
-	exitProposed:     "proposed",
+	ExitProposed:     "proposed",
 }
 
 // ExitError selects an exit code.
@@ -65,16 +65,16 @@ func getExitCode(err error) int {
 		return exit.Code
 	}
 	if _, found := errors.AsType[*client.ProposedError](err); found {
-		return exitProposed
+		return ExitProposed
 	}
 	if _, found := errors.AsType[*client.RejectedError](err); found {
-		return exitRejected
+		return ExitRejected
 	}
 	switch {
 	case errors.Is(err, client.ErrUnknown):
 		return ExitUnknown
 	case errors.Is(err, client.ErrRefused):
-		return exitRefused
+		return ExitRefused
 	default:
 		return ExitFailure
 	}
@@ -116,7 +116,7 @@ func (a *App) ReportError(command *cobra.Command, err error) int {
 		if outcome, found := outcomesByExitCode[code]; found {
 			document["outcome"] = outcome
 		}
-		if rejection, found := errors.AsType[*client.RejectedError](err); found && code == exitRejected {
+		if rejection, found := errors.AsType[*client.RejectedError](err); found && code == ExitRejected {
 			document["code"] = apijson.FormatEnum(rejection.Code)
 		}
 		// The error is already on standard error, so a failure to repeat it needs no report.

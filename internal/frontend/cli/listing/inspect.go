@@ -17,7 +17,9 @@ import (
 )
 
 // NewInspectCommand returns an `inspect` command, which prints a JSON array by default, as Docker's does.
-func NewInspectCommand[M proto.Message](a *app.App, use, summary string, get func(*app.Connection, context.Context, string) (M, error)) *cobra.Command {
+func NewInspectCommand[M proto.Message](
+	a *app.App, use, summary string, get func(*app.Connection, context.Context, string) (M, error),
+) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.MinimumNArgs(1)}
 	isPretty := command.Flags().Bool("pretty", false, "print the fields that are set as indented text")
 	a.AddTemplateFlag(command, "format,f")

@@ -71,7 +71,9 @@ func (p *Printer[M]) PrintItems(items []M) error {
 const NoIdentifier = "-"
 
 // NewListCommand returns an `ls` command that prints what getItems selects from a query of kind.
-func NewListCommand[M proto.Message](a *app.App, summary string, kind api.QueryKind, getItems func(*api.QueryResult) []M, list Definition[M]) *cobra.Command {
+func NewListCommand[M proto.Message](
+	a *app.App, summary string, kind api.QueryKind, getItems func(*api.QueryResult) []M, list Definition[M],
+) *cobra.Command {
 	command := &cobra.Command{Use: "ls", Aliases: []string{"list"}, Short: summary, Args: cobra.NoArgs}
 	printer := list.AddFlags(a, command)
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {

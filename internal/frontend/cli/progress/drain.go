@@ -161,7 +161,9 @@ func checkDraining(node *api.WorkerInfo) error {
 }
 
 // explainStalledDrain adds to current why tasks are still on node.
-func explainStalledDrain(ctx context.Context, conn *app.Connection, current observation, node *api.WorkerInfo, tasks []*api.TaskInfo) (_ observation, err error) {
+func explainStalledDrain(
+	ctx context.Context, conn *app.Connection, current observation, node *api.WorkerInfo, tasks []*api.TaskInfo,
+) (_ observation, err error) {
 	current.cause = node.Message
 	current.isBlocked, err = areReplacementsPending(ctx, conn, tasks)
 	return current, err

@@ -189,7 +189,9 @@ func followGoals(ctx context.Context, observers []Observer, display *progressDis
 }
 
 // WaitAndPrint waits for the goals of an applied command, and prints the names that it concerns.
-func WaitAndPrint(ctx context.Context, conn *app.Connection, wait *Options, outcome client.Outcome, names []string, observe ObserverConstructor) error {
+func WaitAndPrint(
+	ctx context.Context, conn *app.Connection, wait *Options, outcome client.Outcome, names []string, observe ObserverConstructor,
+) error {
 	if err := WaitForGoals(ctx, conn, wait, outcome, ObserveEach(conn, names, observe)...); err != nil {
 		return err
 	}

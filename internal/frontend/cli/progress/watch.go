@@ -10,7 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
-// watchQuery returns a function that gives the results of query since the session's last command, one for each call.
+// watchQuery returns a function that gives the results of query since the last command of conn, one for each call.
 // It repeats the last one after maxObservationInterval. The watch lasts as long as the context of the first call.
 func watchQuery(conn *app.Connection, query *api.Query) func(context.Context) (*api.QueryResult, error) {
 	var updates <-chan client.Update

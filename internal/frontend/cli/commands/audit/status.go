@@ -125,7 +125,10 @@ func (c *ClusterStatus) describe(readErr error) output.Object {
 
 func addFleetRows(summary *output.Table, fleet *api.FleetSummary) {
 	services := fmt.Sprint(fleet.GetServices())
-	if problems := output.DescribeCounts(output.NamedCount{Count: fleet.GetDegradedServices(), State: "degraded"}, output.NamedCount{Count: fleet.GetPausedRollouts(), State: "with a paused rollout"}); problems != nil {
+	if problems := output.DescribeCounts(
+		output.NamedCount{Count: fleet.GetDegradedServices(), State: "degraded"},
+		output.NamedCount{Count: fleet.GetPausedRollouts(), State: "with a paused rollout"},
+	); problems != nil {
 		services += " (" + strings.Join(problems, ", ") + "; see `quorate service ls`)"
 	}
 	summary.AddRow("Services:", services)

@@ -54,7 +54,9 @@ func addImageFlags(command *cobra.Command) *imageOptions {
 
 // applyImageOptions pins the image of a service of containers, and sets its registry credentials. It returns the secret
 // that the same command must write, if any. current is the service's task spec until now, or nil.
-func applyImageOptions(ctx context.Context, conn *app.Connection, options *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec) (written []compose.Secret, _ error) {
+func applyImageOptions(
+	ctx context.Context, conn *app.Connection, options *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
+) (written []compose.Secret, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
 	task, secretName := spec.Task, options.registrySecret
@@ -86,7 +88,9 @@ func applyImageOptions(ctx context.Context, conn *app.Connection, options *image
 }
 
 // applyImageOptionsToStack also adds the secrets with registry credentials to the stack. current holds the cluster and its services.
-func applyImageOptionsToStack(ctx context.Context, conn *app.Connection, options *imageOptions, stack *compose.Stack, current *api.QueryResult) error {
+func applyImageOptionsToStack(
+	ctx context.Context, conn *app.Connection, options *imageOptions, stack *compose.Stack, current *api.QueryResult,
+) error {
 	currentTasks := map[string]*api.TaskSpec{}
 	for _, service := range current.Services {
 		currentTasks[getServiceName(service)] = service.GetSpec().GetTask()

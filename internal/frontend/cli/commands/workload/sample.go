@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/specflags"
 )
 
+// The service of `dev --sample`.
 const (
 	SampleServiceName     = "sample"
 	SampleServiceReplicas = 8

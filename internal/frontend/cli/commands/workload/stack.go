@@ -135,7 +135,8 @@ func newStackRemoveCommand(a *app.App) *cobra.Command {
 			if outcome, err = conn.Execute(ctx, lists.Map(serviceNames, newRemoveServiceOperation)...); err != nil {
 				return err
 			}
-			if err := progress.WaitForGoals(ctx, conn, wait, outcome, progress.ObserveEach(conn, serviceNames, progress.ObserveRemoval)...); err != nil && len(secretNames) > 0 {
+			observers := progress.ObserveEach(conn, serviceNames, progress.ObserveRemoval)
+			if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil && len(secretNames) > 0 {
 				return fmt.Errorf("%w; the stack's secrets remain until the command is run again", err)
 			} else if err != nil {
 				return err

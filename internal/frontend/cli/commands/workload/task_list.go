@@ -130,7 +130,9 @@ func readRegions(ctx context.Context, conn *app.Connection, regions map[string]s
 }
 
 // listTasksWithHistory returns the tasks of query, followed by the newest historyCount past tasks of its service or worker.
-func listTasksWithHistory(ctx context.Context, conn *app.Connection, query *api.Query, historyCount uint32, onHistoryError func(error)) ([]*api.TaskInfo, error) {
+func listTasksWithHistory(
+	ctx context.Context, conn *app.Connection, query *api.Query, historyCount uint32, onHistoryError func(error),
+) ([]*api.TaskInfo, error) {
 	var past *api.QueryResult
 	var historyRead errgroup.Group
 	historyCtx, cancelHistory := context.WithCancelCause(ctx)

@@ -1,0 +1,173 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/cli/progress"
+	"github.com/quorate/quorate/internal/frontend/cli/specflags"
+	"github.com/quorate/quorate/internal/frontend/compose"
+)
+
+func newDeployOperation(spec *api.ServiceSpec, mode api.WriteMode, expectedVersion uint64) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_DeployService{
+		DeployService: &api.DeployService{Spec: spec, Mode: mode, ExpectedVersion: expectedVersion},
+	}}
+}
+
+func newServiceCreateCommand(a *app.App) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create [flags] IMAGE [COMMAND [ARG...]]",
+		Short: "Create a service",
+		Long: "Create a service. Flags come before IMAGE; everything after it is the task's command.\n" +
+			"With --image, IMAGE is omitted.",
+		Example: "  quorate service create --name web --image nginx --replicas 20\n" +
+			"  quorate service create --name files --health-tcp 8000 python python3 -m http.server 8000",
+	}
+	command.Flags().SetInterspersed(false)
+	spec := &api.ServiceSpec{}
+	command.Flags().StringVar(&spec.Name, "name", "", "service name (default: the image's name)")
+	editor, image := specflags.NewEditor(command.Flags(), false), addImageFlags(command)
+	wait := progress.AddFlags(command)
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if err := editor.Apply(spec); err != nil {
+			return err
+		}
+		return setImageAndCommand(spec, arguments, command.Flags())
+	}
+	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
+		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, nil)
+		if err != nil {
+			return err
+		}
+		outcome, err := conn.Execute(ctx, append(secretWrites, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))...)
+		if err != nil {
+			return err
+		}
+		return progress.WaitAndPrint(ctx, conn, wait, outcome, []string{spec.Name}, progress.ObserveDeploy)
+	})
+	return command
+}
+
+// adaptSpec reduces spec to what the cluster can do with it, pins a container's image, and prints the notices that editor
+// has collected. It returns the operations that must precede the deploy. current is the service's task spec until now, or nil.
+func adaptSpec(
+	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
+) (secretWrites []*api.Operation, err error) {
+	var cluster *api.ClusterInfo
+	if !current.IsContainer() {
+		if cluster, err = conn.GetCluster(ctx); err != nil {
+			return nil, err
+		}
+		if !spec.Task.EqualVT(current) {
+			editor.AddNotice(compose.AdaptToCluster(spec, current, cluster)...)
+		}
+	}
+	conn.PrintNotices(editor.Notices)
+	editor.Notices = nil
+	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
+		return nil, nil
+	}
+	written, err := applyImageOptions(ctx, conn, image, spec, current)
+	if len(written) == 0 {
+		return nil, err
+	}
+	labels := append(compose.ListOwnerLabels(spec.Stack), &api.Label{Key: owningServiceLabel, Value: spec.Name})
+	write, err := conn.Client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, labels)
+	return []*api.Operation{write}, err
+}
+
+func setImageAndCommand(spec *api.ServiceSpec, arguments []string, flags *pflag.FlagSet) error {
+	task := spec.Task
+	if task.Image == "" {
+		if len(arguments) == 0 {
+			return fmt.Errorf("no image: expected IMAGE or --image")
+		}
+		task.Image, arguments = arguments[0], arguments[1:]
+		if len(arguments) > 0 && arguments[0] == "--" {
+			arguments = arguments[1:]
+		} else if len(arguments) > 0 && isOwnFlag(flags, arguments[0]) {
+			return fmt.Errorf("%q follows the image %q, where the task's command starts; put flags first, and the service's name in --name, "+
+				"or put -- before an argument of the task", arguments[0], task.Image)
+		}
+	}
+	task.Command = append(task.Command, arguments...)
+	if spec.Name == "" {
+		reference, _, _ := strings.Cut(task.Image, "@")
+		spec.Name, _, _ = strings.Cut(path.Base(reference), ":")
+	}
+	return nil
+}
+
+func isOwnFlag(flags *pflag.FlagSet, argument string) bool {
+	name, _, _ := strings.Cut(argument, "=")
+	name, isLong := strings.CutPrefix(name, "--")
+	return isLong && flags.Lookup(name) != nil
+}
+
+func newServiceUpdateCommand(a *app.App) *cobra.Command {
+	command := &cobra.Command{Use: "update [flags] SERVICE", Short: "Change a service and roll its tasks"}
+	editor, image := specflags.NewEditor(command.Flags(), true), addImageFlags(command)
+	wait := progress.AddFlags(command)
+	rollback := command.Flags().Bool("rollback", false, "return to the previous revision")
+	expectedVersion := command.Flags().Uint64("if-version", 0, "reject the update unless the service has this version")
+	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(*cobra.Command, []string) error {
+		if *rollback && (editor.HasEdits() || *expectedVersion != 0) {
+			return fmt.Errorf("--rollback cannot be combined with other changes")
+		}
+		return nil
+	})
+	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
+		if *rollback {
+			return rollBackService(ctx, conn, wait, names[0], 0)
+		}
+		outcome, err := updateService(ctx, conn, names[0], editor, image, *expectedVersion)
+		if err != nil {
+			return err
+		}
+		return progress.WaitAndPrint(ctx, conn, wait, outcome, names, progress.ObserveDeploy)
+	})
+	return command
+}
+
+// updateService edits the current spec and writes it back with compare-and-set, so that it never undoes a concurrent
+// change.
+func updateService(
+	ctx context.Context, conn *app.Connection, name string, editor *specflags.Editor, image *imageOptions, expectedVersion uint64,
+) (client.Outcome, error) {
+	for attempt := 1; ; attempt++ {
+		before, err := conn.GetService(ctx, name)
+		if err != nil {
+			return client.Outcome{}, err
+		}
+		spec := before.Spec.CloneVT()
+		spec.Replicas = nil
+		if err := editor.Apply(spec); err != nil {
+			return client.Outcome{}, err
+		}
+		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec.Task)
+		if err != nil {
+			return client.Outcome{}, err
+		}
+		deploy := newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version))
+		operations := append(slices.Clip(secretWrites), deploy)
+		// A write of a secret that the service already uses raises its version, so the compare-and-set must come first.
+		if slices.ContainsFunc(before.Spec.Task.GetSecrets(), func(used *api.SecretReference) bool { return used.Name == operations[0].GetPutSecret().GetName() }) {
+			slices.Reverse(operations)
+		}
+		outcome, err := conn.Execute(ctx, operations...)
+		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
+			return outcome, err
+		}
+	}
+}
