@@ -50,6 +50,7 @@ func (e *Editor) readEnvironmentFile(path string) ([]string, error) {
 
 func (e *Editor) defineTaskFlags() {
 	defineEdit(e, flagvalue.String, "image", "image", func(s *api.ServiceSpec, v string) { s.Task.Image, s.Task.UnresolvedImage = v, false })
+	defineEdit(e, flagvalue.String, "workdir,w", "working directory", func(s *api.ServiceSpec, v string) { s.Task.WorkingDirectory = v })
 	defineList(e, environmentValue, "env,e", "environment variable, KEY=VALUE", getEnvironmentKey, func(s *api.ServiceSpec) *[]string { return &s.Task.Env })
 	flagvalue.Type[[]string]{Name: "file", Parse: e.readEnvironmentFile}.Bind(e.flags, "env-file", "file of environment variables", func(entries []string) {
 		e.fileEdits = append(e.fileEdits, func(s *api.ServiceSpec) {

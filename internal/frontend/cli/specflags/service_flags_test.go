@@ -40,6 +40,7 @@ func TestFlagsEditSpec(t *testing.T) {
 	require.NoError(t, os.WriteFile(environmentPath, []byte("\ufeffA=file\r\n\r\n# comment\r\n  B=x y\r\nINHERITED\r\n"), 0o600))
 	for _, test := range []struct{ name, before, flags, expected string }{
 		{name: "no flag sets nothing", expected: `task{}`},
+		{name: "working directory", flags: "-w /srv", expected: `task{working_directory:"/srv"}`},
 		{
 			name:     "units in any spelling",
 			flags:    "--reserve-cpu 1.1 --reserve-memory 1.5gb --stop-grace-period 1M30S --update-max-failure-ratio .07 --update-delay 1us",
