@@ -13,10 +13,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
-// tutorialStepTimeout includes a build with an empty cache.
-const tutorialStepTimeout = 5 * time.Minute
+// tutorialCommandTimeout includes a build with an empty cache.
+const tutorialCommandTimeout = 5 * time.Minute
 
 // tutorialStep is a command of a console block, with the output lines that the page shows after it.
 type tutorialStep struct {
@@ -80,16 +82,18 @@ func TestTutorialRunsAsWritten(t *testing.T) {
 	for _, step := range readTutorialSteps(t) {
 		_, err := fmt.Fprintf(input, "%s\necho exit code $?\n", step.command)
 		require.NoError(t, err)
-		outputPattern := step.compileOutputPattern()
 		var output string
+		waitForOutput := func(pattern *regexp.Regexp, timeout time.Duration) {
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				content, err := os.ReadFile(outputPath)
+				require.NoError(collect, err)
+				output = string(content[outputOffset:])
+				assert.Regexp(collect, pattern, output)
+			}, timeout, 20*time.Millisecond, "command %q", step.command)
+		}
+		waitForOutput(exitCodePattern, tutorialCommandTimeout)
 		// A background command prints after the shell has reported its exit code.
-		require.EventuallyWithT(t, func(collect *assert.CollectT) {
-			content, err := os.ReadFile(outputPath)
-			require.NoError(collect, err)
-			output = string(content[outputOffset:])
-			assert.Regexp(collect, exitCodePattern, output)
-			assert.Regexp(collect, outputPattern, output)
-		}, tutorialStepTimeout, 20*time.Millisecond, "command %q", step.command)
+		waitForOutput(step.compileOutputPattern(), testcluster.Timeout)
 		outputOffset += len(output)
 
 		expectsFailure := len(step.expectedLines) > 0 && strings.HasPrefix(step.expectedLines[0], "Error:")
