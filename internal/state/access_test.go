@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/stretchr/testify/require"
 )
 
 func buildGrantLogAccess(service string, readerKey []byte) *api.Operation {
@@ -27,13 +28,13 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 	for index := range fields.Len() {
 		field, operation := fields.Get(index), &api.Operation{}
 		operation.ProtoReflect().Mutable(field)
-		if describeOperation(operation).action == "unknown" {
-			t.Errorf("%s has no description", field.Name())
+		if findDefinition(operation).action == "unknown" {
+			t.Errorf("%s has no definition", field.Name())
 		}
 		isJoin := field.Name() == "join_worker"
 		expectDenied := func(keyName string, expected bool) {
 			result := c.executeBlock(nil, c.openSession(keyName).buildCommand(operation)).Results[0]
-			expectEqual(t, fmt.Sprintf("denial of %s for %s", field.Name(), keyName), result.Code == codeDenied, expected)
+			require.Equal(t, expected, result.Code == codeDenied, fmt.Sprintf("denial of %s for %s", field.Name(), keyName))
 		}
 		lowestRole, found := lowestRoles[string(field.Name())]
 		if !found {
@@ -64,15 +65,15 @@ func TestPrefixLimitsCommandsAndReads(t *testing.T) {
 	for _, event := range c.queryAs("team", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS}).Events {
 		visible = append(visible, event.Signer+":"+event.Target)
 	}
-	expectEqual(t, "events", fmt.Sprint(visible), "[team:team-key team:team-web team:team-thief team:bank root:team-web]")
+	require.Equal(t, "[team:team-key team:team-web team:team-thief team:bank root:team-web]", fmt.Sprint(visible), "events")
 	for _, query := range []*api.Query{
 		{Kind: api.QueryKind_QUERY_KIND_SECRETS, Secret: "vault"},
 		{Kind: api.QueryKind_QUERY_KIND_OPERATORS},
 		{Kind: api.QueryKind_QUERY_KIND_JOIN_TOKENS},
 	} {
-		expectEqual(t, query.String(), c.queryAs("team", query).Code, codeDenied)
+		require.Equal(t, codeDenied, c.queryAs("team", query).Code, query.String())
 	}
-	expectEqual(t, "code for a manager key", c.queryAs("m0/1", &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}).Code, codeDenied)
+	require.Equal(t, codeDenied, c.queryAs("m0/1", &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}).Code, "code for a manager key")
 	c.expectResult("root", codeInvalid, "both the role admin and a service prefix", buildAddOperator("boss", api.Role_ROLE_ADMIN, "team-"))
 }
 
@@ -120,19 +121,19 @@ func TestJoinTokenFixesLabelsUsesAndExpiry(t *testing.T) {
 	}
 	c.expectResult("rack", codeDenied, "no uses left", buildJoinWorker(buildWorkerSpec("w1")), buildJoinWorker(buildWorkerSpec("w2")))
 	lastID := c.expectResult("rack", codeApplied, "", buildJoinWorker(buildWorkerSpec("w1"))).Results[0].CommandId
-	expectEqual(t, "the used-up token reads its result", c.queryAs("rack", &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: lastID}).Code, codeApplied)
-	expectEqual(t, "another token reads it", c.queryAs("spare", &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: lastID}).Code, codeNotFound)
-	expectEqual(t, "a token lists services", c.queryAs("spare", &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES}).Code, codeDenied)
+	require.Equal(t, codeApplied, c.queryAs("rack", &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: lastID}).Code, "the used-up token reads its result")
+	require.Equal(t, codeNotFound, c.queryAs("spare", &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: lastID}).Code, "another token reads it")
+	require.Equal(t, codeDenied, c.queryAs("spare", &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES}).Code, "a token lists services")
 
 	c.jumpTime(60_000)
 	c.expectResult("spare", codeDenied, "has expired", buildJoinWorker(buildWorkerSpec("w2")))
 	revoke := &api.Operation{Kind: &api.Operation_RevokeJoinToken{RevokeJoinToken: &api.RevokeJoinToken{Name: "rack"}}}
-	expectEqual(t, "AccessRevoked", c.applyOperations(revoke).AccessRevoked, true)
-	expectEqual(t, "the revoked token is known", c.state.IsJoinToken(deriveKey("rack").Public()), false)
+	require.True(t, c.applyOperations(revoke).AccessRevoked, "AccessRevoked")
+	require.False(t, c.state.IsJoinToken(deriveKey("rack").Public()), "the revoked token is known")
 	c.jumpTime(joinTokenRetentionMs)
-	expectEqual(t, "the token past retention is known", c.state.IsJoinToken(deriveKey("spare").Public()), false)
+	require.False(t, c.state.IsJoinToken(deriveKey("spare").Public()), "the token past retention is known")
 	c.applyOperations(c.buildCreateToken("next", 1))
-	expectEqual(t, "stored tokens", c.state.joinTokens.byName.Len(), 1)
+	require.Equal(t, 1, c.state.joinTokens.byName.Len(), "stored tokens")
 }
 
 func TestLogGrantNamesServiceReaderAndExpiry(t *testing.T) {
@@ -166,12 +167,12 @@ func TestScalingCannotPushChangesOfAccessOutOfTheTrailAtLevel1(t *testing.T) {
 		}
 	}
 	events := listAll(&api.Query{Limit: 1 << 31})
-	expectEqual(t, "event count", len(events), eventsPerClass+2)
-	expectEqual(t, "oldest event", events[0].Signer+" "+events[0].Action+" "+events[0].Target+" "+events[0].Message, "root operator.add alice role admin")
+	require.Equal(t, eventsPerClass+2, len(events), "event count")
+	require.Equal(t, "root operator.add alice role admin", events[0].Signer+" "+events[0].Action+" "+events[0].Target+" "+events[0].Message, "oldest event")
 	newest := events[len(events)-1].Number
-	expectEqual(t, "first of the newest 3", listAll(&api.Query{Limit: 3})[0].Number, newest-2)
-	expectEqual(t, "first event after number 1", listAll(&api.Query{AfterEvent: 1, Limit: 1})[0].Action, "service.deploy")
-	expectEqual(t, "events after the newest", len(listAll(&api.Query{AfterEvent: newest})), 0)
+	require.Equal(t, newest-2, listAll(&api.Query{Limit: 3})[0].Number, "first of the newest 3")
+	require.Equal(t, "service.deploy", listAll(&api.Query{AfterEvent: 1, Limit: 1})[0].Action, "first event after number 1")
+	require.Zero(t, len(listAll(&api.Query{AfterEvent: newest})), "events after the newest")
 }
 
 func TestLargeListsArePaged(t *testing.T) {
@@ -191,13 +192,13 @@ func TestLargeListsArePaged(t *testing.T) {
 			t.Fatalf("page has %d bytes", page.SizeVT())
 		}
 		for _, info := range page.Secrets {
-			expectEqual(t, "name", info.Name, fmt.Sprintf("secret-%04d", itemCount))
+			require.Equal(t, fmt.Sprintf("secret-%04d", itemCount), info.Name, "name")
 			itemCount++
 		}
 		query.PageToken = page.NextPageToken
 	}
-	expectEqual(t, "item count", itemCount, 3000)
-	expectEqual(t, "page count", pageCount, 2)
+	require.Equal(t, 3000, itemCount, "item count")
+	require.Equal(t, 2, pageCount, "page count")
 }
 
 func TestKeyOfARemovedWorkerNeverReturns(t *testing.T) {

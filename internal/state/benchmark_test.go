@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 const benchmarkServiceCount = 1000
@@ -56,7 +57,7 @@ func BenchmarkScaleByRole(b *testing.B) {
 			}
 			for b.Loop() {
 				_, effects := c.state.Execute(Block{Height: c.state.Height() + 1, Commands: commands})
-				expectEqual(b, "task change count", len(effects.TaskChanges), commandCount)
+				require.Equal(b, commandCount, len(effects.TaskChanges), "task change count")
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*commandCount), "ns/command")
 		})
@@ -88,7 +89,7 @@ func BenchmarkScaleCommands(b *testing.B) {
 					start := time.Now()
 					effects := c.executeBlock(reports, commands...)
 					elapsed += time.Since(start)
-					expectEqual(b, "result count", len(effects.Results), commandCount)
+					require.Equal(b, commandCount, len(effects.Results), "result count")
 					report := &statepb.Report{}
 					for _, change := range effects.TaskChanges {
 						report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: change.TaskID, Started: true, Healthy: true, Exited: !change.Start})

@@ -97,7 +97,7 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 		return s.applyOperation(request, operation)
 	}
 	placement, _ := spec.ParsePlacement(&api.Placement{Constraints: bounds.Constraints})
-	target := describeOperation(operation).target
+	target := getTarget(operation)
 	previousReplicas := s.Fleet().GetReplicaCount(target)
 	if len(bounds.Constraints) > 0 && operation.GetDeployService().GetSpec() != nil {
 		operation = operation.CloneVT()
@@ -124,15 +124,6 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 		}
 	}
 	return nil
-}
-
-// startsTasks reports whether operation can make a service start tasks.
-func startsTasks(operation *api.Operation) bool {
-	switch operation.GetKind().(type) {
-	case *api.Operation_DeployService, *api.Operation_ScaleService, *api.Operation_RollbackService, *api.Operation_RebalanceService, *api.Operation_PutSecret:
-		return true
-	}
-	return false
 }
 
 // The resources of secrets follow those of the fleet.

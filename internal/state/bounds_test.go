@@ -9,9 +9,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
-
-const roleScaler, roleDeployer, roleAdmin = api.Role_ROLE_SCALER, api.Role_ROLE_DEPLOYER, api.Role_ROLE_ADMIN
 
 func buildAddBounded(name string, role api.Role, prefix string, bounds *api.OperatorBounds) *api.Operation {
 	operation := buildAddOperator(name, role, prefix)
@@ -133,7 +132,7 @@ func TestReplicaRangeBindsAScaler(t *testing.T) {
 	for replicas, code := range []api.ResultCode{codeDenied, codeDenied, codeApplied, codeApplied, codeApplied, codeApplied, codeDenied} {
 		c.expectResult("scaler", code, "", buildScale("web", uint32(replicas)))
 	}
-	expectEqual(t, "replicas", c.getService("web").Spec.GetReplicas(), 5)
+	require.Equal(t, uint32(5), c.getService("web").Spec.GetReplicas(), "replicas")
 	c.expectResult("root", codeInvalid, "cannot bind it", buildAddBounded("other", roleDeployer, "", bounds))
 	c.expectResult("root", codeInvalid, "only a scaler or a deployer", buildAddBounded("other", roleAdmin, "", &api.OperatorBounds{ReplicaQuota: 1}))
 	c.expectResult("root", codeInvalid, "at most max_replicas", buildAddBounded("other", roleScaler, "", &api.OperatorBounds{MinReplicas: 2, MaxReplicas: 1}))
@@ -153,11 +152,11 @@ func TestConstraintsKeepTasksOnTheKeysWorkers(t *testing.T) {
 		buildEditedDeploy("pinned", 1, setConstraint("node.hostname==other")), buildEditedDeploy("negated", 1, setConstraint("node.labels.team!=shop")),
 		buildEditedDeploy("spelled", 1, setConstraint("node.labels.team == SHOP")))
 	c.settleTasks()
-	expectEqual(t, "task counts", fmt.Sprint(len(c.listTaskIDs(0)), len(c.listTaskIDs(1))), "0 6")
-	expectEqual(t, "constraint count", len(c.getService("spelled").Spec.Placement.Constraints), 1)
+	require.Equal(t, "0 6", fmt.Sprint(len(c.listTaskIDs(0)), len(c.listTaskIDs(1))), "task counts")
+	require.Equal(t, 1, len(c.getService("spelled").Spec.Placement.Constraints), "constraint count")
 	version := c.getService("web").Version
 	c.expectResult("team", codeApplied, "", buildDeploy("web", 4))
-	expectEqual(t, "version after an equal deploy", c.getService("web").Version, version)
+	require.Equal(t, version, c.getService("web").Version, "version after an equal deploy")
 
 	c.applyOperations(c.buildPutSecret("script", "1"), buildDeploy("shared", 2, "script"))
 	c.settleTasks()
@@ -171,7 +170,7 @@ func TestConstraintsKeepTasksOnTheKeysWorkers(t *testing.T) {
 	c.expectResult("team", codeApplied, "", buildScale("shared", 3))
 	c.expectResult("team", codeDenied, "without that constraint", buildRollbackTo("shared", 1))
 	c.settleTasks()
-	expectEqual(t, "task count of the other worker", len(c.listTaskIDs(0)), 0)
+	require.Zero(t, len(c.listTaskIDs(0)), "task count of the other worker")
 }
 
 func TestExpiredAndSuspendedKeysHaveNoRights(t *testing.T) {
@@ -183,7 +182,7 @@ func TestExpiredAndSuspendedKeysHaveNoRights(t *testing.T) {
 	c.applyOperations(add)
 	expectInactive := func(cause string) {
 		t.Helper()
-		expectEqual(t, "result count", len(c.executeBlock(nil, c.openSession("ci").buildCommand(buildDeploy("web", 1))).Results), 0)
+		require.Zero(t, len(c.executeBlock(nil, c.openSession("ci").buildCommand(buildDeploy("web", 1))).Results), "result count")
 		result := c.queryAs("ci", &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES})
 		if _, found := c.state.FindOperator(key); found || result.Code != codeDenied || !strings.Contains(result.Message, cause) {
 			t.Fatalf("FindOperator gives %v and a read %v, expected a key that %s", found, result, cause)
@@ -196,22 +195,22 @@ func TestExpiredAndSuspendedKeysHaveNoRights(t *testing.T) {
 		c.clockMs += durationMs
 		return c.executeBlock(c.buildReports(nil, 0, 1, 2, 3)).AccessRevoked
 	}
-	expectEqual(t, "AccessRevoked before the expiry", advanceTime(9999), false)
+	require.False(t, advanceTime(9999), "AccessRevoked before the expiry")
 	c.expectResult("ci", codeApplied, "", buildDeploy("web", 1))
 	c.state = reloadState(t, c.state)
-	expectEqual(t, "AccessRevoked at the expiry", advanceTime(1), true)
+	require.True(t, advanceTime(1), "AccessRevoked at the expiry")
 	events := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, Limit: 1}).Events
-	expectEqual(t, "newest event", events[0].Action+" "+events[0].Target, "operator.expire ci")
+	require.Equal(t, "operator.expire ci", events[0].Action+" "+events[0].Target, "newest event")
 	expectInactive("has expired")
 
 	c.applyOperations(buildUpdateOperator(&api.UpdateOperator{Name: "ci", ExpiresAtMs: new(c.clockMs + 5000)}))
 	c.expectResult("ci", codeApplied, "", buildDeploy("web", 1))
-	expectEqual(t, "AccessRevoked", c.applyOperations(buildSuspend("ci")).AccessRevoked, true)
+	require.True(t, c.applyOperations(buildSuspend("ci")).AccessRevoked, "AccessRevoked")
 	expectInactive("is suspended")
 	c.applyOperations(buildUpdateOperator(&api.UpdateOperator{Name: "ci", Resume: true}))
 	c.expectResult("ci", codeApplied, "", buildDeploy("web", 1))
-	expectEqual(t, "AccessRevoked at the second expiry", advanceTime(5000), true)
-	expectEqual(t, "AccessRevoked after it", advanceTime(5000), false)
+	require.True(t, advanceTime(5000), "AccessRevoked at the second expiry")
+	require.False(t, advanceTime(5000), "AccessRevoked after it")
 }
 
 func TestBackupKeyMayOnlyReadTheCluster(t *testing.T) {
@@ -223,7 +222,7 @@ func TestBackupKeyMayOnlyReadTheCluster(t *testing.T) {
 	c.applyOperations(add)
 	for kind := range api.QueryKind_name {
 		code := c.queryAs("backup", &api.Query{Kind: api.QueryKind(kind)}).Code
-		expectEqual(t, fmt.Sprint("denial of query kind ", kind), code == codeDenied, api.QueryKind(kind) != api.QueryKind_QUERY_KIND_CLUSTER)
+		require.Equal(t, api.QueryKind(kind) != api.QueryKind_QUERY_KIND_CLUSTER, code == codeDenied, fmt.Sprint("denial of query kind ", kind))
 	}
 	fields := (&api.Operation{}).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
@@ -276,7 +275,7 @@ func TestQuotaHoldsInGeneratedHistories(t *testing.T) {
 			}
 			reloaded := reloadState(t, g.state)
 			for _, prefix := range append(prefixes, "") {
-				expectEqual(t, "usage of "+prefix, g.state.measureUsage(prefix, true), reloaded.measureUsage(prefix, true))
+				require.Equal(t, reloaded.measureUsage(prefix, true), g.state.measureUsage(prefix, true), "usage of "+prefix)
 			}
 		}
 	}

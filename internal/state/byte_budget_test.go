@@ -3,6 +3,8 @@ package state
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestByteBudgetDelaysOnlyLargeCommandsAndSurvivesASnapshot(t *testing.T) {
@@ -12,16 +14,16 @@ func TestByteBudgetDelaysOnlyLargeCommandsAndSurvivesASnapshot(t *testing.T) {
 			return c.openSession("root").buildCommand(buildScale(strings.Repeat("x", 2_000_000), 1))
 		}
 		for range 4 {
-			expectEqual(t, "result count", len(c.executeBlock(nil, buildLargeCommand()).Results), 1)
+			require.Equal(t, 1, len(c.executeBlock(nil, buildLargeCommand()).Results), "result count")
 		}
 		c.state = reloadState(t, c.state)
-		expectEqual(t, "class of a large command", c.state.Classify(buildLargeCommand()), expected)
+		require.Equal(t, expected, c.state.Classify(buildLargeCommand()), "class of a large command")
 		c.applyOperations(buildDeploy("web", 0))
 		c.advanceTime(1500)
-		expectEqual(t, "class after 1.5 s", c.state.Classify(buildLargeCommand()), expected)
+		require.Equal(t, expected, c.state.Classify(buildLargeCommand()), "class after 1.5 s")
 		c.advanceTime(500)
-		expectEqual(t, "class after 2 s", c.state.Classify(buildLargeCommand()), Executable)
+		require.Equal(t, Executable, c.state.Classify(buildLargeCommand()), "class after 2 s")
 		c.advanceTime(6000)
-		expectEqual(t, "row count after the refill", c.state.byteUsages.Len(), 0)
+		require.Zero(t, c.state.byteUsages.Len(), "row count after the refill")
 	}
 }

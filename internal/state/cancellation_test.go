@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/stretchr/testify/require"
 )
 
 func buildCancelCommand(commandID []byte) *api.Operation {
@@ -22,10 +23,10 @@ func TestOnlyTheSignerOrAnAdministratorCancelsACommand(t *testing.T) {
 		c.state = reloadState(t, c.state)
 		c.jumpTime(hourMs/2 - 1000)
 		results := c.executeBlock(nil, command, client.buildCommand(buildScale("web", 6))).Results
-		expectEqual(t, "code after a cancellation by "+keyName, results[0].Code, expected)
-		expectEqual(t, "code of the session's next command", results[1].Code, codeApplied)
+		require.Equal(t, expected, results[0].Code, "code after a cancellation by "+keyName)
+		require.Equal(t, codeApplied, results[1].Code, "code of the session's next command")
 		c.jumpTime(2 * hourMs)
-		expectEqual(t, "cancellation count after the expiry", c.state.cancellations.Len(), 0)
+		require.Zero(t, c.state.cancellations.Len(), "cancellation count after the expiry")
 	}
 }
 
@@ -33,7 +34,7 @@ func TestCancellationOfAnAppliedCommandIsAConflict(t *testing.T) {
 	c := newCluster(t)
 	command := c.openSession("root").buildCommand(buildDeploy("web", 0))
 	results := c.executeBlock(nil, command, c.openSession("root").buildCommand(buildCancelCommand(command.ID[:]))).Results
-	expectEqual(t, "code in the command's block", results[1].Code, codeConflict)
+	require.Equal(t, codeConflict, results[1].Code, "code in the command's block")
 	c.expectResult("root", codeConflict, "has already applied", buildCancelCommand(command.ID[:]))
 	c.applyOperations(buildAddOperator("bob", api.Role_ROLE_DEPLOYER, ""))
 	c.expectResult("bob", codeDenied, "another key signed", buildCancelCommand(command.ID[:]))

@@ -17,44 +17,51 @@ type field struct{ name, value string }
 // environmentFieldPrefix starts the fields of which an event holds only digests, because it outlives their revisions.
 const environmentFieldPrefix = "env."
 
-// captureFields returns a function that lists the fields of the target of operation as they are now, or nil if the
-// target has none. It takes constant time, because the operation may yet be rejected.
-func (s *State) captureFields(operation *api.Operation) func() []field {
-	if s.IsLevel1() {
-		return nil
-	}
-	switch target := describeOperation(operation).target; operation.GetKind().(type) {
-	case *api.Operation_ScaleService:
-		_, _, replicas := s.Fleet().GetServiceValues(target)
-		return func() []field { return []field{{"replicas", formatNumber(replicas)}} }
-	case *api.Operation_DeployService, *api.Operation_RollbackService, *api.Operation_RemoveService:
-		spec, revision, replicas := s.Fleet().GetServiceValues(target)
-		return func() []field { return listServiceFields(spec, revision, replicas) }
-	case *api.Operation_AddWorker, *api.Operation_JoinWorker, *api.Operation_UpdateWorker, *api.Operation_RemoveWorker:
-		spec, availability := s.Fleet().GetWorkerValues(target)
-		return func() []field { return listWorkerFields(spec, availability) }
-	case *api.Operation_PutSecret, *api.Operation_RemoveSecret:
-		version, _, _ := s.resolveSecret(target)
-		return func() []field { return []field{{"version", formatUnlessZero(version)}} }
-	case *api.Operation_SetApprovalThreshold:
-		threshold := uint32(s.getApprovalThreshold())
-		return func() []field { return []field{{"threshold", formatNumber(threshold)}} }
-	case *api.Operation_AddOperator, *api.Operation_RemoveOperator, *api.Operation_UpdateOperator, *api.Operation_SuspendOperator:
-		operator, _ := s.operators.byName.Get(target)
-		return func() []field { return listOperatorFields(operator) }
-	case *api.Operation_CreateJoinToken, *api.Operation_RevokeJoinToken:
-		token, _ := s.joinTokens.byName.Get(target)
-		return func() []field {
-			return []field{
-				{"uses", formatUnlessZero(token.GetRemainingUses())}, {"expires_at_ms", formatUnlessZero(uint64(token.GetExpiresAtMs()))},
-				{"region", token.GetRegion()}, {"key", formatKey(token.GetKey())},
-			}
+// The capture methods are the values of operationDefinition.captureFields.
+
+func (s *State) captureReplicaCount(name string) func() []field {
+	replicas := s.Fleet().GetReplicaCount(name)
+	return func() []field { return []field{{"replicas", formatNumber(replicas)}} }
+}
+
+func (s *State) captureServiceFields(name string) func() []field {
+	spec, revision, replicas := s.Fleet().GetServiceValues(name)
+	return func() []field { return listServiceFields(spec, revision, replicas) }
+}
+
+func (s *State) captureWorkerFields(name string) func() []field {
+	spec, availability := s.Fleet().GetWorkerValues(name)
+	return func() []field { return listWorkerFields(spec, availability) }
+}
+
+func (s *State) captureSecretFields(name string) func() []field {
+	version, _, _ := s.resolveSecret(name)
+	return func() []field { return []field{{"version", formatUnlessZero(version)}} }
+}
+
+func (s *State) captureApprovalThreshold(string) func() []field {
+	threshold := uint32(s.getApprovalThreshold())
+	return func() []field { return []field{{"threshold", formatNumber(threshold)}} }
+}
+
+func (s *State) captureOperatorFields(name string) func() []field {
+	operator, _ := s.operators.byName.Get(name)
+	return func() []field { return listOperatorFields(operator) }
+}
+
+func (s *State) captureJoinTokenFields(name string) func() []field {
+	token, _ := s.joinTokens.byName.Get(name)
+	return func() []field {
+		return []field{
+			{"uses", formatUnlessZero(token.GetRemainingUses())}, {"expires_at_ms", formatUnlessZero(uint64(token.GetExpiresAtMs()))},
+			{"region", token.GetRegion()}, {"key", formatKey(token.GetKey())},
 		}
-	case *api.Operation_UpdateGrant:
-		grant, _ := s.grants.Get(target)
-		return func() []field { return []field{{"permissions", strings.Join(grant.GetPermissions(), " ")}} }
 	}
-	return nil
+}
+
+func (s *State) captureGrantFields(service string) func() []field {
+	grant, _ := s.grants.Get(service)
+	return func() []field { return []field{{"permissions", strings.Join(grant.GetPermissions(), " ")}} }
 }
 
 func listServiceFields(spec *api.ServiceSpec, revision uint64, replicas uint32) []field {
@@ -84,7 +91,7 @@ func listWorkerFields(spec *api.WorkerSpec, availability api.Availability) []fie
 		return nil
 	}
 	return appendLabelFields([]field{
-		{"availability", stable.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))},
+		{"availability", formatAvailability(availability)},
 		{"region", spec.Region}, {"address", spec.Address}, {"key", formatKey(spec.Key)},
 	}, spec.Labels)
 }
@@ -116,6 +123,10 @@ func appendLabelFields(fields []field, labels []*api.Label) []field {
 		fields = append(fields, field{"label." + label.Key, value})
 	}
 	return fields
+}
+
+func formatAvailability(availability api.Availability) string {
+	return stable.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))
 }
 
 func formatNumber[T uint32 | uint64](number T) string { return strconv.FormatUint(uint64(number), 10) }

@@ -31,16 +31,16 @@ func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {
 			require.NoError(t, err)
 
 			results := c.executeBlock(nil, command).Results
-			expectEqual(t, "result count", len(results), 1)
-			expectEqual(t, "code", results[0].Code, codeInvalid)
-			expectEqual(t, "message", results[0].Message, fmt.Sprintf("field 99 of %s is unknown at feature level %d", messageName, FeatureLevel))
+			require.Equal(t, 1, len(results), "result count")
+			require.Equal(t, codeInvalid, results[0].Code, "code")
+			require.Equal(t, fmt.Sprintf("field 99 of %s is unknown at feature level %d", messageName, FeatureLevel), results[0].Message, "message")
 			if !bytes.Equal(encodeResources(t, c.state), resources) {
 				t.Error("the rejected command changed the state")
 			}
 
 			results = c.executeBlock(nil, session.buildCommand(buildAddWorker("w0"), buildDeploy("web", 1))).Results
-			expectEqual(t, "result count of the next command", len(results), 1)
-			expectEqual(t, "code of the next command", results[0].Code, codeApplied)
+			require.Equal(t, 1, len(results), "result count of the next command")
+			require.Equal(t, codeApplied, results[0].Code, "code of the next command")
 		})
 	}
 }
@@ -75,7 +75,7 @@ func encodeAtPath(path []protoreflect.FieldDescriptor) (encodings [][]byte) {
 
 func TestLevel1TreatsEveryLaterFieldAsUnknown(t *testing.T) {
 	c, paths := newClusterAtLevel(t, 1), listLaterFields((&api.Command{}).ProtoReflect().Descriptor())
-	expectEqual(t, "commands have later fields", len(paths) > 0, true)
+	require.True(t, len(paths) > 0, "commands have later fields")
 	for _, path := range paths {
 		field := path[len(path)-1]
 		for _, suffix := range encodeAtPath(path) {
@@ -83,12 +83,12 @@ func TestLevel1TreatsEveryLaterFieldAsUnknown(t *testing.T) {
 			command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: encoded})
 			require.NoError(t, err)
 			expected := fmt.Sprintf("field %d of %s is unknown at feature level 1", field.Number(), field.ContainingMessage().Name())
-			expectEqual(t, "message", c.executeBlock(nil, command).Results[0].Message, expected)
+			require.Equal(t, expected, c.executeBlock(nil, command).Results[0].Message, "message")
 		}
 	}
 	for _, path := range listLaterFields((&statepb.Report{}).ProtoReflect().Descriptor()) {
 		for _, encoded := range encodeAtPath(path) {
-			expectEqual(t, fmt.Sprintf("level of the report %x", encoded), GetReportLevel(encoded), 2)
+			require.Equal(t, uint32(2), GetReportLevel(encoded), fmt.Sprintf("level of the report %x", encoded))
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/schema"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
@@ -35,10 +36,10 @@ func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
 	return operation
 }
 
-func drawReport(c *cluster, random *rand.Rand, silentWorker uint32) *statepb.Report {
-	report := &statepb.Report{ClockMs: c.clockMs + random.Int64N(100), UnresponsiveWorkers: []uint32{silentWorker}}
+func drawReport(c *cluster, random *rand.Rand, unresponsiveWorker uint32) *statepb.Report {
+	report := &statepb.Report{ClockMs: c.clockMs + random.Int64N(100), UnresponsiveWorkers: []uint32{unresponsiveWorker}}
 	for index := range c.state.Fleet().ListWorkers() {
-		if index != silentWorker {
+		if index != unresponsiveWorker {
 			report.ResponsiveWorkers = append(report.ResponsiveWorkers, index)
 		}
 		for _, taskID := range c.listTaskIDs(index) {
@@ -167,7 +168,7 @@ func checkGoldenHashes(t *testing.T, level uint32) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectEqual(t, path+", which scripts/generate rewrites until its level is released,", actual, string(expected))
+	require.Equal(t, string(expected), actual, path+", which scripts/generate rewrites until its level is released,")
 }
 
 var updateGolden = flag.Bool("update", false, "rewrite the golden hashes of the unreleased feature level")

@@ -61,7 +61,7 @@ func compareBuilds(t *testing.T, actualPath, expectedPath string, firstLevel, la
 		t.Run(fmt.Sprintf("levels=%d-%d,seed=%d", firstLevel, lastLevel, seed), func(t *testing.T) {
 			t.Parallel()
 			steps, last := generateReplaySteps(t, seed, firstLevel, lastLevel)
-			expectEqual(t, "last feature level", last.ActiveFeatureLevel(), lastLevel)
+			require.Equal(t, lastLevel, last.ActiveFeatureLevel(), "last feature level")
 			actual, expected := runReplay(t, actualPath, steps), runReplay(t, expectedPath, steps)
 			hasLastHash := false
 			for index := range min(len(actual), len(expected)) {

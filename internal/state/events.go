@@ -1,9 +1,6 @@
 package state
 
 import (
-	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -106,8 +103,7 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 		if operations := request.command.Body.Operations; len(operations) > 0 {
 			operation = operations[request.operationIndex]
 		}
-		described := describeOperation(operation)
-		event := &api.Event{Signer: request.signer.name, Code: result.Code, Action: described.action, Target: described.target, Message: result.Message}
+		event := &api.Event{Signer: request.signer.name, Code: result.Code, Action: findDefinition(operation).action, Target: getTarget(operation), Message: result.Message}
 		if stream := selectStream(eventClassRoutine, event); s.history.GetBudgetDelayMs(signer, stream, s.header.TimeMs) > 0 {
 			if s.history.ClaimBudgetReport(signer, stream, s.header.TimeMs) {
 				s.appendEvent(eventClassRoutine, &api.Event{
@@ -126,38 +122,6 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 			s.history.ChargeBudget(signer, queued.event)
 		}
 	}
-}
-
-// summarizeOperation returns the argument of an applied operation that matters most to an audit.
-func summarizeOperation(operation *api.Operation) string {
-	switch kind := operation.Kind.(type) {
-	case *api.Operation_ScaleService:
-		return "replicas " + strconv.FormatUint(uint64(kind.ScaleService.Replicas), 10)
-	case *api.Operation_DeployService:
-		return "image " + kind.DeployService.GetSpec().GetTask().GetImage()
-	case *api.Operation_UpdateWorker:
-		if availability := kind.UpdateWorker.Availability; availability != nil {
-			return "availability " + stable.ToLower(strings.TrimPrefix(availability.String(), "AVAILABILITY_"))
-		}
-	case *api.Operation_AddOperator:
-		return "role " + api.FormatRole(kind.AddOperator)
-	case *api.Operation_CreateProposal:
-		var summaries []string
-		for _, change := range kind.CreateProposal.Changes {
-			proposed := change.ToOperation()
-			described := describeOperation(proposed)
-			parts := []string{described.action, described.target, summarizeOperation(proposed)}
-			summaries = append(summaries, strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), " "))
-		}
-		return strings.Join(summaries, "; ")
-	case *api.Operation_CreateJoinToken:
-		return fmt.Sprintf("uses %d", kind.CreateJoinToken.RemainingUses)
-	case *api.Operation_BeginReplacement:
-		return fmt.Sprintf("replaces manager %d", kind.BeginReplacement.Index)
-	case *api.Operation_CompleteReplacement:
-		return fmt.Sprintf("manager set %x", kind.CompleteReplacement.ManagerSetHash)
-	}
-	return ""
 }
 
 // isEventVisible limits an operator with a prefix to its own commands and to events about its services and secrets.

@@ -19,7 +19,7 @@ func (c *cluster) listEvents(keyName string, query *api.Query) (events []*api.Ev
 	c.t.Helper()
 	for query.Kind = api.QueryKind_QUERY_KIND_EVENTS; ; {
 		page := c.queryAs(keyName, query)
-		expectEqual(c.t, "code of the page: "+page.Message, page.Code, codeApplied)
+		require.Equal(c.t, codeApplied, page.Code, "code of the page: "+page.Message)
 		if events, query.PageToken = append(events, page.Events...), page.NextPageToken; len(query.PageToken) == 0 {
 			return events
 		}
@@ -75,8 +75,7 @@ func TestEventsHaveOldAndNewValues(t *testing.T) {
 	}
 	c.applyOperations(buildDeploy("api", 1), buildScale("api", 2), buildScale("api", 0))
 	c.expectResult("root", codeNotFound, "absent", buildScale("api", 7), buildScale("absent", 1))
-	expectEqual(t, "scale events", formatEvents(c.listEvents("root", &api.Query{Action: "service.scale", Limit: 3})),
-		"root service.scale api replicas 1 -> 2; root service.scale api replicas 2 -> 0; root service.scale absent")
+	require.Equal(t, "root service.scale api replicas 1 -> 2; root service.scale api replicas 2 -> 0; root service.scale absent", formatEvents(c.listEvents("root", &api.Query{Action: "service.scale", Limit: 3})), "scale events")
 }
 
 func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
@@ -97,10 +96,10 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	if stream := c.state.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]; stream.Expired != nil || stream.RetainedBytes>>20 != 256 {
 		t.Errorf("the stream is %v, expected 256 MiB and no expired event", stream)
 	}
-	expectEqual(t, "the thief's event", formatEvents(c.listEvents("root", &api.Query{Service: name, Change: "replicas=0"})), "thief service.scale "+name+" replicas 5 -> 0")
-	expectEqual(t, "the other key's event", formatEvents(c.listEvents("root", &api.Query{Signer: "root", Action: "service.scale"})), "root service.scale web replicas 2 -> 3")
+	require.Equal(t, "thief service.scale "+name+" replicas 5 -> 0", formatEvents(c.listEvents("root", &api.Query{Service: name, Change: "replicas=0"})), "the thief's event")
+	require.Equal(t, "root service.scale web replicas 2 -> 3", formatEvents(c.listEvents("root", &api.Query{Signer: "root", Action: "service.scale"})), "the other key's event")
 	// Every segment has both keys, so this search counts its events in several pages before it lists them.
-	expectEqual(t, "events of a search in several pages", len(c.listEvents("root", &api.Query{Change: "replicas=1", Limit: 1 << 30})), api.MaxQueryEvents)
+	require.Equal(t, api.MaxQueryEvents, len(c.listEvents("root", &api.Query{Change: "replicas=1", Limit: 1 << 30})), "events of a search in several pages")
 	c.applyOperations(buildScale("web", 4))
 	c.jumpTime(20_000)
 	c.expectResult("thief", codeApplied, "", buildScale(name, 1))
@@ -122,12 +121,12 @@ func TestRejectionsBeyondTheBudgetLeaveOneEventAMinute(t *testing.T) {
 		}
 	}
 	executeRejections(450)
-	expectEqual(t, "reports", formatEvents(c.listEvents("root", query)), "thief history.throttled")
-	expectEqual(t, "MiB of rejections", c.state.ListStreams()[api.EventStream_EVENT_STREAM_REJECTIONS-1].RetainedBytes>>20 <= 32, true)
+	require.Equal(t, "thief history.throttled", formatEvents(c.listEvents("root", query)), "reports")
+	require.True(t, c.state.ListStreams()[api.EventStream_EVENT_STREAM_REJECTIONS-1].RetainedBytes>>20 <= 32, "MiB of rejections")
 	c.jumpTime(61_000)
 	executeRejections(10)
-	expectEqual(t, "reports after a minute", len(c.listEvents("root", query)), 2)
-	expectEqual(t, "first rejection", formatEvents(c.listEvents("root", &api.Query{Signer: "thief", FromOldest: true, Limit: 1})), "thief operator.remove root")
+	require.Equal(t, 2, len(c.listEvents("root", query)), "reports after a minute")
+	require.Equal(t, "thief operator.remove root", formatEvents(c.listEvents("root", &api.Query{Signer: "thief", FromOldest: true, Limit: 1})), "first rejection")
 	c.expectResult("thief", codeApplied, "", buildScale("team-web", 2))
 }
 
@@ -139,7 +138,7 @@ func TestEventPagesAreCompleteAndInOrder(t *testing.T) {
 		c.applyOperations(buildScale("api", 0))
 	}
 	newest := c.listEvents("root", &api.Query{Limit: 1})[0].Number
-	expectEqual(t, "newest event", newest, 3+8*(MaxOperations+1))
+	require.Equal(t, uint64(3+8*(MaxOperations+1)), newest, "newest event")
 	for _, test := range []struct {
 		query             *api.Query
 		first, eventCount uint64
@@ -155,16 +154,16 @@ func TestEventPagesAreCompleteAndInOrder(t *testing.T) {
 		{&api.Query{UntilMs: c.state.TimeMs()}, 0, 0},
 	} {
 		events := c.listEvents("root", test.query.CloneVT())
-		expectEqual(t, fmt.Sprint("event count of ", test.query), uint64(len(events)), test.eventCount)
+		require.Equal(t, test.eventCount, uint64(len(events)), fmt.Sprint("event count of ", test.query))
 		for index, event := range events {
-			expectEqual(t, "event number", event.Number, test.first+uint64(index))
+			require.Equal(t, test.first+uint64(index), event.Number, "event number")
 		}
 	}
-	expectEqual(t, "events visible with a prefix", len(c.listEvents("alice", &api.Query{})), 9)
-	expectEqual(t, "events of a service outside the prefix", len(c.listEvents("alice", &api.Query{Service: "web"})), 0)
+	require.Equal(t, 9, len(c.listEvents("alice", &api.Query{})), "events visible with a prefix")
+	require.Zero(t, len(c.listEvents("alice", &api.Query{Service: "web"})), "events of a service outside the prefix")
 	for _, query := range []*api.Query{{PageToken: []byte{1}}, {PageToken: make([]byte, 24)}, {PageToken: bytes.Repeat([]byte{0xff}, 24)}, {Stream: 99}, {Stream: -1}} {
 		query.Kind = api.QueryKind_QUERY_KIND_EVENTS
-		expectEqual(t, fmt.Sprint("code of ", query), c.queryAs("root", query).Code, codeInvalid)
+		require.Equal(t, codeInvalid, c.queryAs("root", query).Code, fmt.Sprint("code of ", query))
 	}
 }
 
@@ -176,9 +175,9 @@ func TestRaisingTheFeatureLevelKeepsTheTrailsAndCertifiesThem(t *testing.T) {
 	before := formatEvents(c.listEvents("root", &api.Query{}))
 	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 2}}}, buildScale("web", 0))
 	c.state = reloadState(t, c.state)
-	expectEqual(t, "events", formatEvents(c.listEvents("root", &api.Query{})), before+"; root cluster.feature-level 2; root service.scale web replicas 2 -> 0")
+	require.Equal(t, before+"; root cluster.feature-level 2; root service.scale web replicas 2 -> 0", formatEvents(c.listEvents("root", &api.Query{})), "events")
 	described := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENT_HISTORY}).EventHistory
-	expectEqual(t, "state hash", certificate.HashState(described), c.state.Hash())
+	require.Equal(t, c.state.Hash(), certificate.HashState(described), "state hash")
 }
 
 func TestRestoredClusterContinuesTheChainsWithoutTheOldArchive(t *testing.T) {
@@ -195,10 +194,10 @@ func TestRestoredClusterContinuesTheChainsWithoutTheOldArchive(t *testing.T) {
 	c := &cluster{t: t, state: restored}
 	stream := restored.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]
 	events := c.listEvents("successor", &api.Query{FromOldest: true, Stream: stream.Stream})
-	expectEqual(t, "segments", len(slices.Collect(restored.ListSegments())), 0)
-	expectEqual(t, "first retained sequence", events[0].Sequence, slices.Collect(old.state.ListSegments())[0].Last.Sequence+1)
-	expectEqual(t, "expired sequence", stream.Expired.Sequence, events[0].Sequence-1)
-	expectEqual(t, "last sequence", events[len(events)-1].Sequence, 1+3*MaxOperations)
+	require.Zero(t, len(slices.Collect(restored.ListSegments())), "segments")
+	require.Equal(t, slices.Collect(old.state.ListSegments())[0].Last.Sequence+1, events[0].Sequence, "first retained sequence")
+	require.Equal(t, events[0].Sequence-1, stream.Expired.Sequence, "expired sequence")
+	require.Equal(t, uint64(1+3*MaxOperations), events[len(events)-1].Sequence, "last sequence")
 }
 
 func TestScalingWritesNothingToTheStreamOfOtherTaskEnds(t *testing.T) {
@@ -209,6 +208,6 @@ func TestScalingWritesNothingToTheStreamOfOtherTaskEnds(t *testing.T) {
 		c.settleTasks()
 	}
 	streams := c.state.ListStreams()
-	expectEqual(t, "scale-downs", streams[api.EventStream_EVENT_STREAM_SCALE_DOWNS-1].Head.GetSequence(), 35)
-	expectEqual(t, "other task events", streams[api.EventStream_EVENT_STREAM_TASKS-1].Head.GetSequence(), 0)
+	require.Equal(t, uint64(35), streams[api.EventStream_EVENT_STREAM_SCALE_DOWNS-1].Head.GetSequence(), "scale-downs")
+	require.Zero(t, streams[api.EventStream_EVENT_STREAM_TASKS-1].Head.GetSequence(), "other task events")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -20,7 +21,7 @@ func encodeResources(t testing.TB, state *State) []byte {
 		api.QueryKind_QUERY_KIND_OPERATORS, api.QueryKind_QUERY_KIND_JOIN_TOKENS, api.QueryKind_QUERY_KIND_SECRETS,
 	} {
 		result := state.Query(deriveKey("root").Public(), &api.Query{Kind: kind})
-		expectEqual(t, "query code", result.Code, codeApplied)
+		require.Equal(t, codeApplied, result.Code, "query code")
 		encoded = api.AppendEncoded(encoded, result)
 	}
 	return api.AppendEncoded(encoded, state.membership)
@@ -41,12 +42,12 @@ func checkExecution(c *cluster, selector uint8, operations []*api.Operation, rep
 	}
 	reloaded := reloadState(t, c.state)
 	if !reloaded.Query(deriveKey(keyName).Public(), query).EqualVT(c.queryAs(keyName, query)) {
-		t.Fatalf("the answer to %v differs after a snapshot", query)
+		t.Fatalf("the response to %v differs after a snapshot", query)
 	}
 	next := Block{Height: c.state.Height() + 1, Reports: c.buildReports(report, 0, 1, 2)}
 	reloaded, _ = reloaded.Execute(next)
 	c.executeBlock(next.Reports)
-	expectEqual(t, "hash after a snapshot", reloaded.Hash(), c.state.Hash())
+	require.Equal(t, c.state.Hash(), reloaded.Hash(), "hash after a snapshot")
 }
 
 func FuzzExecute(f *testing.F) {

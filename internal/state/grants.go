@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -59,55 +60,38 @@ func listMissingPermissions(services *query.Reader, name string, granted []strin
 	return slices.Compact(missing)
 }
 
-// checkGrant rejects a deploy or rollback after which a service would exceed its grant. The fleet chooses the runtime and
-// the revision, so an operation that involves any setting beyond the grant is tried on a copy.
-func (s *State) checkGrant(commandID certificate.Hash, operation *api.Operation) error {
-	deploy, rollback := operation.GetDeployService(), operation.GetRollbackService()
-	if rollback == nil && deploy.GetSpec().GetTask().GetContainer() == nil {
+func (s *State) checkDeployGrant(commandID certificate.Hash, deploy *api.DeployService) error {
+	if deploy.GetSpec().GetTask().GetContainer() == nil {
 		return nil
 	}
-	name := describeOperation(operation).target
+	return s.checkGrant(deploy.Spec.Name, []*api.Revision{{Spec: deploy.Spec}}, func(trial *orchestrator.Orchestrator) (uint64, error) {
+		return trial.DeployService(commandID, deploy, s.resolveSecret)
+	})
+}
+
+func (s *State) checkRollbackGrant(commandID certificate.Hash, rollback *api.RollbackService) error {
+	return s.checkGrant(rollback.Name, s.Fleet().ListRevisions(rollback.Name), func(trial *orchestrator.Orchestrator) (uint64, error) {
+		return trial.RollbackService(commandID, rollback, s.resolveSecret)
+	})
+}
+
+// checkGrant rejects an operation after which the service with name would exceed its grant. The orchestrator chooses the
+// runtime and one of the candidates, so if any of them has a setting beyond the grant, apply is tried on a fork.
+func (s *State) checkGrant(name string, candidates []*api.Revision, apply func(*orchestrator.Orchestrator) (uint64, error)) error {
 	grant, _ := s.grants.Get(name)
 	exceedsGrant := func(candidate *api.Revision) bool {
 		return len(spec.ListMissingPermissions(candidate.GetSpec().GetTask().GetContainer(), grant.GetPermissions())) > 0
 	}
-	candidates := []*api.Revision{{Spec: deploy.GetSpec()}}
-	if rollback != nil {
-		candidates = s.Fleet().ListRevisions(name)
-	}
 	if !slices.ContainsFunc(candidates, exceedsGrant) {
 		return nil
 	}
-	var err error
 	trial := s.orchestrator.Fork()
-	if rollback != nil {
-		_, err = trial.RollbackService(commandID, rollback, s.resolveSecret)
-	} else {
-		_, err = trial.DeployService(commandID, deploy, s.resolveSecret)
-	}
+	_, err := apply(trial)
 	if missing := listMissingPermissions(query.NewReader(trial.Store()), name, grant.GetPermissions()); err == nil && len(missing) > 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
 			"service %q needs an administrator's grant: quorate grant add %s %s", name, name, strings.Join(missing, " "))
 	}
 	return err
-}
-
-// checkSharedNames applies the operator's prefix to the volumes and networks of task, which it shares with every service
-// that names them.
-func checkSharedNames(operator *api.Operator, task *api.TaskSpec) error {
-	for _, mount := range task.GetContainer().GetMounts() {
-		if mount.GetType() == api.MountType_MOUNT_TYPE_VOLUME && mount.GetSource() != "" && !mount.GetExternal() {
-			if err := checkPrefix(operator, mount.GetSource()); err != nil {
-				return err
-			}
-		}
-	}
-	for _, network := range task.GetNetworks() {
-		if err := checkPrefix(operator, network.GetName()); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *State) queryGrants(reader *api.Operator, query *api.Query, result *api.QueryResult) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 var pinnedImage = "registry.test/web@sha256:" + strings.Repeat("a", 64)
@@ -57,7 +58,7 @@ func TestEveryWayOutOfAContainerNeedsAGrant(t *testing.T) {
 		for _, signer := range []string{"alice", "root"} {
 			c.expectResult(signer, codeDenied, "quorate grant add web "+permission, buildContainerDeploy("web", 1, container))
 		}
-		expectEqual(t, "tasks before the grant", len(c.listTaskIDs(0)), 0)
+		require.Zero(t, len(c.listTaskIDs(0)), "tasks before the grant")
 		c.expectResult("alice", codeDenied, "role admin", buildUpdateGrant("web", permission, ""))
 		c.applyOperations(buildUpdateGrant("web", permission, ""))
 		c.state = reloadState(t, c.state)
@@ -75,7 +76,7 @@ func TestRollbackCannotRestoreARevokedPermission(t *testing.T) {
 	c.applyOperations(buildUpdateGrant("web", "", "privileged"))
 	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "web", Revision: 1}}}
 	c.expectResult("root", codeDenied, "grant add web privileged", rollback)
-	expectEqual(t, "revision", c.getService("web").Revision, 2)
+	require.Equal(t, uint64(2), c.getService("web").Revision, "revision")
 }
 
 func TestGrantsAreValidatedAndListed(t *testing.T) {
@@ -87,9 +88,9 @@ func TestGrantsAreValidatedAndListed(t *testing.T) {
 	}
 	c.expectResult("root", api.ResultCode_RESULT_CODE_NOT_FOUND, "has no permission", buildUpdateGrant("bank", "", "host-ipc"))
 	grants := c.queryAs("team", &api.Query{Kind: api.QueryKind_QUERY_KIND_GRANTS}).Grants
-	expectEqual(t, "grants", fmt.Sprint(len(grants), grants[0].Permissions), "1 [bind:/srv capability:BPF]")
+	require.Equal(t, "1 [bind:/srv capability:BPF]", fmt.Sprint(len(grants), grants[0].Permissions), "grants")
 	c.applyOperations(buildUpdateGrant("bank", "", "host-pid"))
-	expectEqual(t, "grants of bank", len(c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_GRANTS, Service: "bank"}).Grants), 0)
+	require.Zero(t, len(c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_GRANTS, Service: "bank"}).Grants), "grants of bank")
 }
 
 func TestPrefixLimitsVolumesAndNetworks(t *testing.T) {
@@ -110,18 +111,18 @@ func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
 	c.applyOperations(buildAddContainerWorker("engine"))
 	c.expectResult("root", codeInvalid, "has no digest", buildDeploy("web", 3))
 	c.applyOperations(buildContainerDeploy("web", 3, nil), buildScale("early", 4))
-	expectEqual(t, "tasks by worker", fmt.Sprint(len(c.listTaskIDs(0)), len(c.listTaskIDs(1))), "4 3")
+	require.Equal(t, "4 3", fmt.Sprint(len(c.listTaskIDs(0)), len(c.listTaskIDs(1))), "tasks by worker")
 	for _, task := range c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS}).Tasks {
-		expectEqual(t, "whether a task of "+task.Service+" is a container", task.Runtime == api.Runtime_RUNTIME_CONTAINER, task.Service == "web")
+		require.Equal(t, task.Service == "web", task.Runtime == api.Runtime_RUNTIME_CONTAINER, "whether a task of "+task.Service+" is a container")
 	}
 
 	// The image may have a health check, so a container's start does not make it ready.
 	c.executeReports(&statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: c.listTaskIDs(1)[0], Started: true}}}, 0, 1)
-	expectEqual(t, "running containers", c.getService("web").RunningTasks, 0)
+	require.Zero(t, c.getService("web").RunningTasks, "running containers")
 
 	c.applyOperations(buildRemoveWorker("engine"))
 	c.advanceTime(10_000)
-	expectEqual(t, "tasks of the remaining worker", len(c.listTaskIDs(0)), int(c.getService("early").DesiredTasks))
+	require.Equal(t, int(c.getService("early").DesiredTasks), len(c.listTaskIDs(0)), "tasks of the remaining worker")
 	c.expectResult("root", codeInvalid, "has no digest", buildDeploy("web", 3))
 	standIn := buildDeploy("web", 3)
 	standIn.GetDeployService().Spec.Task.Runtime = api.Runtime_RUNTIME_STAND_IN.Enum()
@@ -137,7 +138,7 @@ func TestOneManagerCannotEndAHold(t *testing.T) {
 	prepared := &statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{{TaskId: c.listTaskIDs(0)[1], Prepared: true}}}
 	for signer, expectedCount := range []int{2, 1} {
 		c.executeReports(prepared, signer)
-		expectEqual(t, "assigned tasks", len(c.listTaskIDs(0)), expectedCount)
-		expectEqual(t, "whether the fact is needed again", c.state.NeedsStatusUpdate(signer, 0, prepared.StatusUpdates[0]), false)
+		require.Equal(t, expectedCount, len(c.listTaskIDs(0)), "assigned tasks")
+		require.False(t, c.state.NeedsStatusUpdate(signer, 0, prepared.StatusUpdates[0]), "whether the status update is needed again")
 	}
 }

@@ -83,7 +83,7 @@ func buildTrust(t testing.TB, genesis *api.Genesis) *certificate.Trust {
 	return trust
 }
 
-// cluster executes blocks one after another, and plays the managers and clients.
+// cluster executes blocks one after another, and simulates the managers and clients.
 type cluster struct {
 	t            testing.TB
 	state        *State
@@ -267,13 +267,6 @@ func (c *cluster) listTaskIDs(workerIndex uint32) (taskIDs []uint64) {
 		taskIDs = append(taskIDs, task.Id)
 	}
 	return taskIDs
-}
-
-func expectEqual[T comparable](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
 }
 
 func encodeSnapshot(t testing.TB, state *State) []byte {

@@ -31,16 +31,16 @@ var unusualText = []string{
 	"\u00a0ssd\u3000", "\u0085", "\u200b", "\xff", "\ufffd", "a\tb", "[::1]:7", "a:b:7",
 }
 
-// historyGenerator plays operators, managers and workers that misbehave in every way that orchestration handles.
+// historyGenerator simulates operators, managers and workers that misbehave in every way that orchestration handles.
 type historyGenerator struct {
 	*cluster
 	random      *rand.Rand
 	sessions    map[string]*session
 	workerCount int
 	maxReplicas uint32
-	// silentMask has bit i set while the workers whose index is i modulo 64 send no heartbeats.
-	silentMask    uint64
-	lastCommandID certificate.Hash
+	// unresponsiveMask has bit i set while the workers whose index is i modulo 64 send no heartbeats.
+	unresponsiveMask uint64
+	lastCommandID    certificate.Hash
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -224,11 +224,11 @@ func (g *historyGenerator) drawReports() (reports []Report) {
 		g.clockMs += g.random.Int64N(hourMs)
 	}
 	if g.drawOneIn(25) {
-		g.silentMask = drawElement(g.random, 0, 0, 1<<g.random.IntN(8), g.random.Uint64()&g.random.Uint64(), g.random.Uint64()|g.random.Uint64())
+		g.unresponsiveMask = drawElement(g.random, 0, 0, 1<<g.random.IntN(8), g.random.Uint64()&g.random.Uint64(), g.random.Uint64()|g.random.Uint64())
 	}
 	report := &statepb.Report{FeatureLevel: g.state.ActiveFeatureLevel()}
 	for index := range g.state.Fleet().ListWorkers() {
-		if g.silentMask>>(index%64)&1 == 1 {
+		if g.unresponsiveMask>>(index%64)&1 == 1 {
 			report.UnresponsiveWorkers = append(report.UnresponsiveWorkers, index)
 		} else {
 			report.ResponsiveWorkers, report.StatusUpdates = append(report.ResponsiveWorkers, index), append(report.StatusUpdates, g.drawTaskUpdates(index)...)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/stretchr/testify/require"
 )
 
 // largeBlockDigest comes from a release that executed each block on one goroutine.
@@ -57,7 +58,7 @@ func TestLargeBlocksMatchSequentialExecution(t *testing.T) {
 		})
 		c.state, effects = parent.Execute(block)
 		group.Wait()
-		expectEqual(t, "hash of the second execution", repeated.Hash(), c.state.Hash())
+		require.Equal(t, c.state.Hash(), repeated.Hash(), "hash of the second execution")
 		for _, command := range block.Commands {
 			if _, _, found := c.state.sessions.findResult(command.ID[:]); !found {
 				t.Fatalf("the result of command %d is not indexed at height %d", command.Body.Sequence, block.Height)
@@ -69,7 +70,7 @@ func TestLargeBlocksMatchSequentialExecution(t *testing.T) {
 	if maxChangedWorkers < 256 {
 		t.Errorf("a block changed at most %d workers, expected at least 256", maxChangedWorkers)
 	}
-	expectEqual(t, "assignments root after a reload", reloadState(t, c.state).AssignmentsRoot(), c.state.AssignmentsRoot())
+	require.Equal(t, c.state.AssignmentsRoot(), reloadState(t, c.state).AssignmentsRoot(), "assignments root after a reload")
 	hasher.Write(encodeSnapshot(t, c.state))
-	expectEqual(t, "digest", fmt.Sprintf("%x", hasher.Sum(nil)), largeBlockDigest)
+	require.Equal(t, largeBlockDigest, fmt.Sprintf("%x", hasher.Sum(nil)), "digest")
 }

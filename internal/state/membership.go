@@ -16,7 +16,7 @@ import (
 )
 
 // A replacement takes three commands. Begin admits the learner as an observer. Stage fixes the next set from the
-// survivors' signed offers, after which the administrator reshares every secret. Complete ends the epoch.
+// remaining managers' signed offers, after which the administrator reshares every secret. Complete ends the epoch.
 
 func (s *State) setReplacement(replacement *api.Replacement) {
 	s.membership = s.membership.CloneVT()
@@ -55,9 +55,9 @@ func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) erro
 	return nil
 }
 
-// checkSurvivorsReport rejects a replacement that would leave the next set without a quorum of working managers
+// checkRemainingManagers rejects a replacement that would leave the next set without a quorum of working managers
 // should the learner fail.
-func (s *State) checkSurvivorsReport(replacedIndex uint32) error {
+func (s *State) checkRemainingManagers(replacedIndex uint32) error {
 	for index, manager := range s.membership.Managers.Managers {
 		if uint32(index) != replacedIndex && s.witnesses.findRecentReporter(index) == nil {
 			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
@@ -95,7 +95,7 @@ func (s *State) beginReplacement(operation *api.BeginReplacement) error {
 	if err := s.checkKeysFresh(learner, nil); err != nil {
 		return err
 	}
-	if err := s.checkSurvivorsReport(index); err != nil {
+	if err := s.checkRemainingManagers(index); err != nil {
 		return err
 	}
 	s.setReplacement(&api.Replacement{Index: index, Newcomer: learner})
@@ -158,7 +158,7 @@ func (s *State) completeReplacement(setHash []byte) error {
 	if replacement.StagedManagers == nil || !equalsHash(setHash, stagedHash) {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "manager set %.32x is not staged", setHash)
 	}
-	if err := s.checkSurvivorsReport(replacement.Index); err != nil {
+	if err := s.checkRemainingManagers(replacement.Index); err != nil {
 		return err
 	}
 	if err := s.checkAllShared(stagedHash); err != nil {

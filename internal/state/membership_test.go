@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 func TestReplacementEndsTheEpochOnceEverySecretIsReshared(t *testing.T) {
@@ -26,8 +27,8 @@ func TestReplacementEndsTheEpochOnceEverySecretIsReshared(t *testing.T) {
 	}
 	reconfiguration := reloadState(t, c.state)
 	entered := reconfiguration.EnterEpoch(reconfiguration.NextManagers())
-	expectEqual(t, "hash in the new epoch", entered.Hash(), c.state.Hash())
-	expectEqual(t, "epoch of the handover state", reconfiguration.Managers().Epoch, 1)
+	require.Equal(t, c.state.Hash(), entered.Hash(), "hash in the new epoch")
+	require.Equal(t, uint64(1), reconfiguration.Managers().Epoch, "epoch of the reconfiguration state")
 	if !entered.Managers().EqualVT(staged) || entered.Replacement() != nil || entered.NextManagers() != nil || entered.GetReportSequence(1) != 0 {
 		t.Fatalf("membership is %v", entered.membership)
 	}
@@ -53,9 +54,9 @@ func TestSubstitutedNextKeysAreRefused(t *testing.T) {
 		messagePart string
 		mutate      func(*api.StageManagerSet)
 	}{
-		{codeDenied, "not signed by manager 0", func(stage *api.StageManagerSet) { stage.Offers[0].Manager.SigningKey = derivePublicKey("liar") }},
+		{codeDenied, "not signed by manager 0", func(stage *api.StageManagerSet) { stage.Offers[0].Manager.SigningKey = derivePublicKey("faulty") }},
 		{codeDenied, "not signed by manager 1", func(stage *api.StageManagerSet) {
-			stage.Offers[1].Manager.SealingKey = deriveSealingKey("liar").PublicKey().Bytes()
+			stage.Offers[1].Manager.SealingKey = deriveSealingKey("faulty").PublicKey().Bytes()
 		}},
 		{codeDenied, "not signed by manager 2", func(stage *api.StageManagerSet) { stage.Offers[2] = c.signOffer(3, stage.Offers[2].Manager) }},
 		{codeInvalid, "2 key offers", func(stage *api.StageManagerSet) { stage.Offers = stage.Offers[:2] }},
@@ -83,14 +84,14 @@ func TestSecretWriteDelayedPastTheReconfigurationIsRejected(t *testing.T) {
 
 	delayed := c.openSession("root").buildCommand(c.buildPutSecret("key", "two"))
 	effects := c.executeBlock(nil, c.openSession("root").buildCommand(c.buildComplete()), delayed)
-	expectEqual(t, "result count of the handover block", len(effects.Results), 1)
-	expectEqual(t, "class at the handover", c.state.Classify(delayed), Future)
+	require.Equal(t, 1, len(effects.Results), "result count of the reconfiguration block")
+	require.Equal(t, Future, c.state.Classify(delayed), "class at the reconfiguration")
 	reconfigurationHash := c.state.Hash()
 	c.executeBlock(c.buildReports(nil, 1, 2), delayed)
-	expectEqual(t, "hash after a descendant of the handover", c.state.Hash(), reconfigurationHash)
+	require.Equal(t, reconfigurationHash, c.state.Hash(), "hash after a descendant of the reconfiguration")
 
 	c.state = c.state.EnterEpoch(staged)
-	expectEqual(t, "code in the next epoch", c.executeBlock(nil, delayed).Results[0].Code, codeWrongEpoch)
+	require.Equal(t, codeWrongEpoch, c.executeBlock(nil, delayed).Results[0].Code, "code in the next epoch")
 	if _, _, err := c.state.GetSecretForWorker(0, "key", 1, 0); err != nil {
 		t.Fatal(err)
 	}
@@ -122,7 +123,7 @@ func TestLearnerNeedsFreshKeysAndItsOwnName(t *testing.T) {
 	learner.Address = "no-port"
 	c.expectResult("root", codeInvalid, "host:port", buildBegin(3, learner))
 	c.replaceManager(3, "m4")
-	expectEqual(t, "epoch", c.state.Managers().Epoch, 3)
+	require.Equal(t, uint64(3), c.state.Managers().Epoch, "epoch")
 }
 
 func TestCancelDropsTheStagedShares(t *testing.T) {
@@ -136,7 +137,7 @@ func TestCancelDropsTheStagedShares(t *testing.T) {
 	c.applyOperations(buildCancel())
 	c.expectResult("root", codeWrongEpoch, "", c.buildReshares(staged)...)
 	info := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Secret: "key"}).Secrets[0]
-	expectEqual(t, "manager sets with shares", len(info.Versions[0].ManagerSetHashes), 1)
+	require.Equal(t, 1, len(info.Versions[0].ManagerSetHashes), "manager sets with shares")
 	c.replaceManager(1, "m5")
 }
 
@@ -151,7 +152,7 @@ func TestFeatureLevelNeedsAllFourManagers(t *testing.T) {
 	c.expectResult("root", codeConflict, `manager "m3"`, buildSetLevel(FeatureLevel+1))
 	c.executeReports(&statepb.Report{FeatureLevel: FeatureLevel + 1}, 3)
 	c.applyOperations(buildSetLevel(FeatureLevel + 1))
-	expectEqual(t, "level", c.state.ActiveFeatureLevel(), FeatureLevel+1)
+	require.Equal(t, uint32(FeatureLevel+1), c.state.ActiveFeatureLevel(), "level")
 	if _, err := ReadSnapshot(bytes.NewReader(encodeSnapshot(t, c.state))); err == nil {
 		t.Fatal("this release reads a snapshot of a newer feature level")
 	}

@@ -1,9 +1,7 @@
 package state
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
+	"math"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
@@ -26,238 +24,160 @@ type request struct {
 	accessRevoked   bool
 }
 
-// description is what authorization and the event trail need to know about an operation.
-type description struct {
+func (r *request) recordVersion(version uint64, err error) error {
+	r.serviceVersions = append(r.serviceVersions, version)
+	return err
+}
+
+// operationDefinition is all that the state machine knows about one kind of operation, whose message has the type M.
+// The functions are listed in the order in which they run. Only apply is required.
+type operationDefinition[M any] struct {
+	// action names the operation in events and rejections.
 	action string
-	target string
-	// role is the lowest role that may run the operation. Below ROLE_ADMIN, target is a service or a secret and
-	// must have the operator's prefix. ROLE_UNSPECIFIED means that only a join token may.
-	role  api.Role
+	// featureLevel is the first level that has the operation.
+	featureLevel uint32
+	// role is the lowest role that may run the operation.
+	role api.Role
+	// class selects the stream of the operation's event.
 	class eventClass
+	flags operationFlags
+
+	// getTarget returns the name of the object that the operation changes. The default is "".
+	getTarget func(M) string
+	// authorize checks an operator that has the role. By default, the target must have the operator's prefix.
+	authorize func(*api.Operator, M) error
+	// checkPrecondition rejects the operation in a state of the cluster that does not allow it.
+	checkPrecondition func(*State, *request) error
+	// apply validates the message and then writes its changes. If it returns an error, it has changed nothing.
+	apply func(*State, *request, M) error
+	// summarize returns the message of the event: the argument that matters most to an audit.
+	summarize func(M) string
+	// captureFields runs before and after apply, and the event lists the differences. It returns a function that lists
+	// the target's fields as they were, so that a rejected operation costs only constant time.
+	captureFields func(s *State, target string) func() []field
+
+	// matches is set by defineOperation.
+	matches func(*api.Operation) bool
 }
 
-func describeOperation(operation *api.Operation) description {
-	const scaler, deployer, admin = api.Role_ROLE_SCALER, api.Role_ROLE_DEPLOYER, api.Role_ROLE_ADMIN
-	switch kind := operation.GetKind().(type) {
-	case *api.Operation_ScaleService:
-		return description{"service.scale", kind.ScaleService.GetName(), scaler, eventClassRoutine}
-	case *api.Operation_DeployService:
-		return description{"service.deploy", kind.DeployService.GetSpec().GetName(), deployer, eventClassWorkload}
-	case *api.Operation_RemoveService:
-		return description{"service.remove", kind.RemoveService.GetName(), deployer, eventClassWorkload}
-	case *api.Operation_RollbackService:
-		return description{"service.rollback", kind.RollbackService.GetName(), deployer, eventClassWorkload}
-	case *api.Operation_RebalanceService:
-		return description{"service.rebalance", kind.RebalanceService.GetName(), deployer, eventClassWorkload}
-	case *api.Operation_GrantLogAccess:
-		return description{"service.logs", kind.GrantLogAccess.GetService(), deployer, eventClassWorkload}
-	case *api.Operation_PutSecret:
-		return description{"secret.put", kind.PutSecret.GetName(), deployer, eventClassWorkload}
-	case *api.Operation_RemoveSecret:
-		return description{"secret.remove", kind.RemoveSecret.GetName(), deployer, eventClassWorkload}
-	case *api.Operation_ReshareSecret:
-		return description{"secret.reshare", kind.ReshareSecret.GetName(), admin, eventClassRoutine}
-	case *api.Operation_JoinWorker:
-		return description{"worker.join", kind.JoinWorker.GetSpec().GetName(), api.Role_ROLE_UNSPECIFIED, eventClassWorkload}
-	case *api.Operation_AddWorker:
-		return description{"worker.add", kind.AddWorker.GetSpec().GetName(), admin, eventClassWorkload}
-	case *api.Operation_UpdateWorker:
-		return description{"worker.update", kind.UpdateWorker.GetName(), admin, eventClassWorkload}
-	case *api.Operation_RemoveWorker:
-		return description{"worker.remove", kind.RemoveWorker.GetName(), admin, eventClassAccess}
-	case *api.Operation_AddOperator:
-		return description{"operator.add", kind.AddOperator.GetName(), admin, eventClassAccess}
-	case *api.Operation_RemoveOperator:
-		return description{"operator.remove", kind.RemoveOperator.GetName(), admin, eventClassAccess}
-	case *api.Operation_CreateJoinToken:
-		return description{"join-token.create", kind.CreateJoinToken.GetName(), admin, eventClassAccess}
-	case *api.Operation_RevokeJoinToken:
-		return description{"join-token.revoke", kind.RevokeJoinToken.GetName(), admin, eventClassAccess}
-	case *api.Operation_BeginReplacement:
-		return description{"replacement.begin", kind.BeginReplacement.GetNewcomer().GetName(), admin, eventClassAccess}
-	case *api.Operation_StageManagerSet:
-		return description{"replacement.stage", "", admin, eventClassAccess}
-	case *api.Operation_CompleteReplacement:
-		return description{"replacement.complete", "", admin, eventClassAccess}
-	case *api.Operation_CancelReplacement:
-		return description{"replacement.cancel", "", admin, eventClassAccess}
-	case *api.Operation_SetFeatureLevel:
-		return description{"cluster.feature-level", strconv.FormatUint(uint64(kind.SetFeatureLevel.GetLevel()), 10), admin, eventClassAccess}
-	case *api.Operation_UpdateGrant:
-		return description{"grant.update", kind.UpdateGrant.GetService(), admin, eventClassAccess}
-	case *api.Operation_CancelCommand:
-		return description{"command.cancel", fmt.Sprintf("%.32x", kind.CancelCommand.GetCommandId()), scaler, eventClassRoutine}
-	case *api.Operation_UpdateOperator:
-		return description{"operator.update", kind.UpdateOperator.GetName(), admin, eventClassAccess}
-	case *api.Operation_SuspendOperator:
-		return description{"operator.suspend", kind.SuspendOperator.GetName(), admin, eventClassAccess}
-	case *api.Operation_SetApprovalThreshold:
-		return description{"cluster.approval-threshold", "", admin, eventClassAccess}
-	case *api.Operation_CreateProposal:
-		return description{"proposal.create", "", admin, eventClassAccess}
-	case *api.Operation_ApproveProposal:
-		return description{"proposal.approve", fmt.Sprintf("%.32x", kind.ApproveProposal.GetId()), admin, eventClassAccess}
-	case *api.Operation_WithdrawProposal:
-		return description{"proposal.withdraw", fmt.Sprintf("%.32x", kind.WithdrawProposal.GetId()), admin, eventClassAccess}
-	default:
-		return description{"unknown", "", admin, eventClassRoutine}
+// operationFlags is a set of the effects that an operation can have.
+type operationFlags uint8
+
+const (
+	// flagStartsTasks makes the constraints and the quota of stopping tasks of a bounded operator apply.
+	flagStartsTasks operationFlags = 1 << iota
+	// flagRevisesStoredSpecs means that the cost depends on the size of stored specs, so that maxRevisionCost applies.
+	flagRevisesStoredSpecs
+	// flagRevokesAccess makes the managers check the keys of their open streams again.
+	flagRevokesAccess
+)
+
+// defineOperation fills in the defaults of typed, and converts it to a definition that takes the api.Operation from
+// which getMessage extracts the message.
+func defineOperation[T any](getMessage func(*api.Operation) *T, typed operationDefinition[*T]) operationDefinition[*api.Operation] {
+	if typed.getTarget == nil {
+		typed.getTarget = func(*T) string { return "" }
+	}
+	if typed.authorize == nil {
+		typed.authorize = func(operator *api.Operator, message *T) error { return checkPrefix(operator, typed.getTarget(message)) }
+	}
+	if typed.checkPrecondition == nil {
+		typed.checkPrecondition = func(*State, *request) error { return nil }
+	}
+	if typed.summarize == nil {
+		typed.summarize = func(*T) string { return "" }
+	}
+	return operationDefinition[*api.Operation]{
+		action: typed.action, featureLevel: typed.featureLevel, role: typed.role, class: typed.class, flags: typed.flags,
+		checkPrecondition: typed.checkPrecondition, captureFields: typed.captureFields,
+
+		matches:   func(operation *api.Operation) bool { return getMessage(operation) != nil },
+		getTarget: func(operation *api.Operation) string { return typed.getTarget(getMessage(operation)) },
+		summarize: func(operation *api.Operation) string { return typed.summarize(getMessage(operation)) },
+		authorize: func(operator *api.Operator, operation *api.Operation) error {
+			return typed.authorize(operator, getMessage(operation))
+		},
+		apply: func(s *State, r *request, operation *api.Operation) error {
+			return typed.apply(s, r, getMessage(operation))
+		},
 	}
 }
 
-func authorizeOperation(signer signer, operation *api.Operation) error {
-	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
-	described, operator := describeOperation(operation), signer.operator
-	switch {
-	case operator == nil && described.role == api.Role_ROLE_UNSPECIFIED:
-		return nil
-	case operator == nil:
-		return rejection.New(denied, "join token %q may only enrol workers, not run %s", signer.name, described.action)
-	case described.role == api.Role_ROLE_UNSPECIFIED:
-		return rejection.New(denied, "%s must be signed by a join token, not by operator %q", described.action, signer.name)
-	case operator.Role < described.role:
-		return rejection.New(denied, "%s needs the role %s, and operator %q has the role %s",
-			described.action, described.role.FormatName(), signer.name, api.FormatRole(operator))
-	case operation.GetCancelCommand() != nil:
-		return nil
-	}
-	if err := checkPrefix(operator, described.target); err != nil {
-		return err
-	}
-	// A task can print its secrets, so using one is as good as reading it.
-	for _, reference := range operation.GetDeployService().GetSpec().GetTask().GetSecrets() {
-		if err := checkPrefix(operator, reference.GetName()); err != nil {
-			return err
+// unknownOperation stands for an operation without a kind. No feature level has it, so it never applies.
+var unknownOperation = defineOperation(func(operation *api.Operation) *api.Operation { return operation },
+	operationDefinition[*api.Operation]{action: "unknown", featureLevel: math.MaxUint32, role: roleAdmin, class: eventClassRoutine})
+
+// findDefinition returns the definition of operation, which may be nil, or else unknownOperation.
+func findDefinition(operation *api.Operation) *operationDefinition[*api.Operation] {
+	for index := range operationTable {
+		if definition := &operationTable[index]; definition.matches(operation) {
+			return definition
 		}
 	}
-	return checkSharedNames(operator, operation.GetDeployService().GetSpec().GetTask())
+	return &unknownOperation
 }
 
-func checkPrefix(operator *api.Operator, name string) error {
-	if !strings.HasPrefix(name, operator.ServicePrefix) {
-		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
-			"operator %q is limited to names that start with %q, and %.64q does not", operator.Name, operator.ServicePrefix, name)
-	}
-	return nil
+func getTarget(operation *api.Operation) string {
+	return findDefinition(operation).getTarget(operation)
+}
+
+func startsTasks(operation *api.Operation) bool {
+	return findDefinition(operation).flags&flagStartsTasks != 0
+}
+
+func revisesStoredSpecs(operation *api.Operation) bool {
+	return findDefinition(operation).flags&flagRevisesStoredSpecs != 0
 }
 
 // applyOperation applies one operation and adds its event to request, or returns an error and changes nothing.
 func (s *State) applyOperation(request *request, operation *api.Operation) error {
-	described, eventIndex := describeOperation(operation), len(request.events)
-	event := &api.Event{Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: described.action, Target: described.target}
-	if err := s.checkEventBudget(request, selectStream(described.class, event)); err != nil {
+	definition := findDefinition(operation)
+	target, eventIndex := definition.getTarget(operation), len(request.events)
+	event := &api.Event{Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: definition.action, Target: target}
+	if err := s.checkEventBudget(request, selectStream(definition.class, event)); err != nil {
 		return err
 	}
-	request.events = append(request.events, queuedEvent{described.class, event})
-	listOldFields := s.captureFields(operation)
-	if err := s.runOperation(request, operation); err != nil {
+	if err := s.admitOperation(request, definition, operation); err != nil {
+		return err
+	}
+	var listOldFields func() []field
+	if definition.captureFields != nil && !s.IsLevel1() {
+		listOldFields = definition.captureFields(s, target)
+	}
+	// The event precedes those that apply adds.
+	request.events = append(request.events, queuedEvent{definition.class, event})
+	if err := definition.apply(s, request, operation); err != nil {
 		request.events = request.events[:eventIndex]
 		return err
 	}
-	if event.Message = summarizeOperation(operation); listOldFields != nil {
-		event.Changes = listChanges(listOldFields(), s.captureFields(operation)())
+	request.accessRevoked = request.accessRevoked || definition.flags&flagRevokesAccess != 0
+	if event.Message = definition.summarize(operation); listOldFields != nil {
+		event.Changes = listChanges(listOldFields(), definition.captureFields(s, target)())
 	}
 	return nil
 }
 
-func (s *State) runOperation(request *request, operation *api.Operation) error {
+// admitOperation runs the checks that precede definition.apply. Their order decides the message of a rejection, which
+// reaches the state hash.
+func (s *State) admitOperation(request *request, definition *operationDefinition[*api.Operation], operation *api.Operation) error {
 	if s.membership.EpochEnded {
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "no operation may follow replacement.complete")
 	}
-	if err := authorizeOperation(request.signer, operation); err != nil {
+	if err := authorizeOperation(request.signer, definition, operation); err != nil {
 		return err
 	}
 	if err := s.checkApproved(request, operation); err != nil {
 		return err
 	}
-	if err := s.checkSecretsWritable(request.signer, operation); err != nil {
+	if err := definition.checkPrecondition(s, request); err != nil {
 		return err
 	}
-	if request.revisionCost > maxRevisionCost && revisesStoredSpecs(operation) {
+	if request.revisionCost > maxRevisionCost && definition.flags&flagRevisesStoredSpecs != 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
 	}
-	commandID := request.command.ID
-	if err := s.checkGrant(commandID, operation); err != nil {
-		return err
-	}
-	switch kind := operation.GetKind().(type) {
-	case *api.Operation_ScaleService:
-		return request.recordVersion(s.orchestrator.ScaleService(commandID, kind.ScaleService))
-	case *api.Operation_DeployService:
-		return request.recordVersion(s.orchestrator.DeployService(commandID, kind.DeployService, s.resolveSecret))
-	case *api.Operation_RollbackService:
-		version, err := s.orchestrator.RollbackService(commandID, kind.RollbackService, s.resolveSecret)
-		request.revisionCost += s.orchestrator.GetRevisionCost(kind.RollbackService.GetName())
-		return request.recordVersion(version, err)
-	case *api.Operation_RemoveService:
-		return s.orchestrator.RemoveService(commandID, kind.RemoveService)
-	case *api.Operation_RebalanceService:
-		return s.orchestrator.RebalanceService(commandID, kind.RebalanceService)
-	case *api.Operation_GrantLogAccess:
-		return s.grantLogAccess(request, kind.GrantLogAccess)
-	case *api.Operation_PutSecret:
-		return s.putSecret(request, kind.PutSecret)
-	case *api.Operation_RemoveSecret:
-		return s.removeSecret(kind.RemoveSecret.GetName())
-	case *api.Operation_ReshareSecret:
-		return s.reshareSecret(kind.ReshareSecret)
-	case *api.Operation_JoinWorker:
-		return s.joinWorker(request, kind.JoinWorker.GetSpec())
-	case *api.Operation_AddWorker:
-		return s.addWorker(commandID, kind.AddWorker.GetSpec())
-	case *api.Operation_UpdateWorker:
-		return s.orchestrator.UpdateWorker(commandID, kind.UpdateWorker)
-	case *api.Operation_RemoveWorker:
-		request.accessRevoked = true
-		return s.removeWorker(commandID, kind.RemoveWorker)
-	case *api.Operation_AddOperator:
-		return s.addOperator(kind.AddOperator)
-	case *api.Operation_RemoveOperator:
-		request.accessRevoked = true
-		return s.removeOperator(kind.RemoveOperator.GetName())
-	case *api.Operation_CreateJoinToken:
-		return s.createJoinToken(request, kind.CreateJoinToken)
-	case *api.Operation_RevokeJoinToken:
-		request.accessRevoked = true
-		return s.revokeJoinToken(kind.RevokeJoinToken.GetName())
-	case *api.Operation_BeginReplacement:
-		return s.beginReplacement(kind.BeginReplacement)
-	case *api.Operation_StageManagerSet:
-		return s.stageManagerSet(kind.StageManagerSet.GetOffers())
-	case *api.Operation_CompleteReplacement:
-		return s.completeReplacement(kind.CompleteReplacement.GetManagerSetHash())
-	case *api.Operation_CancelReplacement:
-		return s.cancelReplacement()
-	case *api.Operation_SetFeatureLevel:
-		return s.setFeatureLevel(kind.SetFeatureLevel.GetLevel())
-	case *api.Operation_UpdateGrant:
-		return s.updateGrant(kind.UpdateGrant)
-	case *api.Operation_CancelCommand:
-		return s.cancelCommand(request, kind.CancelCommand.GetCommandId())
-	case *api.Operation_UpdateOperator:
-		return s.updateOperator(kind.UpdateOperator)
-	case *api.Operation_SuspendOperator:
-		request.accessRevoked = true
-		return s.suspendOperator(kind.SuspendOperator.GetName())
-	case *api.Operation_SetApprovalThreshold:
-		return s.setApprovalThreshold(request, kind.SetApprovalThreshold.GetThreshold())
-	case *api.Operation_CreateProposal:
-		return s.createProposal(request, kind.CreateProposal.GetChanges())
-	case *api.Operation_ApproveProposal:
-		return s.approveProposal(request, kind.ApproveProposal.GetId())
-	case *api.Operation_WithdrawProposal:
-		return s.withdrawProposal(request, kind.WithdrawProposal.GetId())
-	default:
+	if definition.featureLevel > s.membership.FeatureLevel {
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
 	}
-}
-
-// revisesStoredSpecs reports whether the cost of operation depends on the size of stored specs, and not on its own.
-func revisesStoredSpecs(operation *api.Operation) bool {
-	return operation.GetPutSecret() != nil || operation.GetRollbackService() != nil
-}
-
-func (r *request) recordVersion(version uint64, err error) error {
-	r.serviceVersions = append(r.serviceVersions, version)
-	return err
+	return nil
 }

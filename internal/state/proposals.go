@@ -28,7 +28,7 @@ func (s *State) checkApproved(request *request, operation *api.Operation) error 
 		}
 	}
 	return rejection.New(api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED, "%s needs the approval of %d administrators",
-		describeOperation(operation).action, s.getApprovalThreshold())
+		findDefinition(operation).action, s.getApprovalThreshold())
 }
 
 func (s *State) setApprovalThreshold(request *request, threshold uint32) error {
@@ -190,10 +190,10 @@ func (s *State) discardStaleProposals(request *request, applied *api.Proposal) {
 // listSubjects names what each change of proposal writes, such as "operator alice" or "replacement".
 func listSubjects(proposal *api.Proposal) (subjects []string) {
 	for _, change := range proposal.Changes {
-		described := describeOperation(change.ToOperation())
-		subject, _, _ := strings.Cut(described.action, ".")
+		operation := change.ToOperation()
+		subject, _, _ := strings.Cut(findDefinition(operation).action, ".")
 		if subject == "operator" || subject == "grant" {
-			subject += " " + described.target
+			subject += " " + getTarget(operation)
 		}
 		subjects = append(subjects, subject)
 	}

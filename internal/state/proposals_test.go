@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 )
 
 const codeApprovalRequired = api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED
@@ -49,7 +50,7 @@ func (c *cluster) proposeAs(keyName string, operations ...*api.Operation) (id []
 func (c *cluster) approveAs(keyName string, id []byte, expectsApplied bool) *Effects {
 	c.t.Helper()
 	effects := c.expectResult(keyName, codeApplied, "", buildApprove(id))
-	expectEqual(c.t, "ProposalApplied", effects.Results[0].ProposalApplied, expectsApplied)
+	require.Equal(c.t, expectsApplied, effects.Results[0].ProposalApplied, "ProposalApplied")
 	return effects
 }
 
@@ -70,16 +71,16 @@ func TestEveryOperationHasAnApprovalRule(t *testing.T) {
 			operation = buildSuspend("bob")
 		}
 		code, isChange := c.executeBlock(nil, c.openSession("root").buildCommand(operation)).Results[0].Code, changeFields.ByName(field.Name()) != nil
-		expectEqual(t, fmt.Sprint("approval of ", field.Name()), code == codeApprovalRequired, isChange)
+		require.Equal(t, isChange, code == codeApprovalRequired, fmt.Sprint("approval of ", field.Name()))
 		if isChange {
-			expectEqual(t, fmt.Sprint("round trip of ", field.Name()), operation.ToAccessChange().ToOperation().EqualVT(operation), true)
+			require.True(t, operation.ToAccessChange().ToOperation().EqualVT(operation), fmt.Sprint("round trip of ", field.Name()))
 		} else {
 			immediate = append(immediate, string(field.Name()))
 		}
 	}
-	expectEqual(t, "operations without approval", fmt.Sprint(immediate), "[deploy_service scale_service remove_service rollback_service rebalance_service "+
+	require.Equal(t, "[deploy_service scale_service remove_service rollback_service rebalance_service "+
 		"add_worker update_worker remove_worker join_worker create_join_token revoke_join_token put_secret remove_secret reshare_secret "+
-		"stage_manager_set complete_replacement grant_log_access cancel_command create_proposal approve_proposal withdraw_proposal]")
+		"stage_manager_set complete_replacement grant_log_access cancel_command create_proposal approve_proposal withdraw_proposal]", fmt.Sprint(immediate), "operations without approval")
 }
 
 func TestOneAdministratorCannotChangeAccess(t *testing.T) {
@@ -89,22 +90,22 @@ func TestOneAdministratorCannotChangeAccess(t *testing.T) {
 	id := c.proposeAs("root", add)
 	c.expectResult("root", codeConflict, "already approved", buildApprove(id))
 	c.expectResult("ci", codeDenied, "needs the role admin", buildApprove(id))
-	expectEqual(t, "result count of the proposed key", len(c.executeBlock(nil, c.openSession("second").buildCommand(buildApprove(id))).Results), 0)
+	require.Zero(t, len(c.executeBlock(nil, c.openSession("second").buildCommand(buildApprove(id))).Results), "result count of the proposed key")
 	// The rights of an approval must not extend to other operations of its command.
 	c.expectResult("bob", codeInvalid, "only operation", buildApprove(id), buildRemoveOperator("root"))
 	c.expectResult("bob", codeInvalid, "only operation", buildPropose(add), buildRemoveOperator("root"))
-	expectEqual(t, "code of a deployer's read", c.queryAs("ci", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Code, codeDenied)
+	require.Equal(t, codeDenied, c.queryAs("ci", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Code, "code of a deployer's read")
 
 	c.state = reloadState(t, c.state)
 	shown := c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS, CommandId: id}).Proposals[0]
-	expectEqual(t, "equality of the shown change", shown.Changes[0].ToOperation().EqualVT(add), true)
+	require.True(t, shown.Changes[0].ToOperation().EqualVT(add), "equality of the shown change")
 	c.approveAs("bob", id, true)
 	c.expectResult("carol", codeNotFound, "not open", buildApprove(id))
 	c.expectResult("second", codeApprovalRequired, "", buildRemoveOperator("root"))
 
-	expectEqual(t, "AccessRevoked", c.applyOperations(buildSuspend("ci")).AccessRevoked, true)
+	require.True(t, c.applyOperations(buildSuspend("ci")).AccessRevoked, "AccessRevoked")
 	c.expectResult("root", codeApprovalRequired, "", buildUpdateOperator(&api.UpdateOperator{Name: "ci", Resume: true}))
-	expectEqual(t, "AccessRevoked", c.applyWithApproval(buildRemoveOperator("second")).AccessRevoked, true)
+	require.True(t, c.applyWithApproval(buildRemoveOperator("second")).AccessRevoked, "AccessRevoked")
 }
 
 func TestOneAdministratorCannotPreventItsRemoval(t *testing.T) {
@@ -119,7 +120,7 @@ func TestOneAdministratorCannotPreventItsRemoval(t *testing.T) {
 	c.expectResult("carol", codeQuota, "open proposals", buildPropose(buildRemoveOperator("root")))
 	c.proposeAs("root", buildRemoveOperator("ci"))
 	c.approveAs("bob", id, true)
-	expectEqual(t, "open proposals", len(c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Proposals), 1)
+	require.Equal(t, 1, len(c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Proposals), "open proposals")
 }
 
 func TestOneAdministratorCannotTakeAProposedKeyOrName(t *testing.T) {
@@ -156,7 +157,7 @@ func TestStaleProposalDoesNotApply(t *testing.T) {
 			id := c.proposeAs("carol", buildRemoveOperator("ci"))
 			outdate(c, id)
 			c.expectResult("bob", codeNotFound, "not open", buildApprove(id))
-			expectEqual(t, "open proposals", len(c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Proposals), 0)
+			require.Zero(t, len(c.queryAs("bob", &api.Query{Kind: api.QueryKind_QUERY_KIND_PROPOSALS}).Proposals), "open proposals")
 		})
 	}
 	c := newThresholdCluster(t)
@@ -199,7 +200,7 @@ func TestThresholdStaysReachable(t *testing.T) {
 	second := c.proposeAs("root", buildAddOperator("ci", roleDeployer, ""), buildRemoveOperator("bob"))
 	c.applyWithApproval(buildRemoveOperator("carol"))
 	c.expectResult("bob", codeConflict, "change 2 of 2", buildApprove(second))
-	expectEqual(t, "existence of the first change", c.state.operators.byName.Has("ci"), false)
+	require.False(t, c.state.operators.byName.Has("ci"), "existence of the first change")
 }
 
 func TestApprovedReplacementNeedsNoFurtherApproval(t *testing.T) {
@@ -210,7 +211,7 @@ func TestApprovedReplacementNeedsNoFurtherApproval(t *testing.T) {
 	c.applyOperations(c.buildComplete())
 	c.state = c.state.EnterEpoch(c.state.NextManagers())
 	c.advanceTime(500)
-	expectEqual(t, "threshold in the next epoch", c.state.getApprovalThreshold(), 2)
+	require.Equal(t, 2, c.state.getApprovalThreshold(), "threshold in the next epoch")
 	c.applyWithApproval(buildBegin(0, deriveManager("m5", 3)))
 	c.expectResult("bob", codeNotFound, "not open", buildApprove(cancel))
 }
@@ -227,7 +228,7 @@ func TestRestoreKeepsBoundsAndDropsProposals(t *testing.T) {
 	c.applyOperations(buildAddOperator("bob", roleAdmin, ""))
 	c.expectResult("bob", codeNotFound, "not open", buildApprove(id))
 	c.expectResult("team", codeQuota, "4 replicas", buildDeploy("t-b", 1))
-	expectEqual(t, "code for the suspended key", c.queryAs("ci", &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}).Code, codeDenied)
+	require.Equal(t, codeDenied, c.queryAs("ci", &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER}).Code, "code for the suspended key")
 }
 
 func TestEventsShowApprovalsWithOldAndNewValues(t *testing.T) {
@@ -246,11 +247,11 @@ func TestEventsShowApprovalsWithOldAndNewValues(t *testing.T) {
 		}
 		lines = append(lines, line)
 	}
-	expectEqual(t, "events", strings.Join(lines, "\n"), `cluster.approval-threshold by root:  threshold 1>2
+	require.Equal(t, `cluster.approval-threshold by root:  threshold 1>2
 operator.suspend by root:  status active>suspended
 proposal.create by carol: operator.remove ci
 proposal.create by root: operator.update ci
 proposal.approve by bob: 
 operator.update by bob: approved by root, bob status suspended>active replica_quota >7
-proposal.discard`)
+proposal.discard`, strings.Join(lines, "\n"), "events")
 }

@@ -21,8 +21,8 @@ func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.Query
 	return result
 }
 
-// QueryArchive answers one page of query for the key reader. The answer depends only on s, reader and query. If archive
-// lacks a segment that it needs, there is no answer, and the error matches history.ErrUnavailable.
+// QueryArchive returns one page of query for the key reader. The response depends only on s, reader and query. If archive
+// lacks a segment that it needs, there is no response, and the error matches history.ErrUnavailable.
 func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
 	if s.IsLevel1() {
 		query = restrictToLevel1(query, level1Query)
@@ -30,7 +30,7 @@ func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicK
 	if ReadsArchive(query) {
 		s = s.ReduceToHistory()
 	}
-	result, err := s.answerQuery(archive, reader, query)
+	result, err := s.runQuery(archive, reader, query)
 	switch {
 	case errors.Is(err, history.ErrUnavailable):
 		return nil, err
@@ -59,7 +59,7 @@ func newQueryRejection(err error) *api.QueryResult {
 	return &api.QueryResult{Code: rejection.GetCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
 }
 
-func (s *State) answerQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	signer, found := s.findSigner(reader)
 	operator, kind := signer.operator, query.GetKind()

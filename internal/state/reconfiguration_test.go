@@ -3,6 +3,8 @@ package state
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestQueuedReconciliationWaitsForTheNextEpoch(t *testing.T) {
@@ -15,18 +17,18 @@ func TestQueuedReconciliationWaitsForTheNextEpoch(t *testing.T) {
 	c.applyOperations(buildDeploy("web", replicas), c.buildComplete())
 	reconfiguration := c.state
 	if !reconfiguration.orchestrator.HasWork() {
-		t.Fatalf("the handover block placed all %d replicas, so nothing is queued", replicas)
+		t.Fatalf("the reconfiguration block placed all %d replicas, so nothing is queued", replicas)
 	}
-	expectEqual(t, "work in the ended epoch", reconfiguration.HasWork(), false)
+	require.False(t, reconfiguration.HasWork(), "work in the ended epoch")
 
 	effects := c.executeBlock(c.buildReports(nil, 0, 1, 2, 3), c.openSession("root").buildCommand(buildScale("web", 0)))
-	expectEqual(t, "results and task changes of a descendant", len(effects.Results)+len(effects.TaskChanges), 0)
-	expectEqual(t, "state hash of a descendant", c.state.Hash(), reconfiguration.Hash())
-	expectEqual(t, "assignments root of a descendant", c.state.AssignmentsRoot(), reconfiguration.AssignmentsRoot())
+	require.Zero(t, len(effects.Results)+len(effects.TaskChanges), "results and task changes of a descendant")
+	require.Equal(t, reconfiguration.Hash(), c.state.Hash(), "state hash of a descendant")
+	require.Equal(t, reconfiguration.AssignmentsRoot(), c.state.AssignmentsRoot(), "assignments root of a descendant")
 
 	c.state = c.state.EnterEpoch(staged)
-	expectEqual(t, "assignments root at the start of the epoch", c.state.AssignmentsRoot(), reconfiguration.AssignmentsRoot())
-	expectEqual(t, "work in the new epoch", c.state.HasWork(), true)
+	require.Equal(t, reconfiguration.AssignmentsRoot(), c.state.AssignmentsRoot(), "assignments root at the start of the epoch")
+	require.True(t, c.state.HasWork(), "work in the new epoch")
 	c.settleTasks()
-	expectEqual(t, "running tasks", c.getService("web").RunningTasks, replicas)
+	require.Equal(t, uint32(replicas), c.getService("web").RunningTasks, "running tasks")
 }

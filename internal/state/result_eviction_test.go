@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/stretchr/testify/require"
 )
 
 // runExitingClient executes commandCount commands in a new session, acknowledges none, and returns the last block's
@@ -17,8 +18,8 @@ func (c *cluster) runExitingClient(keyName string, commandCount int) *Effects {
 		commands[index] = client.buildCommand(buildScale(strings.Repeat("\x00", 128), 1))
 	}
 	effects := c.executeBlock(nil, commands...)
-	expectEqual(c.t, "result count", len(effects.Results), commandCount)
-	expectEqual(c.t, "last code", effects.Results[commandCount-1].Code, codeNotFound)
+	require.Equal(c.t, commandCount, len(effects.Results), "result count")
+	require.Equal(c.t, codeNotFound, effects.Results[commandCount-1].Code, "last code")
 	return effects
 }
 
@@ -30,18 +31,18 @@ func TestExitedClientsDoNotLockTheirKeyOut(t *testing.T) {
 	for range 30 {
 		c.runExitingClient("root", 2000)
 	}
-	twin := *c
-	twin.state = reloadState(t, c.state)
-	twin.runExitingClient("root", 2000)
+	replica := *c
+	replica.state = reloadState(t, c.state)
+	replica.runExitingClient("root", 2000)
 	effects := c.runExitingClient("root", 2000)
-	expectEqual(t, "hash after a snapshot", twin.state.Hash(), c.state.Hash())
-	expectEqual(t, "signer of an evicted result", effects.EvictedResults[0].Session.Signer, deriveKey("root").Public())
+	require.Equal(t, c.state.Hash(), replica.state.Hash(), "hash after a snapshot")
+	require.Equal(t, deriveKey("root").Public(), effects.EvictedResults[0].Session.Signer, "signer of an evicted result")
 	for result, expected := range map[*api.Result]api.ResultCode{otherResult: codeApplied, oldestResult: codeNotFound, effects.Results[0]: codeApplied} {
 		query := &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: result.CommandId}
-		expectEqual(t, fmt.Sprint("lookup of a result of height ", result.Height), c.queryAs("root", query).Code, expected)
+		require.Equal(t, expected, c.queryAs("root", query).Code, fmt.Sprint("lookup of a result of height ", result.Height))
 	}
 	nextSequence, _ := c.state.GetSessionProgress(effects.EvictedResults[0].Session)
-	expectEqual(t, "next sequence of a session with evicted results", nextSequence, 2001)
+	require.Equal(t, uint64(2001), nextSequence, "next sequence of a session with evicted results")
 }
 
 func TestExitedClientsOfManyKeysStayWithinTheClusterQuota(t *testing.T) {
@@ -52,9 +53,9 @@ func TestExitedClientsOfManyKeysStayWithinTheClusterQuota(t *testing.T) {
 		key := SessionKey{Signer: certificate.PublicKey{byte(height / 20)}, ExpiresAtMs: int64(height)}
 		store.recordResult(key.encode(), nil, &api.Command{Sequence: 1}, &api.Result{CommandId: fmt.Append(nil, height), Height: height, Message: message})
 		for _, evicted := range store.evictResults() {
-			expectEqual(t, "the newest result was evicted", evicted.Session == key, false)
+			require.False(t, evicted.Session == key, "the newest result was evicted")
 		}
 		store.applyIndexWrites()
-		expectEqual(t, "the quota is exceeded", store.exceedsUsage(key.Signer, signerQuotaBytes, clusterQuotaBytes), false)
+		require.False(t, store.exceedsUsage(key.Signer, signerQuotaBytes, clusterQuotaBytes), "the quota is exceeded")
 	}
 }

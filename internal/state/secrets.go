@@ -127,19 +127,12 @@ func (s *State) deletePayloads(name string, versions []*statepb.SecretVersion) {
 
 // checkSecretsWritable keeps all but administrators from changing secrets while a manager set is staged. Each change
 // would make the replacement split the secrets again, so a deployer could keep a stolen manager in the set.
-func (s *State) checkSecretsWritable(signer signer, operation *api.Operation) error {
+func (s *State) checkSecretsWritable(signer signer, code api.ResultCode) error {
 	const message = "a manager replacement is splitting the secrets afresh: try again when it has completed or been cancelled"
 	if s.membership.Replacement.GetStagedManagers() == nil || signer.operator == nil || isAdministrator(signer.operator) {
 		return nil
 	}
-	switch operation.GetKind().(type) {
-	case *api.Operation_PutSecret:
-		// This code makes a client wait for the reconfiguration, and seal the secret for the next set.
-		return rejection.New(api.ResultCode_RESULT_CODE_WRONG_EPOCH, message)
-	case *api.Operation_RemoveSecret:
-		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, message)
-	}
-	return nil
+	return rejection.New(code, message)
 }
 
 func (s *State) putSecret(request *request, operation *api.PutSecret) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/stretchr/testify/require"
 )
 
 func (c *cluster) listSecretVersions(name string) (versions []uint64) {
@@ -44,10 +45,10 @@ func TestNewSecretVersionRollsItsConsumers(t *testing.T) {
 	}
 	c.settleTasks()
 	references := c.listSecretReferences(0)
-	expectEqual(t, "reference count", len(references), 3)
+	require.Equal(t, 3, len(references), "reference count")
 	for _, reference := range references {
-		expectEqual(t, "version", reference.Version, 2)
-		expectEqual(t, "digest", certificate.Hash(reference.Digest), secret.Digest(put.GetPutSecret().Payload))
+		require.Equal(t, uint64(2), reference.Version, "version")
+		require.Equal(t, secret.Digest(put.GetPutSecret().Payload), certificate.Hash(reference.Digest), "digest")
 	}
 	if _, _, err := c.state.GetSecretForWorker(0, "key", 1, 0); err == nil {
 		t.Fatal("the worker can read a version that none of its tasks uses")
@@ -57,10 +58,10 @@ func TestNewSecretVersionRollsItsConsumers(t *testing.T) {
 	c.applyOperations(buildRemoveService("web"))
 	c.settleTasks()
 	c.advanceTime(500)
-	expectEqual(t, "versions without consumers", fmt.Sprint(c.listSecretVersions("key")), "[2]")
+	require.Equal(t, "[2]", fmt.Sprint(c.listSecretVersions("key")), "versions without consumers")
 	c.applyOperations(buildRemoveSecret("key"))
-	expectEqual(t, "stored bytes", c.state.header.SecretBytes, 0)
-	expectEqual(t, "stored payloads", c.state.payloads.Len(), 0)
+	require.Zero(t, c.state.header.SecretBytes, "stored bytes")
+	require.Zero(t, c.state.payloads.Len(), "stored payloads")
 }
 
 func TestSecretGoesOnlyToWorkersThatRunItsConsumer(t *testing.T) {
@@ -110,7 +111,7 @@ func TestMalformedSecretWritesAreRejected(t *testing.T) {
 		c.expectResult("root", test.code, test.messagePart, operation)
 	}
 	c.expectResult("root", codeNotFound, "absent", buildDeploy("web", 1, "absent"))
-	expectEqual(t, "versions", fmt.Sprint(c.listSecretVersions("key")), "[1]")
+	require.Equal(t, "[1]", fmt.Sprint(c.listSecretVersions("key")), "versions")
 }
 
 func TestSecretBytesAreLimited(t *testing.T) {
@@ -145,9 +146,9 @@ func TestRollingOfConsumersIsBoundedInACommandAndABlock(t *testing.T) {
 		commands = append(commands, c.openSession("root").buildCommand(put))
 	}
 	unrelated := c.openSession("root").buildCommand(buildScale("web0", 1))
-	expectEqual(t, "result count", len(c.executeBlock(nil, append(commands, unrelated)...).Results), allowedCount+1)
-	expectEqual(t, "class of the postponed write", c.state.Classify(commands[allowedCount]), Executable)
-	expectEqual(t, "its code in the next block", c.executeBlock(nil, commands[allowedCount]).Results[0].Code, codeApplied)
+	require.Equal(t, allowedCount+1, len(c.executeBlock(nil, append(commands, unrelated)...).Results), "result count")
+	require.Equal(t, Executable, c.state.Classify(commands[allowedCount]), "class of the postponed write")
+	require.Equal(t, codeApplied, c.executeBlock(nil, commands[allowedCount]).Results[0].Code, "its code in the next block")
 }
 
 func TestRollbacksOfLargeSpecsAreBoundedInACommandAndABlock(t *testing.T) {

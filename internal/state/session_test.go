@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
@@ -32,7 +33,7 @@ func TestLeaderCannotReorderOrRepeatCommands(t *testing.T) {
 		if !slices.EqualFunc(executedIDs, commands, func(id certificate.Hash, command *Command) bool { return id == command.ID }) {
 			r.Fatalf("results are for %v, expected one for each command in send order", executedIDs)
 		}
-		expectEqual(t, "replicas", c.getService("web").Spec.GetReplicas(), 6)
+		require.Equal(t, uint32(6), c.getService("web").Spec.GetReplicas(), "replicas")
 	})
 }
 
@@ -42,36 +43,36 @@ func TestClassifyFollowsTheLifeOfACommand(t *testing.T) {
 	first, second := client.buildCommand(buildDeploy("web", 1)), client.buildCommand(buildScale("web", 2))
 	client.sequence = 0
 	rival := client.buildCommand(buildDeploy("other", 1))
-	expectEqual(t, "first", c.state.Classify(first), Executable)
-	expectEqual(t, "second", c.state.Classify(second), Future)
-	expectEqual(t, "command of an unknown key", c.state.Classify(c.openSession("stranger").buildCommand(buildScale("web", 1))), Dead)
-	expectEqual(t, "command of a manager key", c.state.Classify(c.openSession("m0/1").buildCommand(buildScale("web", 1))), Dead)
+	require.Equal(t, Executable, c.state.Classify(first), "first")
+	require.Equal(t, Future, c.state.Classify(second), "second")
+	require.Equal(t, Dead, c.state.Classify(c.openSession("stranger").buildCommand(buildScale("web", 1))), "command of an unknown key")
+	require.Equal(t, Dead, c.state.Classify(c.openSession("m0/1").buildCommand(buildScale("web", 1))), "command of a manager key")
 
 	c.executeBlock(nil, first)
-	expectEqual(t, "first", c.state.Classify(first), Executed)
-	expectEqual(t, "second", c.state.Classify(second), Executable)
-	expectEqual(t, "another command with the first sequence number", c.state.Classify(rival), Dead)
+	require.Equal(t, Executed, c.state.Classify(first), "first")
+	require.Equal(t, Executable, c.state.Classify(second), "second")
+	require.Equal(t, Dead, c.state.Classify(rival), "another command with the first sequence number")
 	nextSequence, _ := c.state.GetSessionProgress(first.Session)
-	expectEqual(t, "next sequence", nextSequence, 2)
+	require.Equal(t, uint64(2), nextSequence, "next sequence")
 
 	c.jumpTime(hourMs)
-	expectEqual(t, "session count", c.state.sessions.sessions.Len(), 0)
-	expectEqual(t, "charged bytes", c.state.sessions.totalUsage, 0)
-	expectEqual(t, "first after the session's expiry", c.state.Classify(first), Dead)
-	expectEqual(t, "result count of a replay", len(c.executeBlock(nil, first, second).Results), 0)
+	require.Zero(t, c.state.sessions.sessions.Len(), "session count")
+	require.Zero(t, c.state.sessions.totalUsage, "charged bytes")
+	require.Equal(t, Dead, c.state.Classify(first), "first after the session's expiry")
+	require.Zero(t, len(c.executeBlock(nil, first, second).Results), "result count of a replay")
 }
 
 func TestCommandWaitsForClusterTime(t *testing.T) {
 	c := newUntimedCluster(t)
 	command := c.openSession("root").buildCommand(buildDeploy("web", 1))
-	expectEqual(t, "class at time 0", c.state.Classify(command), Future)
-	expectEqual(t, "result count with one clock", len(c.executeBlock(c.buildReports(nil, 0), command).Results), 0)
-	expectEqual(t, "result count with two clocks", len(c.executeBlock(c.buildReports(nil, 1), command).Results), 1)
+	require.Equal(t, Future, c.state.Classify(command), "class at time 0")
+	require.Zero(t, len(c.executeBlock(c.buildReports(nil, 0), command).Results), "result count with one clock")
+	require.Equal(t, 1, len(c.executeBlock(c.buildReports(nil, 1), command).Results), "result count with two clocks")
 
 	c.clockMs += 24 * hourMs
 	command = c.openSession("root").buildCommand(buildScale("web", 2))
-	expectEqual(t, "class after an outage", c.state.Classify(command), Future)
-	expectEqual(t, "code with fresh reports", c.executeBlock(c.buildReports(nil, 0, 1), command).Results[0].Code, codeApplied)
+	require.Equal(t, Future, c.state.Classify(command), "class after an outage")
+	require.Equal(t, codeApplied, c.executeBlock(c.buildReports(nil, 0, 1), command).Results[0].Code, "code with fresh reports")
 }
 
 func TestRejectedCommandConsumesItsSequenceNumber(t *testing.T) {
@@ -81,15 +82,15 @@ func TestRejectedCommandConsumesItsSequenceNumber(t *testing.T) {
 	late := client.buildCommand(buildDeploy("late", 1))
 	client.deadlineAtMs = c.clockMs
 	effects := c.executeBlock(nil, late, client.buildCommand(), client.buildCommand(&api.Operation{}), client.buildCommand(buildDeploy("web", 1)))
-	expectEqual(t, "result count", len(effects.Results), 4)
+	require.Equal(t, 4, len(effects.Results), "result count")
 	for index, expected := range []api.ResultCode{codeExpired, codeInvalid, codeInvalid, codeApplied} {
-		expectEqual(t, fmt.Sprint("code ", index), effects.Results[index].Code, expected)
-		expectEqual(t, "result index", effects.Results[index].Index, uint32(index))
+		require.Equal(t, expected, effects.Results[index].Code, fmt.Sprint("code ", index))
+		require.Equal(t, uint32(index), effects.Results[index].Index, "result index")
 		if err := certificate.VerifyMerkleProof(effects.ResultsTree.Root(), api.Encode(effects.Results[index]), effects.ResultsTree.Prove(index)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	expectEqual(t, "the late service exists", c.state.Fleet().HasService("late"), false)
+	require.False(t, c.state.Fleet().HasService("late"), "the late service exists")
 }
 
 func TestOperationsOfACommandApplyAtomically(t *testing.T) {
@@ -103,9 +104,9 @@ func TestOperationsOfACommandApplyAtomically(t *testing.T) {
 		t.Fatalf("the rejected command had an effect: %+v", effects)
 	}
 	effects = c.applyOperations(operations...)
-	expectEqual(t, "started tasks", len(effects.TaskChanges), 4)
-	expectEqual(t, "service versions", fmt.Sprint(effects.Results[0].ServiceVersions), "[1 2]")
-	expectEqual(t, "AccessRevoked", effects.AccessRevoked, true)
+	require.Equal(t, 4, len(effects.TaskChanges), "started tasks")
+	require.Equal(t, "[1 2]", fmt.Sprint(effects.Results[0].ServiceVersions), "service versions")
+	require.True(t, effects.AccessRevoked, "AccessRevoked")
 }
 
 func TestResultIsStoredUntilAcknowledged(t *testing.T) {
@@ -119,14 +120,14 @@ func TestResultIsStoredUntilAcknowledged(t *testing.T) {
 	if actual := c.queryAs("root", query); !bytes.Equal(api.Encode(actual.CommandResult), expected) {
 		t.Fatalf("the stored result is %v", actual)
 	}
-	expectEqual(t, "code for an operator with a prefix", c.queryAs("team", query).Code, codeNotFound)
+	require.Equal(t, codeNotFound, c.queryAs("team", query).Code, "code for an operator with a prefix")
 
 	client.acknowledged = 1
 	c.executeBlock(nil, client.buildCommand(buildScale("web", 2)))
-	expectEqual(t, "code after the acknowledgement", c.queryAs("root", query).Code, codeNotFound)
-	expectEqual(t, "class after the acknowledgement", c.state.Classify(command), Executed)
+	require.Equal(t, codeNotFound, c.queryAs("root", query).Code, "code after the acknowledgement")
+	require.Equal(t, Executed, c.state.Classify(command), "class after the acknowledgement")
 	events := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, CommandId: command.ID[:]}).Events
-	expectEqual(t, "event count of the command", len(events), 1)
+	require.Equal(t, 1, len(events), "event count of the command")
 }
 
 func TestAddingARemovedKeyAgainReplaysNothing(t *testing.T) {
@@ -135,9 +136,9 @@ func TestAddingARemovedKeyAgainReplaysNothing(t *testing.T) {
 	client := c.openSession("alice")
 	first, second := client.buildCommand(buildScale("web", 5)), client.buildCommand(buildScale("web", 6))
 	effects := c.executeBlock(nil, first, c.openSession("root").buildCommand(buildRemoveOperator("alice")), second)
-	expectEqual(t, "result count", len(effects.Results), 2)
+	require.Equal(t, 2, len(effects.Results), "result count")
 	c.applyOperations(buildAddOperator("alice", api.Role_ROLE_SCALER, ""))
-	expectEqual(t, "result count of the replay", len(c.executeBlock(nil, first).Results), 0)
+	require.Zero(t, len(c.executeBlock(nil, first).Results), "result count of the replay")
 }
 
 func TestSessionQuotaBoundsOneKeyAndSparesOthers(t *testing.T) {
@@ -165,23 +166,23 @@ func checkSessionQuota(t *testing.T, c *cluster) {
 		}
 		hasProgress = len(effects.Results)+len(effects.EvictedResults) > 0
 	}
-	expectEqual(t, "last code", lastResult.GetCode(), codeQuota)
+	require.Equal(t, codeQuota, lastResult.GetCode(), "last code")
 	if usage := c.state.sessions.totalUsage; usage > signerLimitBytes+4096 {
 		t.Fatalf("%d bytes are charged, limit %d", usage, signerLimitBytes)
 	}
-	expectEqual(t, "class of a new session", c.state.Classify(c.openSession("flood").buildCommand(buildScale("web", 1))), Future)
+	require.Equal(t, Future, c.state.Classify(c.openSession("flood").buildCommand(buildScale("web", 1))), "class of a new session")
 	if err := c.state.CheckSessionLimit(deriveKey("flood").Public()); err == nil || !strings.Contains(err.Error(), "40 MiB per key") {
 		t.Fatalf("CheckSessionLimit returns %v, expected an error that names the limit", err)
 	}
-	expectEqual(t, "CheckSessionLimit of another key", c.state.CheckSessionLimit(deriveKey("root").Public()), nil)
+	require.NoError(t, c.state.CheckSessionLimit(deriveKey("root").Public()), "CheckSessionLimit of another key")
 	steady.acknowledged = 1
-	expectEqual(t, "class of a command that frees a result", c.state.Classify(steady.buildCommand(buildScale("web", 1))), Executable)
+	require.Equal(t, Executable, c.state.Classify(steady.buildCommand(buildScale("web", 1))), "class of a command that frees a result")
 	c.applyOperations(buildRemoveOperator("flood"))
 
 	c.jumpTime(hourMs)
 	c.advanceTime(90_000)
-	expectEqual(t, "charged bytes after expiry", c.state.sessions.totalUsage, 0)
-	expectEqual(t, "indexed results after expiry", c.state.sessions.resultKeys.Len(), 0)
+	require.Zero(t, c.state.sessions.totalUsage, "charged bytes after expiry")
+	require.Zero(t, c.state.sessions.resultKeys.Len(), "indexed results after expiry")
 }
 
 func TestDecodeCommandNamesTheMalformedField(t *testing.T) {

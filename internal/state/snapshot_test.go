@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 // newPopulatedCluster returns a cluster that has rows in every table.
@@ -61,13 +62,13 @@ func TestRestoreStartsANewClusterWithTheSameWorkload(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := &cluster{t: t, state: reloadState(t, restored), clockMs: old.clockMs + 24*hourMs}
-	expectEqual(t, "cluster ID", c.state.ClusterID(), trust.ClusterID())
-	expectEqual(t, "height", c.state.Height(), 0)
-	expectEqual(t, "assignments root", c.state.AssignmentsRoot(), old.state.AssignmentsRoot())
-	expectEqual(t, "sessions", c.state.sessions.sessions.Len(), 0)
+	require.Equal(t, trust.ClusterID(), c.state.ClusterID(), "cluster ID")
+	require.Zero(t, c.state.Height(), "height")
+	require.Equal(t, old.state.AssignmentsRoot(), c.state.AssignmentsRoot(), "assignments root")
+	require.Zero(t, c.state.sessions.sessions.Len(), "sessions")
 	for keyName, expected := range map[string]bool{"root": false, "token": false, "alice": true, "successor": true} {
 		_, found := c.state.findSigner(deriveKey(keyName).Public())
-		expectEqual(t, "rights of "+keyName, found, expected)
+		require.Equal(t, expected, found, "rights of "+keyName)
 	}
 
 	c.advanceTime(500)

@@ -25,7 +25,7 @@ type claim struct {
 // taskClaims is indexed by manager.
 type taskClaims [certificate.ManagerCount]claim
 
-// addStatusUpdate returns c extended by status update. Flags stay set and the first outcome stands, so a manager can make the state
+// addStatusUpdate returns c extended by statusUpdate. Flags stay set and the first outcome is kept, so a manager can make the state
 // rewrite a task's claims at most four times.
 func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 	c.started, c.healthy = c.started || statusUpdate.GetStarted(), c.healthy || statusUpdate.GetHealthy()
@@ -94,7 +94,7 @@ func encodeClaims(claims taskClaims) *statepb.TaskClaims {
 
 var noClaim = &statepb.TaskStatusUpdate{}
 
-// NeedsStatusUpdate reports whether manager signer should put status update, which it has from worker workerIndex, into its next
+// NeedsStatusUpdate reports whether manager signer should put statusUpdate, which it has from worker workerIndex, into its next
 // report: the task is that worker's, and the state has neither confirmed the status update nor stored the manager's claim.
 func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *statepb.TaskStatusUpdate) bool {
 	progress, found := s.Fleet().GetTaskProgress(statusUpdate.GetTaskId())
@@ -195,8 +195,8 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 	s.witnesses.setClaims(taskID, claims)
 }
 
-// confirmExit returns the exit that claims establish, or the zero claim. No part of the outcome ever rests on one
-// manager's word.
+// confirmExit returns the exit that claims establish, or the zero claim. No part of the outcome ever depends on one
+// manager's claim.
 func confirmExit(claims *taskClaims, isStopping bool) claim {
 	exitCount := 0
 	for index, first := range claims {

@@ -10,13 +10,14 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 func (c *cluster) listPastTasks(keyName string, query *api.Query) (tasks []*api.TaskInfo) {
 	c.t.Helper()
 	for query.Kind = api.QueryKind_QUERY_KIND_TASK_HISTORY; ; {
 		page := c.queryAs(keyName, query)
-		expectEqual(c.t, "code of the page: "+page.Message, page.Code, codeApplied)
+		require.Equal(c.t, codeApplied, page.Code, "code of the page: "+page.Message)
 		if tasks, query.PageToken = append(tasks, page.Tasks...), page.NextPageToken; len(query.PageToken) == 0 {
 			return tasks
 		}
@@ -81,21 +82,21 @@ func TestTaskHistoryExplainsAMoveAfterManyLaterEnds(t *testing.T) {
 		{&api.Query{Worker: drained.Worker}, drainLine},
 		{&api.Query{Worker: crashed.Worker, Service: "web"}, crashLine},
 	} {
-		expectEqual(t, "past tasks of "+test.query.String(), formatPastTasks(c.listPastTasks("root", test.query)), test.expected)
+		require.Equal(t, test.expected, formatPastTasks(c.listPastTasks("root", test.query)), "past tasks of "+test.query.String())
 	}
 	past := c.listPastTasks("root", &api.Query{Service: "web"})
 	if past[0].State != api.TaskState_TASK_STATE_FAILED || past[0].Message != "out of memory" || past[0].UpdatedAtMs != crashedAtMs ||
 		past[0].End.StartedAtMs != crashed.UpdatedAtMs || !slices.Equal(past[1].Cause.CommandId, drain.Results[0].CommandId) {
 		t.Errorf("the past tasks are %v", past)
 	}
-	expectEqual(t, "default count", len(c.listPastTasks("root", &api.Query{})), api.DefaultPastTaskCount)
-	expectEqual(t, "count for a prefix", len(c.listPastTasks("tenant", &api.Query{Limit: 1 << 30})), roundCount*replicas)
-	expectEqual(t, "tasks outside the prefix", formatPastTasks(c.listPastTasks("tenant", &api.Query{TaskId: crashed.Id})), "")
-	expectEqual(t, "crash events", len(c.listEvents("root", &api.Query{Stream: api.EventStream_EVENT_STREAM_TASKS, Action: "task.exited"})), 1)
+	require.Equal(t, api.DefaultPastTaskCount, len(c.listPastTasks("root", &api.Query{})), "default count")
+	require.Equal(t, roundCount*replicas, len(c.listPastTasks("tenant", &api.Query{Limit: 1 << 30})), "count for a prefix")
+	require.Equal(t, "", formatPastTasks(c.listPastTasks("tenant", &api.Query{TaskId: crashed.Id})), "tasks outside the prefix")
+	require.Equal(t, 1, len(c.listEvents("root", &api.Query{Stream: api.EventStream_EVENT_STREAM_TASKS, Action: "task.exited"})), "crash events")
 
 	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, TaskId: drained.Id}
 	if result, err := c.state.QueryArchive(history.NoArchive{}, deriveKey("root").Public(), query); !errors.Is(err, history.ErrUnavailable) {
-		t.Errorf("a manager without the archive answers %v, %v", result, err)
+		t.Errorf("a manager without the archive returns %v, %v", result, err)
 	}
 }
 
@@ -110,7 +111,7 @@ func TestReplacementsSurvivePageBoundaries(t *testing.T) {
 	c.settleTasks()
 
 	past, current := c.listPastTasks("root", &api.Query{Worker: "old", Limit: 2 * replicas}), c.listAssignedWebTasks()
-	expectEqual(t, "count", len(past), replicas)
+	require.Equal(t, replicas, len(past), "count")
 	for _, task := range past {
 		if task.End.Reason != api.EndReason_END_REASON_WORKER_REMOVED || task.End.ReplacementId != current[task.Slot-1].Id || task.End.ReplacementWorker != "new" {
 			t.Fatalf("the past task is %v, expected the replacement %v", task, current[task.Slot-1])
@@ -127,11 +128,11 @@ func TestInvalidQueriesOfTheTaskHistoryAreRejected(t *testing.T) {
 	} {
 		for _, query := range queries {
 			query.Kind = api.QueryKind_QUERY_KIND_TASK_HISTORY
-			expectEqual(t, "code of "+query.String(), c.queryAs("tenant", query).Code, expected)
+			require.Equal(t, expected, c.queryAs("tenant", query).Code, "code of "+query.String())
 		}
 	}
 	atLevel1 := newClusterAtLevel(t, 1).queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY})
-	expectEqual(t, "code at feature level 1", atLevel1.Code, api.ResultCode_RESULT_CODE_INVALID)
+	require.Equal(t, api.ResultCode_RESULT_CODE_INVALID, atLevel1.Code, "code at feature level 1")
 }
 
 // BenchmarkWriteTaskEvents measures what the task history adds to the execution of a block that stops 32 tasks.
@@ -142,7 +143,7 @@ func BenchmarkWriteTaskEvents(b *testing.B) {
 		operations = append(operations, buildScale(fmt.Sprint("web", index), 28))
 	}
 	changes, next := c.applyOperations(operations...).TaskChanges, c.state.fork()
-	expectEqual(b, "task change count", len(changes), 32)
+	require.Equal(b, 32, len(changes), "task change count")
 	for b.Loop() {
 		next.writeTaskEvents(changes)
 		next.history.EndBlock(io.Discard)

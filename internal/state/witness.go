@@ -137,29 +137,29 @@ func containsWorker(sorted []uint32, worker uint32) bool {
 // applyLivenessClaims marks workers up or down according to the recent reports.
 func (s *State) applyLivenessClaims() {
 	var reporters [certificate.ManagerCount]*statepb.Reporter
-	var silentLists, heardLists [certificate.ManagerCount][]uint32
+	var unresponsiveLists, responsiveLists [certificate.ManagerCount][]uint32
 	for index := range reporters {
 		reporters[index] = s.witnesses.findRecentReporter(index)
-		silentLists[index], heardLists[index] = reporters[index].GetUnresponsiveWorkers(), reporters[index].GetResponsiveWorkers()
+		unresponsiveLists[index], responsiveLists[index] = reporters[index].GetUnresponsiveWorkers(), reporters[index].GetResponsiveWorkers()
 	}
 	s.applyConditions(reporters)
-	for _, worker := range listClaimedWorkers(heardLists, certificate.Witnesses) {
+	for _, worker := range listClaimedWorkers(responsiveLists, certificate.Witnesses) {
 		if s.Fleet().GetWorkerSpec(worker) != nil && s.Fleet().IsWorkerDown(worker) {
 			s.orchestrator.SetWorkerUp(worker)
 		}
 	}
 
-	silent := slices.DeleteFunc(listClaimedWorkers(silentLists, certificate.Quorum), func(worker uint32) bool {
+	unresponsive := slices.DeleteFunc(listClaimedWorkers(unresponsiveLists, certificate.Quorum), func(worker uint32) bool {
 		return s.Fleet().GetWorkerSpec(worker) == nil || s.Fleet().IsWorkerDown(worker)
 	})
 	suspects := &s.witnesses.suspects
 	earlierSuspects, _ := listKeysFrom(suspects, 0, suspects.Len())
 	for _, worker := range earlierSuspects {
-		if !containsWorker(silent, worker) {
+		if !containsWorker(unresponsive, worker) {
 			suspects.Delete(worker)
 		}
 	}
-	for _, worker := range silent {
+	for _, worker := range unresponsive {
 		suspect, found := suspects.Get(worker)
 		if !found {
 			suspects.Set(worker, &statepb.SuspectWorker{Height: s.header.Height})

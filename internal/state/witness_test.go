@@ -8,11 +8,12 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/stretchr/testify/require"
 )
 
 var (
-	silentClaim = &statepb.Report{UnresponsiveWorkers: []uint32{0}}
-	heardClaim  = &statepb.Report{ResponsiveWorkers: []uint32{0}}
+	unresponsiveClaim = &statepb.Report{UnresponsiveWorkers: []uint32{0}}
+	responsiveClaim   = &statepb.Report{ResponsiveWorkers: []uint32{0}}
 )
 
 // newClusterWithTask returns a cluster whose worker 0 has the only task.
@@ -41,12 +42,12 @@ func TestOneManagerCannotMoveClusterTime(t *testing.T) {
 	c := newCluster(t)
 	for _, clockMs := range []int64{math.MaxInt64, math.MinInt64, 1} {
 		c.executeReports(&statepb.Report{ClockMs: clockMs}, 3)
-		expectEqual(t, "time after the lie", c.state.TimeMs(), c.clockMs)
+		require.Equal(t, c.clockMs, c.state.TimeMs(), "time after the false report")
 		c.advanceTime(1000, 0, 1)
-		expectEqual(t, "time after honest reports", c.state.TimeMs(), c.clockMs)
+		require.Equal(t, c.clockMs, c.state.TimeMs(), "time after honest reports")
 	}
 	c.executeReports(&statepb.Report{ClockMs: c.clockMs - hourMs}, 0, 1, 2, 3)
-	expectEqual(t, "time after all clocks went back", c.state.TimeMs(), c.clockMs)
+	require.Equal(t, c.clockMs, c.state.TimeMs(), "time after all clocks went back")
 }
 
 func TestReportWithAnOldSequenceNumberIsIgnored(t *testing.T) {
@@ -55,34 +56,34 @@ func TestReportWithAnOldSequenceNumberIsIgnored(t *testing.T) {
 	c.advanceTime(250)
 	sequence := c.state.GetReportSequence(0)
 	c.executeBlock(old)
-	expectEqual(t, "sequence", c.state.GetReportSequence(0), sequence)
-	expectEqual(t, "time", c.state.TimeMs(), c.clockMs)
-	expectEqual(t, "task state", c.findTask(taskID).State, api.TaskState_TASK_STATE_ASSIGNED)
+	require.Equal(t, sequence, c.state.GetReportSequence(0), "sequence")
+	require.Equal(t, c.clockMs, c.state.TimeMs(), "time")
+	require.Equal(t, api.TaskState_TASK_STATE_ASSIGNED, c.findTask(taskID).State, "task state")
 }
 
 func TestStatusUpdateNeedsTwoWitnesses(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
 	running := &statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Healthy: true}
-	expectEqual(t, "need of a fact from another worker", c.state.NeedsStatusUpdate(0, 1, running), false)
-	expectEqual(t, "need of a new fact", c.state.NeedsStatusUpdate(0, 0, running), true)
+	require.False(t, c.state.NeedsStatusUpdate(0, 1, running), "need of a status update from another worker")
+	require.True(t, c.state.NeedsStatusUpdate(0, 0, running), "need of a new status update")
 	c.reportStatusUpdate(running, 0, 0)
-	expectEqual(t, "state after one witness", c.findTask(taskID).State, api.TaskState_TASK_STATE_ASSIGNED)
-	expectEqual(t, "need of a claimed fact", c.state.NeedsStatusUpdate(0, 0, running), false)
-	expectEqual(t, "need at another manager", c.state.NeedsStatusUpdate(1, 0, running), true)
+	require.Equal(t, api.TaskState_TASK_STATE_ASSIGNED, c.findTask(taskID).State, "state after one witness")
+	require.False(t, c.state.NeedsStatusUpdate(0, 0, running), "need of a claimed status update")
+	require.True(t, c.state.NeedsStatusUpdate(1, 0, running), "need at another manager")
 	c.reportStatusUpdate(running, 1)
-	expectEqual(t, "state after two witnesses", c.findTask(taskID).State, api.TaskState_TASK_STATE_RUNNING)
-	expectEqual(t, "need of a confirmed fact", c.state.NeedsStatusUpdate(2, 0, running), false)
-	expectEqual(t, "stored claims", c.state.witnesses.claims.Len(), 0)
+	require.Equal(t, api.TaskState_TASK_STATE_RUNNING, c.findTask(taskID).State, "state after two witnesses")
+	require.False(t, c.state.NeedsStatusUpdate(2, 0, running), "need of a confirmed status update")
+	require.Zero(t, c.state.witnesses.claims.Len(), "stored claims")
 
 	crash := &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 137, Message: "killed"}
 	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 137, Message: "forged"}, 3)
 	c.reportStatusUpdate(crash, 0)
-	expectEqual(t, "state after unequal outcomes", c.findTask(taskID).State, api.TaskState_TASK_STATE_RUNNING)
+	require.Equal(t, api.TaskState_TASK_STATE_RUNNING, c.findTask(taskID).State, "state after unequal outcomes")
 	c.reportStatusUpdate(crash, 1)
 	if task := c.findTask(taskID); task.State != api.TaskState_TASK_STATE_FAILED || task.ExitCode != 137 || task.Message != "killed" {
 		t.Fatalf("the task is %v", task)
 	}
-	expectEqual(t, "stored claims", c.state.witnesses.claims.Len(), 0)
+	require.Zero(t, c.state.witnesses.claims.Len(), "stored claims")
 }
 
 func TestExitIsConfirmedWhenHonestManagersDisagree(t *testing.T) {
@@ -90,7 +91,7 @@ func TestExitIsConfirmedWhenHonestManagersDisagree(t *testing.T) {
 	for signer := range 3 {
 		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: int32(signer)}, signer)
 	}
-	expectEqual(t, "message", c.findTask(taskID).Message, disputedExitMessage)
+	require.Equal(t, disputedExitMessage, c.findTask(taskID).Message, "message")
 }
 
 func TestStoppingTaskNeedsAnyTwoExitClaims(t *testing.T) {
@@ -100,7 +101,7 @@ func TestStoppingTaskNeedsAnyTwoExitClaims(t *testing.T) {
 	c.applyOperations(buildScale("web", 0))
 	c.advanceTime(500)
 	_, found := c.state.Fleet().GetTaskProgress(taskID)
-	expectEqual(t, "the task is live", found, false)
+	require.False(t, found, "the task is live")
 }
 
 func TestUnconfirmedClaimsAreBounded(t *testing.T) {
@@ -110,12 +111,12 @@ func TestUnconfirmedClaimsAreBounded(t *testing.T) {
 		flood.StatusUpdates = append(flood.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: taskID + id, Exited: true, Message: strings.Repeat("€", 100)})
 	}
 	c.executeReports(flood, 3)
-	expectEqual(t, "stored claims", c.state.witnesses.claims.Len(), 1)
-	expectEqual(t, "stored message", c.state.witnesses.getClaims(taskID)[3].message, strings.Repeat("€", 85))
-	expectEqual(t, "need of the truncated fact", c.state.NeedsStatusUpdate(3, 0, flood.StatusUpdates[0]), false)
+	require.Equal(t, 1, c.state.witnesses.claims.Len(), "stored claims")
+	require.Equal(t, strings.Repeat("€", 85), c.state.witnesses.getClaims(taskID)[3].message, "stored message")
+	require.False(t, c.state.NeedsStatusUpdate(3, 0, flood.StatusUpdates[0]), "need of the truncated status update")
 	c.applyOperations(buildRemoveWorker("w0"))
 	c.advanceTime(500)
-	expectEqual(t, "stored claims after the task is gone", c.state.witnesses.claims.Len(), 0)
+	require.Zero(t, c.state.witnesses.claims.Len(), "stored claims after the task is gone")
 }
 
 func TestClaimOfAReplacedManagerDoesNotPairWithALaterOne(t *testing.T) {
@@ -124,57 +125,57 @@ func TestClaimOfAReplacedManagerDoesNotPairWithALaterOne(t *testing.T) {
 	c.reportStatusUpdate(forged, 3)
 	c.replaceManager(3, "m4")
 	c.reportStatusUpdate(forged, 0)
-	expectEqual(t, "task state", c.findTask(taskID).State, api.TaskState_TASK_STATE_ASSIGNED)
+	require.Equal(t, api.TaskState_TASK_STATE_ASSIGNED, c.findTask(taskID).State, "task state")
 }
 
-func TestSilenceNeedsThreeRenewedClaims(t *testing.T) {
+func TestUnresponsiveWorkerNeedsThreeRenewedClaims(t *testing.T) {
 	c, _ := newClusterWithTask(t)
 	expectDown := func(name string, expected bool) {
 		t.Helper()
-		expectEqual(t, "down "+name, c.state.Fleet().IsWorkerDown(0), expected)
+		require.Equal(t, expected, c.state.Fleet().IsWorkerDown(0), "down "+name)
 	}
 	for range 3 {
-		c.executeReports(silentClaim, 0, 3)
+		c.executeReports(unresponsiveClaim, 0, 3)
 	}
 	expectDown("after two managers", false)
-	c.executeReports(silentClaim, 1)
-	c.executeReports(silentClaim, 0, 3)
+	c.executeReports(unresponsiveClaim, 1)
+	c.executeReports(unresponsiveClaim, 0, 3)
 	expectDown("after two renewals", false)
 	c.executeReports(nil, 1)
-	c.executeReports(silentClaim, 1)
+	c.executeReports(unresponsiveClaim, 1)
 	expectDown("after a retraction and a new claim", false)
-	c.executeReports(silentClaim, 0, 1, 3)
+	c.executeReports(unresponsiveClaim, 0, 1, 3)
 	expectDown("after three renewals", true)
 
-	c.executeReports(heardClaim, 3, 3)
+	c.executeReports(responsiveClaim, 3, 3)
 	expectDown("after one manager hears it", true)
-	c.executeReports(heardClaim, 2)
+	c.executeReports(responsiveClaim, 2)
 	expectDown("after two managers hear it", false)
 }
 
-func TestSilenceClaimLapsesUnlessRenewed(t *testing.T) {
+func TestUnresponsiveClaimExpiresUnlessRenewed(t *testing.T) {
 	c, _ := newClusterWithTask(t)
-	c.executeReports(silentClaim, 0, 1, 2)
-	c.executeReports(silentClaim, 0)
+	c.executeReports(unresponsiveClaim, 0, 1, 2)
+	c.executeReports(unresponsiveClaim, 0)
 	c.advanceTime(6000, 1, 2, 3)
-	c.executeReports(silentClaim, 1, 2)
-	c.executeReports(silentClaim, 1, 2)
-	expectEqual(t, "down", c.state.Fleet().IsWorkerDown(0), false)
+	c.executeReports(unresponsiveClaim, 1, 2)
+	c.executeReports(unresponsiveClaim, 1, 2)
+	require.False(t, c.state.Fleet().IsWorkerDown(0), "down")
 }
 
 func TestClaimsAboutARemovedWorkerDoNotEvictItsSuccessor(t *testing.T) {
 	c, _ := newClusterWithTask(t)
-	c.executeReports(silentClaim, 0, 1, 2)
-	renewals := c.buildReports(silentClaim, 0, 1, 2)
+	c.executeReports(unresponsiveClaim, 0, 1, 2)
+	renewals := c.buildReports(unresponsiveClaim, 0, 1, 2)
 	c.applyOperations(buildRemoveWorker("w0"))
 	c.applyOperations(buildAddWorker("w9"))
 	index, _ := c.state.Fleet().FindWorkerByName("w9")
 	c.executeBlock(renewals)
-	expectEqual(t, "down", c.state.Fleet().IsWorkerDown(index), false)
+	require.False(t, c.state.Fleet().IsWorkerDown(index), "down")
 }
 
 // Managers 0 and 1 signed reports that never committed. Manager 3 proposes them one block at a time, with its own.
-func TestReplayedSilenceReportsEvictNoWorker(t *testing.T) {
+func TestReplayedUnresponsiveClaimsEvictNoWorker(t *testing.T) {
 	for _, outageMs := range []int64{0, hourMs} {
 		c, _ := newClusterWithTask(t)
 		c.applyOperations(buildScale("web", 4))
@@ -186,17 +187,17 @@ func TestReplayedSilenceReportsEvictNoWorker(t *testing.T) {
 		var withheld [][]Report
 		for range 20 {
 			c.clockMs += 250 + outageMs/20
-			withheld = append(withheld, c.buildReports(silentClaim, 0, 1))
+			withheld = append(withheld, c.buildReports(unresponsiveClaim, 0, 1))
 		}
 		for _, reports := range withheld {
-			lie := c.buildReports(&statepb.Report{UnresponsiveWorkers: []uint32{0}, ClockMs: math.MaxInt64}, 3)
-			lie[0].Body.Height = math.MaxUint64
-			c.executeBlock(append(reports, lie...))
-			expectEqual(t, "down", c.state.Fleet().IsWorkerDown(0), false)
+			falseReports := c.buildReports(&statepb.Report{UnresponsiveWorkers: []uint32{0}, ClockMs: math.MaxInt64}, 3)
+			falseReports[0].Body.Height = math.MaxUint64
+			c.executeBlock(append(reports, falseReports...))
+			require.False(t, c.state.Fleet().IsWorkerDown(0), "down")
 		}
 
 		c.settleTasks()
-		expectEqual(t, "rollout state", c.getService("web").RolloutState, api.RolloutState_ROLLOUT_STATE_COMPLETED)
+		require.Equal(t, api.RolloutState_ROLLOUT_STATE_COMPLETED, c.getService("web").RolloutState, "rollout state")
 		c.applyOperations(buildScale("web", 5))
 	}
 }

@@ -171,7 +171,7 @@ func (o *Orchestrator) updateSlot(s *store.Service, number uint32) {
 }
 
 // updateUnassignedSlot is updateSlot for a slot that needs a worker. If there is none, the rollout waits for the slot
-// only if an update is to blame for that.
+// only if an update has caused that.
 func (o *Orchestrator) updateUnassignedSlot(s *store.Service, number uint32) {
 	r, next := &s.Rollout, *s.GetSlot(number)
 	switch w := o.findWorkerForUpdate(s, number); {

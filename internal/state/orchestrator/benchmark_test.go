@@ -21,7 +21,7 @@ type workload struct {
 	random   *rand.Rand
 	services []*api.ServiceSpec
 	hot      *rand.Zipf
-	// status updates holds what the workers will report about the last block's changes.
+	// statusUpdates holds what the workers will report about the last block's changes.
 	statusUpdates []*statepb.TaskStatusUpdate
 	// versions keeps old fleets reachable, as a manager does for pinned reads.
 	versions []*Orchestrator

@@ -7,7 +7,7 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// creditPerEviction is the price of one eviction in Fleet.EvictionCredit.
+// creditPerEviction is the price of one eviction in Store.EvictionCredit.
 const creditPerEviction = 1000
 
 func (o *Orchestrator) refillEvictionCredit(elapsedMs int64) {

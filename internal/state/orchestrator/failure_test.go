@@ -80,7 +80,7 @@ func TestQueryOfNamedWorkersCountsTheirStoppingTasks(t *testing.T) {
 	s.runUntilSettled()
 	requireCounts(0, 0)
 	query.Workers = make([]string, store.MaxWorkers+1)
-	s.require(newReader(s.fleet).Query(query, "").GetCode() == api.ResultCode_RESULT_CODE_INVALID, "a query of more than MaxWorkers names was answered")
+	s.require(newReader(s.fleet).Query(query, "").GetCode() == api.ResultCode_RESULT_CODE_INVALID, "a query of more than MaxWorkers names was accepted")
 }
 
 func TestDrainMovesBatchesWithinTheDisruptionBudget(t *testing.T) {

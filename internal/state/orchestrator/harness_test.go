@@ -26,7 +26,7 @@ type reporter interface {
 	Fatalf(format string, arguments ...any)
 }
 
-// simulation runs blocks on a fleet, and plays its workers.
+// simulation runs blocks on a fleet, and simulates its workers.
 type simulation struct {
 	t      reporter
 	fleet  *Orchestrator

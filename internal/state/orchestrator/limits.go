@@ -4,7 +4,7 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// Quotas. They bound every collection, and so the memory of a manager.
+// Bounds of the lists that a service or a slot keeps. Package store has the quotas of the cluster.
 const (
 	// maxRevisions is the number of revisions that a service keeps, the current one included.
 	maxRevisions = 10
@@ -23,11 +23,8 @@ const (
 	maxResizes = 256
 )
 
-// Bit widths of the fields that are packed into IDs and index keys.
-const (
-	// restoreSequenceStep exceeds the number of tasks that a cluster creates in five years at 400 a second.
-	restoreSequenceStep = 1 << 36
-)
+// restoreSequenceStep exceeds the number of tasks that a cluster creates in five years at 400 a second.
+const restoreSequenceStep = 1 << 36
 
 // The cost of work, in units of about 0.2 microseconds. All replicas must agree on these numbers, on where they are
 // charged, and on blockBudget.

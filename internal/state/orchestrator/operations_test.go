@@ -126,7 +126,7 @@ func newMixedSimulation(t reporter) *simulation {
 	return s
 }
 
-func TestPagesAddUpToTheWholeAnswer(t *testing.T) {
+func TestPagesAddUpToTheWholeResponse(t *testing.T) {
 	s := newMixedSimulation(t)
 	for _, query := range []*api.Query{
 		{Kind: api.QueryKind_QUERY_KIND_SERVICES}, {Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "shop_api"},
@@ -136,7 +136,7 @@ func TestPagesAddUpToTheWholeAnswer(t *testing.T) {
 	} {
 		whole := s.readAllPages(query)
 		for query.Limit = 1; query.Limit <= 3; query.Limit++ {
-			s.require(s.readAllPages(query).EqualVT(whole), "the pages of %v differ from the whole answer", query)
+			s.require(s.readAllPages(query).EqualVT(whole), "the pages of %v differ from the whole response", query)
 		}
 		query.Limit = 1
 		s.require(newReader(s.fleet).Query(query, "").GetNextPageToken() != nil, "%v fits on a page of one item", query)
@@ -150,14 +150,14 @@ func TestQueriesHonorTheReadersPrefix(t *testing.T) {
 		{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: "worker-0"}, {Kind: api.QueryKind_QUERY_KIND_ENDPOINTS},
 	} {
 		encoded := api.Encode(newReader(s.fleet).Query(query, "shop_"))
-		s.require(bytes.Contains(encoded, []byte("shop_api")) && !bytes.Contains(encoded, []byte("web")), "%v answers %q", query, encoded)
+		s.require(bytes.Contains(encoded, []byte("shop_api")) && !bytes.Contains(encoded, []byte("web")), "%v returns %q", query, encoded)
 	}
 	for code, query := range map[api.ResultCode]*api.Query{
 		api.ResultCode_RESULT_CODE_PERMISSION_DENIED: {Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "web"},
 		api.ResultCode_RESULT_CODE_NOT_FOUND:         {Kind: api.QueryKind_QUERY_KIND_TASKS, Service: "shop_missing"},
 		api.ResultCode_RESULT_CODE_INVALID:           {Kind: api.QueryKind_QUERY_KIND_TASKS, PageToken: []byte{1}},
 	} {
-		s.require(newReader(s.fleet).Query(query, "shop_").GetCode() == code, "%v answers %v", query, newReader(s.fleet).Query(query, "shop_"))
+		s.require(newReader(s.fleet).Query(query, "shop_").GetCode() == code, "%v returns %v", query, newReader(s.fleet).Query(query, "shop_"))
 	}
 	token := append(bytes.Repeat([]byte{0xff}, query.PageTokenHeaderBytes), "web"...)
 	for token[0] = 0; token[0] < 6; token[0]++ {

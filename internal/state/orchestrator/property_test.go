@@ -87,7 +87,7 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 	id, name := s.nextCommandID(), drawOne(t, "service", "a", "b", "c", "global")
 	number := rapid.IntRange(0, workerCount).Draw(t, "worker")
 	workerName := fmt.Sprintf("worker-%d", number)
-	switch drawOne(t, "operation", "facts", "deploy", "facts", "deploy", "scale", "availability", "exit", "down", "up", "facts",
+	switch drawOne(t, "operation", "status updates", "deploy", "status updates", "deploy", "scale", "availability", "exit", "down", "up", "status updates",
 		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret", "condition") {
 	case "deploy":
 		operation := &api.DeployService{Spec: drawServiceSpec(t, name)}
@@ -135,7 +135,7 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 			}
 		}
 	}
-	statusUpdates, mask := s.listStatusUpdates(), ^rapid.Uint64().Draw(t, "withheld facts")
+	statusUpdates, mask := s.listStatusUpdates(), ^rapid.Uint64().Draw(t, "withheld status updates")
 	return func(o *Orchestrator) {
 		for position, statusUpdate := range statusUpdates {
 			if mask>>(position%64)&1 != 0 {
@@ -228,18 +228,18 @@ func (s *simulation) checkConverged(current *store.Service) {
 
 func TestRestoredAndForkedFleetsContinueIdentically(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var twin *Orchestrator
+		var replica *Orchestrator
 		runRandomBlocks(t, rapid.IntRange(1, 8).Draw(t, "worker count"), func(s *simulation, operations []func(*Orchestrator)) {
 			parent, snapshot := s.fleet, encodeSnapshot(s.fleet)
-			if twin == nil || rapid.Bool().Draw(t, "restore") {
+			if replica == nil || rapid.Bool().Draw(t, "restore") {
 				var err error
-				twin, err = decodeSnapshot(snapshot)
+				replica, err = decodeSnapshot(snapshot)
 				s.requireNoError(err)
-				s.requireEqualFleets(twin)
+				s.requireEqualFleets(replica)
 			}
-			// The twin runs each operation as an atomic command does: on a fork, after one that is discarded.
+			// The replica runs each operation as an atomic command does: on a fork, after one that is discarded.
 			var hash certificate.Hash
-			twin, _, hash = s.executeBlock(twin, func(o *Orchestrator) *Orchestrator {
+			replica, _, hash = s.executeBlock(replica, func(o *Orchestrator) *Orchestrator {
 				for _, operation := range operations {
 					discarded := o.Fork()
 					for _, other := range slices.Backward(operations) {
@@ -253,19 +253,19 @@ func TestRestoredAndForkedFleetsContinueIdentically(t *testing.T) {
 			s.checked = false
 			applyOperations(s, operations)
 			s.require(hash == s.hash, "the hashes differ at height %d", s.height)
-			s.requireEqualFleets(twin)
+			s.requireEqualFleets(replica)
 			s.require(bytes.Equal(snapshot, encodeSnapshot(parent)), "block %d modified its parent", s.height)
 		})
 	})
 }
 
-func (s *simulation) requireEqualFleets(twin *Orchestrator) {
-	s.require(bytes.Equal(encodeSnapshot(twin), encodeSnapshot(s.fleet)), "the snapshots differ at height %d", s.height)
-	s.require(twin.store.Trees.AssignmentsRoot() == s.fleet.store.Trees.AssignmentsRoot() && twin.HasWork() == s.fleet.HasWork(), "the roots or queues differ")
-	s.require(twin.store.Totals == s.fleet.store.Totals, "totals %+v differ from %+v", twin.store.Totals, s.fleet.store.Totals)
+func (s *simulation) requireEqualFleets(replica *Orchestrator) {
+	s.require(bytes.Equal(encodeSnapshot(replica), encodeSnapshot(s.fleet)), "the snapshots differ at height %d", s.height)
+	s.require(replica.store.Trees.AssignmentsRoot() == s.fleet.store.Trees.AssignmentsRoot() && replica.HasWork() == s.fleet.HasWork(), "the roots or queues differ")
+	s.require(replica.store.Totals == s.fleet.store.Totals, "totals %+v differ from %+v", replica.store.Totals, s.fleet.store.Totals)
 	for _, kind := range []api.QueryKind{api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_TASKS, api.QueryKind_QUERY_KIND_WORKERS} {
 		query := &api.Query{Kind: kind}
-		s.require(newReader(twin).Query(query, "").EqualVT(newReader(s.fleet).Query(query, "")), "the answers to %v differ", query)
+		s.require(newReader(replica).Query(query, "").EqualVT(newReader(s.fleet).Query(query, "")), "the responses to %v differ", query)
 	}
 }
 

@@ -48,7 +48,7 @@ func (o *Orchestrator) reconcileServices() {
 	o.reconcileBacklog(max(limit, o.store.Block.Cost+available.busyBacklog), roundCount)
 }
 
-// getBacklogFactor lets the blocks of a large fleet without commands grow, so that each order carries more changes.
+// getBacklogFactor lets the blocks of a large fleet without commands grow, so that each assignment update carries more changes.
 func (o *Orchestrator) getBacklogFactor() int {
 	if o.store.IsLevel1() {
 		return 1

@@ -7,7 +7,7 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// reconcileChangedWorkers reviews the workers that this block's commands changed, and then those of earlier blocks.
+// reconcileChangedWorkers reconciles the workers that this block's commands changed, and then those of earlier blocks.
 func (o *Orchestrator) reconcileChangedWorkers() {
 	o.block.limit = o.store.Block.Cost + o.block.budget.workers + o.block.commandCount*o.block.budget.workersPerCommand
 	for _, index := range o.block.foregroundWorkers {
@@ -22,7 +22,7 @@ func (o *Orchestrator) reconcileChangedWorkers() {
 }
 
 // reconcileWorker brings the slots of a worker's tasks in line with its status. It depends only on that status,
-// so one review covers any number of changes.
+// so one reconciliation covers any number of changes.
 func (o *Orchestrator) reconcileWorker(w *store.Worker, cause *api.Cause) {
 	o.store.Block.Cost += store.SlotWriteCost + len(w.Tasks)*slotReadCost
 	o.reconcileGlobalSlots(w, cause)
@@ -34,7 +34,7 @@ func (o *Orchestrator) reconcileWorker(w *store.Worker, cause *api.Cause) {
 				o.releaseAwaitingSlot(t)
 			}
 		case !w.IsOperable() && !t.Started:
-			// cause may be a command, such as an activation, that only shares this review.
+			// cause may be a command, such as an activation, that only shares this reconciliation.
 			o.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.Template.Global:
 		case w.Relabeled && !s.Config.Placement.Admits(w.Terms):
@@ -80,7 +80,7 @@ func (o *Orchestrator) setLostFlag(t *store.Task, lost bool) *store.Task {
 	return &next
 }
 
-// reconcileExcludedTask reviews a task on a worker that the current constraints no longer admit. If those of the task's
+// reconcileExcludedTask reconciles a task on a worker that the current constraints no longer admit. If those of the task's
 // own revision still do, replacing it is left to the rollout. Otherwise a serving task moves as in a drain.
 func (o *Orchestrator) reconcileExcludedTask(w *store.Worker, t *store.Task, cause *api.Cause) {
 	switch s := o.store.EditServiceOf(t); {
@@ -101,7 +101,7 @@ func (o *Orchestrator) isExcluded(w *store.Worker, t *store.Task) bool {
 	return !o.store.IsLevel1() && !t.Template.Global && !c.Placement.Admits(w.Terms) && !c.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
 }
 
-// reconcileTask reviews an assigned task of a replicated service.
+// reconcileTask reconciles an assigned task of a replicated service.
 func (o *Orchestrator) reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause) {
 	if o.store.IsLevel1() && t.Lost != w.Evicted {
 		o.setLostFlag(t, w.Evicted)

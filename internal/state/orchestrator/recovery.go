@@ -43,7 +43,7 @@ func (o *Orchestrator) recordReturn(returning *store.Worker) {
 	for _, w := range peers {
 		o.beginRecovery()
 		if w.Evicted {
-			// The review cancels each replacement that has found no worker so far.
+			// The reconciliation cancels each replacement that has found no worker so far.
 			next := w.WorkerStatus
 			next.Evicted = false
 			if next.ReconcileCause == nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// ApplyStatusUpdate applies a confirmed status update. It ignores an unknown task, and forgets one that has exited.
+// ApplyStatusUpdate applies a confirmed status update. It ignores an unknown task, and deletes one that has exited.
 func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 	t := o.store.FindTask(statusUpdate.GetTaskId())
 	switch {
@@ -43,7 +43,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 func (o *Orchestrator) completeSlot(s *store.Service, t *store.Task) {
 	if !o.store.IsLevel1() {
 		if o.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
-			// The review that follows the worker's return calls completeSlot again.
+			// The reconciliation that follows the worker's return calls completeSlot again.
 			return
 		}
 		o.wakeRollout(s)

@@ -12,7 +12,7 @@ func (o *Orchestrator) wakeWaiters() {
 	slices.Sort(o.store.Block.FreedWorkers)
 	for _, index := range slices.Compact(o.store.Block.FreedWorkers) {
 		w := o.store.Workers.Get(index)
-		// A review frees its worker again.
+		// A reconciliation frees its worker again.
 		if w == nil || w.ReconcileCause != nil {
 			continue
 		}

@@ -60,7 +60,7 @@ func (o *Orchestrator) UpdateWorker(commandID certificate.Hash, operation *api.U
 	if next == w.WorkerStatus {
 		return nil
 	}
-	// An eviction that waits for its review keeps its cause: a later command does not undo it.
+	// An eviction that waits for its reconciliation keeps its cause: a later command does not undo it.
 	if cause := o.acceptCommand(commandID); !w.Evicted || w.ReconcileCause == nil {
 		next.ReconcileCause = cause
 	}

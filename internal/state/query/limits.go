@@ -1,6 +1,6 @@
 package query
 
-// Quotas. They bound every collection, and so the memory of a manager.
+// Limits of the work and the size of one response.
 const (
 	// maxFailureSearchSlots is the number of unready slots that a query searches for a failure. Delayed ones come early.
 	maxFailureSearchSlots = 256

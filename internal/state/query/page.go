@@ -32,9 +32,10 @@ type pagePosition struct {
 	key     uint64
 }
 
+// PageTokenHeaderBytes is the size of the section and the key, which precede the name in a page token.
 const PageTokenHeaderBytes = 1 + 8
 
-// pageBuilder answers one query.
+// pageBuilder builds the response to one query.
 type pageBuilder struct {
 	*Reader
 	query         *api.Query
@@ -45,7 +46,7 @@ type pageBuilder struct {
 	remainingItems, remainingBytes int
 }
 
-// Query answers a query of kind SERVICES, SERVICE, TASKS, WORKERS or ENDPOINTS, for a reader who sees only the
+// Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS or ENDPOINTS, for a reader who sees only the
 // services whose names start with servicePrefix. The result must not be modified.
 func (q *Reader) Query(query *api.Query, servicePrefix string) *api.QueryResult {
 	page := &pageBuilder{

@@ -13,11 +13,11 @@ import (
 // Explanations are computed when they are read, so they are always current and cost a block nothing.
 
 var shortageDescriptions = [shortageKindCount]string{
-	shortageCPU:          "insufficient CPU",
-	shortageMemory:       "insufficient memory",
-	shortagePort:         "host port in use",
+	ShortageCPU:          "insufficient CPU",
+	ShortageMemory:       "insufficient memory",
+	ShortagePort:         "host port in use",
 	ShortageReplicaLimit: "maximum replicas per worker reached",
-	shortageTaskLimit:    "task limit reached",
+	ShortageTaskLimit:    "task limit reached",
 }
 
 // ExplainPending says why the pending tasks of a service fit on no worker. It is empty if there are none.
@@ -56,13 +56,13 @@ func (sc *Scheduler) explainUnschedulable(r *store.ParsedRevision) string {
 	var counts [shortageKindCount]int
 	candidates, demand := slices.Clone(available), r.Template.Demand
 	sc.store.WorkerSets.FilterByResources(candidates, store.Resources{CPUMillis: demand.CPUMillis})
-	counts[shortageCPU] = available.Count() - candidates.Count()
+	counts[ShortageCPU] = available.Count() - candidates.Count()
 	sc.store.WorkerSets.FilterByResources(candidates, demand)
-	counts[shortageMemory] = available.Count() - counts[shortageCPU] - candidates.Count()
+	counts[ShortageMemory] = available.Count() - counts[ShortageCPU] - candidates.Count()
 	for index := range candidates.All() {
 		counts[sc.FindShortage(sc.store.Workers.Get(index), r, 0)]++
 	}
-	if counts[shortageNone] > 0 {
+	if counts[ShortageNone] > 0 {
 		return "waiting for the scheduler"
 	}
 	addReason("down, drained or paused", remaining.Count()-available.Count())
@@ -75,7 +75,7 @@ func (sc *Scheduler) explainUnschedulable(r *store.ParsedRevision) string {
 // explainUnplaced says why a slot of a global service has no task.
 func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
 	w := sc.store.Workers.Get(number - 1)
-	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != shortageNone {
+	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != ShortageNone {
 		return fmt.Sprintf("%s on worker %s", shortageDescriptions[kind], w.Spec.GetName())
 	}
 	return fmt.Sprintf("worker %s is unavailable", w.Spec.GetName())
@@ -104,6 +104,7 @@ func (sc *Scheduler) ExplainSlot(s *store.Service, number uint32) string {
 	return "waiting for the scheduler"
 }
 
+// ExplainUnreadyTask says why t does not count as ready.
 func (sc *Scheduler) ExplainUnreadyTask(t *store.Task) string {
 	state := "has not started"
 	switch {

@@ -6,39 +6,40 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// shortage is the first limit of a worker that one more task would exceed.
-type shortage uint8
+// Shortage is the first limit of a worker that one more task would exceed.
+type Shortage uint8
 
+// The limits, in the order in which FindShortage checks them.
 const (
-	shortageNone shortage = iota
-	shortageCPU
-	shortageMemory
-	shortagePort
+	ShortageNone Shortage = iota
+	ShortageCPU
+	ShortageMemory
+	ShortagePort
 	ShortageReplicaLimit
-	shortageTaskLimit
+	ShortageTaskLimit
 	shortageKindCount
 )
 
 // FindShortage checks whether a task of r fits on w. A stopping task holds its ports and counts as a replica, unless
 // it is of the same service and in slotNumber: the worker waits for its exit. slotNumber is 0 to make no such exception.
-func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) shortage {
+func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) Shortage {
 	requested, limit := r.Template, r.Spec.GetPlacement().GetMaxReplicasPerWorker()
 	isReplaced := func(t *store.Task) bool {
 		return t.IsStopping() && t.Slot == slotNumber && t.Template.ServiceID == requested.ServiceID
 	}
 	switch {
 	case w.Free.CPUMillis < requested.Demand.CPUMillis:
-		return shortageCPU
+		return ShortageCPU
 	case w.Free.MemoryMiB < requested.Demand.MemoryMiB:
-		return shortageMemory
+		return ShortageMemory
 	case slices.ContainsFunc(requested.Ports, func(port string) bool { return w.UsesPort(port, isReplaced) }):
-		return shortagePort
+		return ShortagePort
 	case limit != 0 && sc.countReplicasOn(w, requested.ServiceID, slotNumber) >= limit:
 		return ShortageReplicaLimit
 	case len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < requested.Demand.SpecKiB:
-		return shortageTaskLimit
+		return ShortageTaskLimit
 	}
-	return shortageNone
+	return ShortageNone
 }
 
 // countReplicasOn counts the tasks of a service on w that may run at the same time, without the stopping ones of
@@ -69,8 +70,9 @@ func (sc *Scheduler) countReplicasOn(w *store.Worker, serviceID uint64, replaced
 	return count
 }
 
+// HasRoom reports whether FindShortage finds none.
 func (sc *Scheduler) HasRoom(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
-	return sc.FindShortage(w, r, slotNumber) == shortageNone
+	return sc.FindShortage(w, r, slotNumber) == ShortageNone
 }
 
 // AcceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still

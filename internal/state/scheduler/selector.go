@@ -87,6 +87,7 @@ func (sc *Scheduler) resetSelector(s *store.Service, r *store.ParsedRevision) *S
 	return p
 }
 
+// NewTargetSelector returns a selector of the workers on which s starts tasks of r. It invalidates the previous selector.
 func (sc *Scheduler) NewTargetSelector(s *store.Service, r *store.ParsedRevision) *Selector {
 	p := sc.resetSelector(s, r)
 	p.root.members, p.eligible = sc.store.WorkerSets.All, sc.store.WorkerSets.FilterByConstraints(&p.arena, sc.store.WorkerSets.Schedulable, r)
@@ -105,6 +106,8 @@ func (p *Selector) Exclude(workerIndexes []uint32) *Selector {
 	return p
 }
 
+// NewRemovalSelector returns a selector of the workers from which a scale-down of s takes tasks. It invalidates the
+// previous selector.
 func (sc *Scheduler) NewRemovalSelector(s *store.Service) *Selector {
 	p := sc.resetSelector(s, s.Config.ParsedRevision)
 	p.Removing, p.eligible = true, p.arena.Build(s.TaskCounts.AppendMembers)

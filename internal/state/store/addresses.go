@@ -9,7 +9,10 @@ import (
 )
 
 // The addresses of a subnet that tasks get: all but the subnet's own, the gateway's and the broadcast address.
-const firstHostNumber, HostNumberCount = 2, directory.SubnetSize - 3
+const (
+	firstHostNumber = 2
+	HostNumberCount = directory.SubnetSize - 3
+)
 
 // GetSubnet returns the first address of the subnet of a container worker.
 func (st *Store) GetSubnet(workerIndex uint32) uint32 {

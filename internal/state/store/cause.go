@@ -4,6 +4,7 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
+// IsDirect reports whether a change with cause is a direct effect of a command.
 func IsDirect(cause *api.Cause) bool { return cause.GetKind() == api.CauseKind_CAUSE_KIND_COMMAND }
 
 // DeferCause returns the cause of a change that has had to wait for a task, a timer or capacity.

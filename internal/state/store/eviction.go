@@ -4,6 +4,7 @@ import (
 	"fmt"
 )
 
+// ExplainPausedEvictions returns the message for operators while AreEvictionsPaused holds.
 func (st *Store) ExplainPausedEvictions() string {
 	return fmt.Sprintf("evictions are paused because %d of %d workers are down", st.Totals.DownWorkers, st.Workers.Len())
 }
@@ -18,6 +19,7 @@ type Recovery struct {
 	GraceMs int64
 }
 
+// IsRecovering reports whether the grace period after a shared outage is running.
 func (st *Store) IsRecovering() bool { return st.ClockMs < st.Recovery.EndClockMs }
 
 // GetFirstUnaffectedClockMs returns the lowest EvictionClockMs of a worker that the recovery does not protect.

@@ -19,7 +19,7 @@ const (
 
 	// MaxTotalSpecBytes bounds the encoded specs of all services, earlier revisions included.
 	MaxTotalSpecBytes = 256 << 20
-	// maxWorkerSpecKiB keeps an order with all its task specs below api.MaxMessageBytes.
+	// maxWorkerSpecKiB keeps an assignment update with all its task specs below api.MaxMessageBytes.
 	maxWorkerSpecKiB = 12 << 10
 	// maxServiceNames bounds the networks, aliases and ingress ports of a service together.
 	maxServiceNames = 256
@@ -47,15 +47,12 @@ const (
 	loadPlaneCount = 13
 )
 
-// The cost of work, in units of about 0.2 microseconds. All replicas must agree on these numbers, on where they are
-// charged, and on blockBudget.
-const (
-	SlotWriteCost = 8
-)
+// SlotWriteCost is what WriteSlot adds to the cost of a block, in units of about 0.2 microseconds. Package orchestrator
+// has the other costs and the budgets. All managers must agree on them, and on where they are charged.
+const SlotWriteCost = 8
 
-// Timing of the orchestrator.
+// Thresholds of evictions.
 const (
-
 	// EvictionDelayMs is how long a worker is down before its eviction. Workers that fail together are marked down
 	// over one heartbeat interval and a few reports, and no replacement must go to those that are marked last.
 	EvictionDelayMs = 3000

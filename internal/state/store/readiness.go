@@ -8,34 +8,39 @@ import (
 // slots in the order of these values.
 type Readiness uint8
 
+// The values of Readiness.
 const (
-	// ReadinessReady: the task is ready, on a worker that is up. Such a slot is not in service.UnreadySlots.
+	// ReadinessReady means that the task is ready, on a worker that is up. Such a slot is not in Service.UnreadySlots.
 	ReadinessReady Readiness = iota
 	ReadinessFinished
 	ReadinessDelayed
-	// ReadinessUnassigned: the slot is vacant or unplaced.
+	// ReadinessUnassigned means that the slot is vacant or unplaced.
 	ReadinessUnassigned
 	readinessAwaitingExit
 	ReadinessStarting
-	// ReadinessUnknown: the task was ready when its worker went down, and the worker is not evicted yet.
+	// ReadinessUnknown means that the task was ready when its worker went down, and the worker is not evicted yet.
 	ReadinessUnknown
 
 	// ReadinessCovered is a flag for a slot whose predecessor is ready, on a worker that is up.
 	ReadinessCovered Readiness = 8
 )
 
+// ReadinessOfPhase is the readiness of a slot that has no task.
 var ReadinessOfPhase = [PhaseSteady + 1]Readiness{
 	PhaseFinished: ReadinessFinished, PhaseDelayed: ReadinessDelayed, PhaseUnplaced: ReadinessUnassigned,
 	PhaseVacant: ReadinessUnassigned, PhaseAwaitingExit: readinessAwaitingExit,
 }
 
-// MakeIndexKey returns a key of service.UnreadySlots or, with ReadinessReady, of service.RevisedSlots.
+// MakeIndexKey returns a key of service.UnreadySlots or, with ReadinessReady, of Service.RevisedSlots.
 func MakeIndexKey(class Readiness, revision uint64, number uint32) uint64 {
 	return (uint64(class)<<slotOrderBits|revision)<<SlotNumberBits | uint64(number)
 }
 
+// GetKeyReadiness returns the readiness in a key of MakeIndexKey.
 func GetKeyReadiness(key uint64) Readiness { return Readiness(key >> (slotOrderBits + SlotNumberBits)) }
-func GetKeyRevision(key uint64) uint64     { return key >> SlotNumberBits % (1 << slotOrderBits) }
+
+// GetKeyRevision returns the revision number in a key of MakeIndexKey.
+func GetKeyRevision(key uint64) uint64 { return key >> SlotNumberBits % (1 << slotOrderBits) }
 
 // IsServing reports whether t, which may be nil, is assigned and ready on a worker that is up.
 func (t *Task) IsServing() bool { return t != nil && !t.IsStopping() && !t.Lost && t.IsReady() }
@@ -59,7 +64,7 @@ func (st *Store) getReadiness(sl *Slot) Readiness {
 	return class
 }
 
-// getUnreadyKey returns the key of sl in service.UnreadySlots, or 0 if sl is nil or ready.
+// getUnreadyKey returns the key of sl in Service.UnreadySlots, or 0 if sl is nil or ready.
 func (st *Store) getUnreadyKey(number uint32, sl *Slot) uint64 {
 	if sl != nil {
 		if class := st.getReadiness(sl); class != ReadinessReady {

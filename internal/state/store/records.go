@@ -5,9 +5,10 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// Conversions between the state in memory and the records of api/fleet.proto. The fill functions overwrite all
+// Conversions between the state in memory and the records of internal/wire/statepb/fleet.proto. The fill functions overwrite all
 // fields of a record that the caller reuses.
 
+// MakeFleetRecord returns the scalars of the store, which every block hashes.
 func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 	return &statepb.FleetRecord{
 		TimeMs: st.TimeMs, ClockMs: st.ClockMs, TaskSequence: st.TaskSequence, ServiceSequence: st.ServiceSequence,
@@ -18,6 +19,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 	}
 }
 
+// LoadFleetRecord reverses MakeFleetRecord.
 func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.TimeMs, st.ClockMs, st.EvictionCredit = record.GetTimeMs(), record.GetClockMs(), record.GetEvictionCredit()
 	st.TaskSequence, st.ServiceSequence, st.Queues.Sequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
@@ -26,6 +28,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Recovery = Recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
 
+// MakeWorkerRecord returns the record of w, without its tasks.
 func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 	return &statepb.WorkerRecord{
 		Index: w.Index, Spec: w.Spec, Availability: w.Availability, Down: w.Down, Evicted: w.Evicted, DrainCause: w.DrainCause,
@@ -34,6 +37,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 	}
 }
 
+// ParseWorkerRecord returns the status in record.
 func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 	return WorkerStatus{
 		Spec: record.GetSpec(), Availability: record.GetAvailability(), Down: record.GetDown(), Evicted: record.GetEvicted(), DrainCause: record.GetDrainCause(),
@@ -42,6 +46,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 	}
 }
 
+// FillTaskRecord overwrites record with t, without its template.
 func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 	*record = statepb.TaskRecord{
 		Id: t.ID, ServiceId: t.Template.ServiceID, SpecHash: t.Template.Hash[:], Slot: t.Slot, Revision: t.Revision,
@@ -60,6 +65,7 @@ func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 	}
 }
 
+// FillSlotRecord overwrites record with sl, the slot with number.
 func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32, sl *Slot) {
 	*record = statepb.SlotRecord{
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.Phase), TaskId: sl.TaskID, PredecessorId: sl.PredecessorID,
@@ -76,6 +82,7 @@ func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32,
 	}
 }
 
+// ParseSlotRecord reverses FillSlotRecord.
 func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
 	sl := &Slot{
 		Phase: Phase(record.GetPhase()), TaskID: record.GetTaskId(), PredecessorID: record.GetPredecessorId(),
@@ -94,6 +101,7 @@ func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
 	return sl
 }
 
+// MakeHistoryRecord returns the revisions and the ended tasks of s.
 func MakeHistoryRecord(s *Service) *statepb.ServiceHistoryRecord {
 	record := &statepb.ServiceHistoryRecord{
 		Revisions: s.Config.Revisions, Fallback: s.Config.Fallback, Exits: s.Exits, StoppedTaskIds: s.Stopped.IDs, StoppedTaskSlots: s.Stopped.Slots,
@@ -121,6 +129,7 @@ type ServiceRecords struct {
 	scan    statepb.ScanRecord
 }
 
+// Fill returns the record of s, which is valid until the next call.
 func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 	r := &s.Rollout
 	records.rollout = statepb.RolloutRecord{

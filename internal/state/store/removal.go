@@ -54,7 +54,7 @@ func (r *removals) WriteSnapshot(writer *table.Writer) {
 	}
 }
 
-// Read reads as many keys as r.count implies.
+// ReadSnapshot reads as many keys as r.count implies.
 func (r *removals) ReadSnapshot(reader *table.Reader) {
 	for index := range uint32(min(r.count, MaxRemovedWorkers)) {
 		key := reader.ReadBytes()

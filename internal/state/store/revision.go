@@ -108,6 +108,7 @@ func (c *ServiceConfig) GetLowestNumber(r *ParsedRevision) (number uint64) {
 	return number
 }
 
+// GetSlotRevision returns the revision whose tasks sl starts.
 func (s *Service) GetSlotRevision(sl *Slot) *ParsedRevision {
 	return s.Config.ResolveRevision(sl.Revision)
 }

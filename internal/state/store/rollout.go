@@ -8,7 +8,7 @@ import (
 type rolloutStage uint8
 
 const (
-	// StageRepairing walks service.UnreadySlots, and updates at once those that an earlier rollout left unready.
+	// StageRepairing walks Service.UnreadySlots, and updates at once those that an earlier rollout left unready.
 	StageRepairing rolloutStage = iota + 1
 	// StageScanning walks all slots, a batch at a time.
 	StageScanning
@@ -59,12 +59,15 @@ func (b *batchTally) add(sl *Slot, delta int) {
 	}
 }
 
+// IsRollingBack reports whether a rollback is in progress.
 func (r *Rollout) IsRollingBack() bool { return r.State == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK }
 
+// IsActive reports whether an update or a rollback is in progress.
 func (r *Rollout) IsActive() bool {
 	return r.State == api.RolloutState_ROLLOUT_STATE_UPDATING || r.IsRollingBack()
 }
 
+// IsPaused reports whether an update or a rollback has failed, and waits for a command.
 func (r *Rollout) IsPaused() bool {
 	return r.State == api.RolloutState_ROLLOUT_STATE_PAUSED || r.State == api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED
 }
@@ -80,6 +83,7 @@ func (s *Service) IsBatchUnfinished() bool {
 	return batch.Total > 0 && (!isBlocked || batch.Total > batch.Exempt)
 }
 
+// GetRolloutPolicy returns the rollback policy during a rollback, and otherwise the update policy.
 func (s *Service) GetRolloutPolicy() *api.UpdatePolicy {
 	if s.Rollout.IsRollingBack() {
 		return s.Config.Spec.GetRollback()

@@ -14,7 +14,7 @@ import (
 
 // Service is the desired state of a service and its progress. A replica without a slot is only a count.
 type Service struct {
-	// ID is unique forever. Its low bits are the index in Fleet.services, which is reused.
+	// ID is unique forever. Its low bits are the index in Store.Services, which is reused.
 	ID                       uint64
 	Version                  uint64
 	CreatedAtMs, UpdatedAtMs int64
@@ -32,7 +32,7 @@ type Service struct {
 	Resizes []Resize
 	Rollout Rollout
 	Scan    Scan
-	// QueuePosition is the key in Fleet.backlog, or 0.
+	// QueuePosition is the key in Store.Queues.Backlog, or 0.
 	QueuePosition uint64
 	// wakeClockMs is the time of the next timer, or 0.
 	wakeClockMs  int64
@@ -56,7 +56,7 @@ type Service struct {
 	// FailedCount is the number of finished slots whose task failed.
 	FailedCount uint32
 	Tasks       TaskTally
-	// counted is the service's part of Fleet.totals.
+	// counted is the service's part of Store.Totals.
 	counted     serviceTally
 	footprint   footprint
 	publication publication
@@ -75,10 +75,16 @@ type Scan struct {
 	Moved           bool
 }
 
+// GetIndex returns the index of s in Store.Services.
 func (s *Service) GetIndex() uint32 { return GetServiceIndex(s.ID) }
-func (s *Service) GetName() string  { return s.Config.Template.ServiceName }
-func (s *Service) IsGlobal() bool   { return s.Config.Template.Global }
 
+// GetName returns the name of s, which a removed service shares with its successors.
+func (s *Service) GetName() string { return s.Config.Template.ServiceName }
+
+// IsGlobal reports whether s runs one task on each eligible worker.
+func (s *Service) IsGlobal() bool { return s.Config.Template.Global }
+
+// GetServiceIndex returns the index in Store.Services of the service with id.
 func GetServiceIndex(id uint64) uint32 { return uint32(id % (1 << ServiceIndexBits)) }
 
 // isUnfinished reports whether the service will change without a further command or a change of capacity.
@@ -96,6 +102,7 @@ func (st *Store) FindService(id uint64) *Service {
 	return nil
 }
 
+// FindServiceByName returns the service with name, or a rejection with RESULT_CODE_NOT_FOUND.
 func (st *Store) FindServiceByName(name string) (*Service, error) {
 	index, found := st.ServicesByName.Get(name)
 	if !found {
@@ -144,7 +151,7 @@ func (st *Store) IndexName(s *Service, present bool) {
 	st.GlobalServices = st.GlobalServices.With(s.GetIndex(), present && !s.Removed && s.IsGlobal())
 }
 
-// makeRemovedKey returns a key of Fleet.removedServices. Among equal names, the newest service sorts first.
+// makeRemovedKey returns a key of Store.removedServices. Among equal names, the newest service sorts first.
 func makeRemovedKey(name string, id uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(name+"\x00"), ^id))
 }
@@ -178,6 +185,7 @@ func (st *Store) sealService(s *Service) {
 	st.Log.logService(s, deleted)
 }
 
+// SeekSlot returns the lowest index of a slot that is at least first.
 func (s *Service) SeekSlot(first uint64) (index uint64, found bool) {
 	next, sl := s.Slots.Seek(uint32(min(first, 1<<SlotNumberBits)))
 	return uint64(next), sl != nil
@@ -192,6 +200,7 @@ type Resize struct {
 // FailureSeverity ranks the events about exits. Snapshots store these values.
 type FailureSeverity uint8
 
+// The severities, lowest first.
 const (
 	SeverityFailed FailureSeverity = iota + 1
 	SeverityCrashLoop

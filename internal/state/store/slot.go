@@ -9,21 +9,21 @@ import (
 type Phase uint8
 
 const (
-	// PhaseFinished: the task has exited, and the restart policy starts no other.
+	// PhaseFinished means that the task has exited, and the restart policy starts no other.
 	PhaseFinished Phase = iota + 1
-	// PhaseDelayed: the task has exited, and the next one waits for the restart timer.
+	// PhaseDelayed means that the task has exited, and the next one waits for the restart timer.
 	PhaseDelayed
-	// PhaseUnplaced: the task of a global service does not fit on the slot's worker.
+	// PhaseUnplaced means that the task of a global service does not fit on the slot's worker.
 	PhaseUnplaced
-	// PhaseVacant: the slot needs a task now.
+	// PhaseVacant means that the slot needs a task now.
 	PhaseVacant
-	// PhaseAwaitingExit: a stop-first update has stopped the predecessor, and cannot use its worker again.
+	// PhaseAwaitingExit means that a stop-first update has stopped the predecessor, and cannot use its worker again.
 	PhaseAwaitingExit
-	// PhaseDisplaced: the task is on a draining worker, and waits for the disruption budget.
+	// PhaseDisplaced means that the task is on a draining worker, and waits for the disruption budget.
 	PhaseDisplaced
-	// PhaseStarting: a predecessor or a rollout waits for the task to become ready.
+	// PhaseStarting means that a predecessor or a rollout waits for the task to become ready.
 	PhaseStarting
-	// PhaseSteady: the task is assigned, and nothing waits for it.
+	// PhaseSteady means that the task is assigned, and nothing waits for it.
 	PhaseSteady
 )
 
@@ -71,7 +71,7 @@ func (sl Slot) Demote(cause *api.Cause) *Slot {
 	return sl.Vacate(cause)
 }
 
-// makeSlotKey returns the key of a slot in service.UnsteadySlots. Within a phase, delayed slots are sorted by
+// makeSlotKey returns the key of a slot in Service.UnsteadySlots. Within a phase, delayed slots are sorted by
 // their timer, and otherwise the direct effects of commands come first.
 func makeSlotKey(number uint32, sl *Slot) uint64 {
 	order := uint64(CountIf(!IsDirect(sl.Cause)))
@@ -81,7 +81,10 @@ func makeSlotKey(number uint32, sl *Slot) uint64 {
 	return MakePhaseKey(sl.Phase) | order<<SlotNumberBits | uint64(number)
 }
 
-func MakePhaseKey(p Phase) uint64     { return uint64(p) << (slotOrderBits + SlotNumberBits) }
+// MakePhaseKey returns the lowest key of a slot in phase p in Service.UnsteadySlots.
+func MakePhaseKey(p Phase) uint64 { return uint64(p) << (slotOrderBits + SlotNumberBits) }
+
+// GetSlotNumber returns the slot number in a key of any index of slots.
 func GetSlotNumber(key uint64) uint32 { return uint32(key % (1 << SlotNumberBits)) }
 
 // GetSlot returns the slot with number, or nil.

@@ -57,8 +57,8 @@ type Store struct {
 	Trees trees
 
 	Totals Totals
-	// Satisfiable includes every wait group whose task would fit on some worker if that were empty, and contended
-	// every such worker that has been reviewed. They only save work: any supersets give the same decisions.
+	// Satisfiable includes every wait group whose task would fit on some worker if that were empty, and Contended
+	// every such worker that has been reconciled. They only save work: any supersets give the same decisions.
 	Satisfiable table.Map[string, *ParsedRevision]
 	Contended   bitmap.Set
 
@@ -77,20 +77,6 @@ type Totals struct {
 	usage                           usageSum
 }
 
-// New returns a store at featureLevel without services or workers.
-func New(featureLevel uint32) *Store {
-	owner := table.NewOwner()
-	return &Store{FeatureLevel: featureLevel, owner: owner, WorkerSets: workerSets{owner: owner}}
-}
-
-// CountIf returns 1 if condition is true, and otherwise 0.
-func CountIf(condition bool) int {
-	if condition {
-		return 1
-	}
-	return 0
-}
-
 // block holds what the store records about the current block. SealBlock clears it.
 type block struct {
 	Height uint64
@@ -104,6 +90,12 @@ type block struct {
 	// serial identifies the block within this process. It is 0 until an assignment changes.
 	serial                        uint64
 	dirtyServices, changedWorkers []uint32
+}
+
+// New returns a store at featureLevel without services or workers.
+func New(featureLevel uint32) *Store {
+	owner := table.NewOwner()
+	return &Store{FeatureLevel: featureLevel, owner: owner, WorkerSets: workerSets{owner: owner}}
 }
 
 // Fork returns a copy in O(1). It only reads st, and st must not be written while the copy is in use.
@@ -155,3 +147,11 @@ func (st *Store) FinishLoading() {
 // IsLevel1 reports whether the cluster is still at feature level 1, at which every decision and every record must
 // equal that of the first release.
 func (st *Store) IsLevel1() bool { return st.FeatureLevel <= 1 }
+
+// CountIf returns 1 if condition is true, and otherwise 0.
+func CountIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

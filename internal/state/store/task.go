@@ -22,15 +22,17 @@ type Task struct {
 	// Address is that of workerpb.AssignedTask.
 	Address          uint32
 	Started, Healthy bool
-	// Lost is set while the task's worker is down, from the review that follows each change. A stopping task is also
+	// Lost is set while the task's worker is down, from the reconciliation that follows each change. A stopping task is also
 	// Lost while its worker lacks a lease, without which it stops nothing.
 	Lost bool
 	// Held is set while the worker may only prepare the task.
 	Held bool
 }
 
+// GetWorkerIndex returns the index of the worker of the task with taskID.
 func GetWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
 
+// IsStopping reports whether t has left its worker's assignment.
 func (t *Task) IsStopping() bool { return t.RemovedAt != 0 }
 
 // IsReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows whether
@@ -57,6 +59,7 @@ func (st *Store) FindTask(id uint64) *Task {
 	return nil
 }
 
+// EditServiceOf is EditService for the service of t.
 func (st *Store) EditServiceOf(t *Task) *Service {
 	return st.EditService(GetServiceIndex(t.Template.ServiceID))
 }
@@ -111,6 +114,7 @@ func (st *Store) WriteTask(previous, next *Task) {
 	st.Log.logTask(subject.ID, next)
 }
 
+// DescribeTask returns t as queries and the exit history of a service show it.
 func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
 	w := st.Workers.Get(GetWorkerIndex(t.ID))
 	info := &api.TaskInfo{
@@ -139,6 +143,7 @@ type TaskLocation struct {
 	Worker string
 }
 
+// GetWorkerOf returns the worker of the task with taskID, or nil.
 func (st *Store) GetWorkerOf(taskID uint64) *Worker { return st.Workers.Get(GetWorkerIndex(taskID)) }
 
 // LocateNewestTask returns the task of sl, which may be nil, or else its last task, or else ID 0.

@@ -56,6 +56,7 @@ func (w *Worker) SeekTask(id uint64) (position int, found bool) {
 	return slices.BinarySearchFunc(w.Tasks, id, func(t *Task, id uint64) int { return cmp.Compare(t.ID, id) })
 }
 
+// CountTasks returns the number of tasks on w for which selects is true.
 func (w *Worker) CountTasks(selects func(*Task) bool) (count uint32) {
 	for _, t := range w.Tasks {
 		count += uint32(CountIf(selects(t)))
@@ -63,6 +64,7 @@ func (w *Worker) CountTasks(selects func(*Task) bool) (count uint32) {
 	return count
 }
 
+// CountAssignedTasks returns the number of tasks of a service on w that are neither stopping nor held.
 func (w *Worker) CountAssignedTasks(serviceID uint64) uint32 {
 	return w.CountTasks(func(t *Task) bool { return t.Template.ServiceID == serviceID && !t.IsStopping() && !t.Held })
 }

@@ -25,6 +25,7 @@ type Template struct {
 // Resources is what a task reserves on a worker.
 type Resources struct{ CPUMillis, MemoryMiB, SpecKiB uint32 }
 
+// Covers reports whether r has at least demand of each resource.
 func (r Resources) Covers(demand Resources) bool {
 	return r.CPUMillis >= demand.CPUMillis && r.MemoryMiB >= demand.MemoryMiB && r.SpecKiB >= demand.SpecKiB
 }
@@ -36,6 +37,7 @@ func (r *Resources) subtract(demand Resources, count int) {
 	r.SpecKiB -= uint32(count) * demand.SpecKiB
 }
 
+// NewTemplate encodes and hashes taskSpec, and derives what its tasks reserve.
 func NewTemplate(serviceID uint64, serviceName string, global bool, taskSpec *api.TaskSpec) *Template {
 	encoded := api.Encode(taskSpec)
 	t := &Template{
@@ -80,6 +82,7 @@ func (st *Store) countTemplateUse(s *Service, used *Template, assigned, running 
 	}
 }
 
+// FindTemplateUse returns the index of used in s.Uses, or -1.
 func (s *Service) FindTemplateUse(used *Template) int {
 	return slices.IndexFunc(s.Uses, func(use templateUse) bool { return use.Template.Hash == used.Hash })
 }

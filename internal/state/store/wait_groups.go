@@ -75,13 +75,14 @@ func (st *Store) updateWaitGroup(s *Service, r *ParsedRevision) {
 	}
 }
 
+// WakeFirstMember appends the oldest service of group to the backlog.
 func (st *Store) WakeFirstMember(group *waitGroup) {
 	if _, index, found := group.members.Min(); found && st.Services.Get(index).QueuePosition == 0 {
 		st.Queues.Enqueue(st.EditService(index))
 	}
 }
 
-// matchWorkers updates Fleet.satisfiable and Fleet.contended for a new wait group.
+// matchWorkers updates Store.Satisfiable and Store.Contended for a new wait group.
 func (st *Store) matchWorkers(key string, r *ParsedRevision) {
 	var arena bitmap.Arena
 	admitted, demand := st.WorkerSets.FilterByConstraints(&arena, st.WorkerSets.All, r), r.Template.Demand
@@ -96,7 +97,7 @@ func (st *Store) matchWorkers(key string, r *ParsedRevision) {
 	}
 }
 
-// MatchWaitGroups updates Fleet.satisfiable and Fleet.contended for a worker that is new or has new labels.
+// MatchWaitGroups updates Store.Satisfiable and Store.Contended for a worker that is new or has new labels.
 func (st *Store) MatchWaitGroups(w *Worker) {
 	const groupsPerCostUnit = 4
 	st.Block.Cost += st.WaitGroups.Len() / groupsPerCostUnit

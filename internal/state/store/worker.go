@@ -36,7 +36,7 @@ type WorkerStatus struct {
 	Spec *api.WorkerSpec
 	// ReconcileCause is set while the tasks have not been checked against the other fields.
 	ReconcileCause *api.Cause
-	// DrainCause is set while a reviewed worker is draining.
+	// DrainCause is set while a reconciled worker is draining.
 	DrainCause   *api.Cause
 	Availability api.Availability
 	Down         bool
@@ -44,12 +44,13 @@ type WorkerStatus struct {
 	EvictionClockMs int64
 	// Evicted is set once the rate limit has allowed the replacement of a down worker's tasks.
 	Evicted bool
-	// Relabeled is set if the worker was added, or its spec has changed, since the last review.
+	// Relabeled is set if the worker was added, or its spec has changed, since the last reconciliation.
 	Relabeled bool
 	// These are the flags of the last confirmed statepb.WorkerCondition.
 	LacksLease, LacksEngine, HasDuplicateAgent bool
 }
 
+// IsDraining reports whether an operator has asked for all tasks to leave the worker.
 func (w *WorkerStatus) IsDraining() bool {
 	return w.Availability == api.Availability_AVAILABILITY_DRAIN
 }
@@ -57,6 +58,7 @@ func (w *WorkerStatus) IsDraining() bool {
 // IsOperable reports whether the worker, while it is up, can start and stop tasks.
 func (w *WorkerStatus) IsOperable() bool { return !w.LacksLease && !w.LacksEngine }
 
+// IsSchedulable reports whether the worker takes new tasks.
 func (w *WorkerStatus) IsSchedulable() bool {
 	return w.Spec != nil && !w.Down && w.IsOperable() && w.Availability == api.Availability_AVAILABILITY_ACTIVE
 }
@@ -67,6 +69,7 @@ func (w *WorkerStatus) KeepsTasks() bool { return !w.Down && !w.IsDraining() }
 // IsEvictedOrInoperable reports whether no slot waits any longer for the worker to start or stop a task.
 func (w *WorkerStatus) IsEvictedOrInoperable() bool { return w.Evicted || !w.IsOperable() }
 
+// AwaitsEviction reports whether the worker is down, and its tasks may not be replaced yet.
 func (w *WorkerStatus) AwaitsEviction() bool { return w.Down && !w.Evicted }
 
 // GetEvictionKey orders the eviction queue by time, and then by index.
@@ -74,6 +77,7 @@ func (w *Worker) GetEvictionKey() uint64 {
 	return uint64(w.EvictionClockMs)<<WorkerIndexBits | uint64(w.Index)
 }
 
+// GetCapacity returns the resources that the worker has when it is empty.
 func (w *WorkerStatus) GetCapacity() Resources {
 	return Resources{w.Spec.GetCpuMillis(), w.Spec.GetMemoryMib(), maxWorkerSpecKiB}
 }
@@ -136,6 +140,7 @@ func (st *Store) MarkAssignmentChanged(w *Worker) {
 	}
 }
 
+// FindWorkerByName returns the worker with name, or a rejection with RESULT_CODE_NOT_FOUND.
 func (st *Store) FindWorkerByName(name string) (*Worker, error) {
 	index, found := st.WorkersByName.Get(name)
 	if !found {

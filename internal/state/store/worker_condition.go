@@ -33,6 +33,7 @@ func (st *Store) NeedsCondition(index uint32, condition *statepb.WorkerCondition
 	return w != nil && w.ApplyCondition(condition) != w.WorkerStatus
 }
 
+// The descriptions of the conditions, for events and queries.
 const (
 	MissingLeaseMessage   = "the agent reaches fewer than three managers, so it starts and stops no task"
 	MissingEngineMessage  = "the container engine does not respond, so the agent starts and stops no task"

@@ -204,15 +204,15 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "two claims make a worker unresponsive", file: "internal/state/witness.go",
-		original:    "listClaimedWorkers(silentLists, certificate.Quorum)",
-		replacement: "listClaimedWorkers(silentLists, 2)",
-		test:        "internal/state TestSilenceNeedsThreeRenewedClaims",
+		original:    "listClaimedWorkers(unresponsiveLists, certificate.Quorum)",
+		replacement: "listClaimedWorkers(unresponsiveLists, 2)",
+		test:        "internal/state TestUnresponsiveWorkerNeedsThreeRenewedClaims",
 	},
 	{
 		name: "two renewed claims evict a worker", file: "internal/state/witness.go",
 		original:    "renewalCount >= certificate.Quorum",
 		replacement: "renewalCount >= 2",
-		test:        "internal/state TestSilenceNeedsThreeRenewedClaims",
+		test:        "internal/state TestUnresponsiveWorkerNeedsThreeRenewedClaims",
 	},
 	{
 		name: "a replayed report counts", file: "internal/state/witness.go",

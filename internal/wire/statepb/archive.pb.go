@@ -207,7 +207,7 @@ func (x *SegmentRequest) GetSegment() *SegmentRecord {
 	return nil
 }
 
-// SegmentResponse answers SegmentRequest.
+// SegmentResponse is the response to SegmentRequest.
 type SegmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The segment in the block format of S2. Empty if the manager lacks it.

@@ -143,7 +143,7 @@ type Report struct {
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	ClockMs       int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	StatusUpdates []*TaskStatusUpdate    `protobuf:"bytes,3,rep,name=status_updates,json=statusUpdates,proto3" json:"status_updates,omitempty"`
-	// Indexes of all workers that the manager finds silent and the state has up. Omitting one retracts the claim.
+	// Indexes of all workers that the manager finds unresponsive and the state has up. Omitting one retracts the claim.
 	UnresponsiveWorkers []uint32 `protobuf:"varint,4,rep,packed,name=unresponsive_workers,json=unresponsiveWorkers,proto3" json:"unresponsive_workers,omitempty"`
 	// Indexes of all workers that the manager hears and the state has down.
 	ResponsiveWorkers []uint32 `protobuf:"varint,5,rep,packed,name=responsive_workers,json=responsiveWorkers,proto3" json:"responsive_workers,omitempty"`

@@ -189,7 +189,7 @@ type WorkerRecord struct {
 	Down          bool                   `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
 	Evicted       bool                   `protobuf:"varint,5,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	ChangeCounter uint64                 `protobuf:"varint,6,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
-	// Set while the worker's tasks wait for a review.
+	// Set while the worker's tasks wait for a reconciliation.
 	ReviewCause *api.Cause `protobuf:"bytes,7,opt,name=review_cause,json=reviewCause,proto3" json:"review_cause,omitempty"`
 	Relabeled   bool       `protobuf:"varint,8,opt,name=relabeled,proto3" json:"relabeled,omitempty"`
 	// The orchestration time from which a down worker may be evicted.
@@ -577,7 +577,7 @@ type SlotRecord struct {
 	Restart       *RestartRecord         `protobuf:"bytes,9,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The revision of the slot's current or next task.
 	Revision uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
-	// No update is to blame if the slot's next task fits on no worker.
+	// No update is the cause if the slot's next task fits on no worker.
 	Exempt bool `protobuf:"varint,11,opt,name=exempt,proto3" json:"exempt,omitempty"`
 	// The slot's last task and its worker, while it has none. From feature level 2.
 	LastTaskId    uint64 `protobuf:"varint,40,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`

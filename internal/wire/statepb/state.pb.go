@@ -698,7 +698,7 @@ func (x *TimeSample) GetTimeMs() int64 {
 	return 0
 }
 
-// SuspectWorker is a worker that three managers have reported as silent.
+// SuspectWorker is a worker that three managers have reported as unresponsive.
 type SuspectWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block in which the third claim was executed.

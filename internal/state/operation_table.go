@@ -1,0 +1,295 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+)
+
+// operationTable has one definition for each kind of api.Operation. findDefinition searches it in order, so the
+// frequent kinds come first. operation.go explains the fields, and runs the steps.
+var operationTable []operationDefinition[*api.Operation]
+
+// A variable initializer cannot build the table, because the operations on proposals refer to it.
+func init() {
+	operationTable = slices.Concat(defineServiceOperations(), defineWorkerOperations(), defineSecretOperations(),
+		defineAccessOperations(), defineProposalOperations(), defineClusterOperations())
+}
+
+const (
+	roleScaler   = api.Role_ROLE_SCALER
+	roleDeployer = api.Role_ROLE_DEPLOYER
+	roleAdmin    = api.Role_ROLE_ADMIN
+	// roleJoinToken marks an operation that only a join token may sign.
+	roleJoinToken = api.Role_ROLE_UNSPECIFIED
+)
+
+func defineServiceOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetScaleService, operationDefinition[*api.ScaleService]{
+			action: "service.scale", featureLevel: 1, role: roleScaler, class: eventClassRoutine, flags: flagStartsTasks,
+			getTarget: (*api.ScaleService).GetName,
+			apply: func(s *State, r *request, scale *api.ScaleService) error {
+				return r.recordVersion(s.orchestrator.ScaleService(r.command.ID, scale))
+			},
+			summarize:     func(scale *api.ScaleService) string { return "replicas " + formatNumber(scale.Replicas) },
+			captureFields: (*State).captureReplicaCount,
+		}),
+		defineOperation((*api.Operation).GetDeployService, operationDefinition[*api.DeployService]{
+			action: "service.deploy", featureLevel: 1, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks,
+			getTarget: func(deploy *api.DeployService) string { return deploy.GetSpec().GetName() },
+			authorize: authorizeDeploy,
+			apply: func(s *State, r *request, deploy *api.DeployService) error {
+				if err := s.checkDeployGrant(r.command.ID, deploy); err != nil {
+					return err
+				}
+				return r.recordVersion(s.orchestrator.DeployService(r.command.ID, deploy, s.resolveSecret))
+			},
+			summarize:     func(deploy *api.DeployService) string { return "image " + deploy.GetSpec().GetTask().GetImage() },
+			captureFields: (*State).captureServiceFields,
+		}),
+		defineOperation((*api.Operation).GetRollbackService, operationDefinition[*api.RollbackService]{
+			action: "service.rollback", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
+			flags:     flagStartsTasks | flagRevisesStoredSpecs,
+			getTarget: (*api.RollbackService).GetName,
+			apply: func(s *State, r *request, rollback *api.RollbackService) error {
+				if err := s.checkRollbackGrant(r.command.ID, rollback); err != nil {
+					return err
+				}
+				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, s.resolveSecret)
+				r.revisionCost += s.orchestrator.GetRevisionCost(rollback.GetName())
+				return r.recordVersion(version, err)
+			},
+			captureFields: (*State).captureServiceFields,
+		}),
+		defineOperation((*api.Operation).GetRemoveService, operationDefinition[*api.RemoveService]{
+			action: "service.remove", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
+			getTarget: (*api.RemoveService).GetName,
+			apply: func(s *State, r *request, remove *api.RemoveService) error {
+				return s.orchestrator.RemoveService(r.command.ID, remove)
+			},
+			captureFields: (*State).captureServiceFields,
+		}),
+		defineOperation((*api.Operation).GetRebalanceService, operationDefinition[*api.RebalanceService]{
+			action: "service.rebalance", featureLevel: 1, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks,
+			getTarget: (*api.RebalanceService).GetName,
+			apply: func(s *State, r *request, rebalance *api.RebalanceService) error {
+				return s.orchestrator.RebalanceService(r.command.ID, rebalance)
+			},
+		}),
+		defineOperation((*api.Operation).GetGrantLogAccess, operationDefinition[*api.GrantLogAccess]{
+			action: "service.logs", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
+			getTarget: (*api.GrantLogAccess).GetService,
+			apply:     (*State).grantLogAccess,
+		}),
+	}
+}
+
+func defineWorkerOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetUpdateWorker, operationDefinition[*api.UpdateWorker]{
+			action: "worker.update", featureLevel: 1, role: roleAdmin, class: eventClassWorkload,
+			getTarget: (*api.UpdateWorker).GetName,
+			apply: func(s *State, r *request, update *api.UpdateWorker) error {
+				return s.orchestrator.UpdateWorker(r.command.ID, update)
+			},
+			summarize: func(update *api.UpdateWorker) string {
+				if update.Availability == nil {
+					return ""
+				}
+				return "availability " + formatAvailability(*update.Availability)
+			},
+			captureFields: (*State).captureWorkerFields,
+		}),
+		defineOperation((*api.Operation).GetJoinWorker, operationDefinition[*api.JoinWorker]{
+			action: "worker.join", featureLevel: 1, role: roleJoinToken, class: eventClassWorkload,
+			getTarget:     func(join *api.JoinWorker) string { return join.GetSpec().GetName() },
+			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.joinWorker(r, join.Spec) },
+			captureFields: (*State).captureWorkerFields,
+		}),
+		defineOperation((*api.Operation).GetAddWorker, operationDefinition[*api.AddWorker]{
+			action: "worker.add", featureLevel: 1, role: roleAdmin, class: eventClassWorkload,
+			getTarget:     func(add *api.AddWorker) string { return add.GetSpec().GetName() },
+			apply:         func(s *State, r *request, add *api.AddWorker) error { return s.addWorker(r.command.ID, add.Spec) },
+			captureFields: (*State).captureWorkerFields,
+		}),
+		defineOperation((*api.Operation).GetRemoveWorker, operationDefinition[*api.RemoveWorker]{
+			action: "worker.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
+			getTarget: (*api.RemoveWorker).GetName,
+			apply: func(s *State, r *request, remove *api.RemoveWorker) error {
+				return s.removeWorker(r.command.ID, remove)
+			},
+			captureFields: (*State).captureWorkerFields,
+		}),
+	}
+}
+
+func defineSecretOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetPutSecret, operationDefinition[*api.PutSecret]{
+			action: "secret.put", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
+			flags:     flagStartsTasks | flagRevisesStoredSpecs,
+			getTarget: (*api.PutSecret).GetName,
+			checkPrecondition: func(s *State, r *request) error {
+				// This code makes a client wait for the reconfiguration, and seal the secret for the next manager set.
+				return s.checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_WRONG_EPOCH)
+			},
+			apply:         (*State).putSecret,
+			captureFields: (*State).captureSecretFields,
+		}),
+		defineOperation((*api.Operation).GetRemoveSecret, operationDefinition[*api.RemoveSecret]{
+			action: "secret.remove", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
+			getTarget: (*api.RemoveSecret).GetName,
+			checkPrecondition: func(s *State, r *request) error {
+				return s.checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_CONFLICT)
+			},
+			apply:         func(s *State, _ *request, remove *api.RemoveSecret) error { return s.removeSecret(remove.Name) },
+			captureFields: (*State).captureSecretFields,
+		}),
+		defineOperation((*api.Operation).GetReshareSecret, operationDefinition[*api.ReshareSecret]{
+			action: "secret.reshare", featureLevel: 1, role: roleAdmin, class: eventClassRoutine,
+			getTarget: (*api.ReshareSecret).GetName,
+			apply:     func(s *State, _ *request, reshare *api.ReshareSecret) error { return s.reshareSecret(reshare) },
+		}),
+	}
+}
+
+func defineAccessOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetAddOperator, operationDefinition[*api.Operator]{
+			action: "operator.add", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			getTarget:     (*api.Operator).GetName,
+			apply:         func(s *State, _ *request, operator *api.Operator) error { return s.addOperator(operator) },
+			summarize:     func(operator *api.Operator) string { return "role " + api.FormatRole(operator) },
+			captureFields: (*State).captureOperatorFields,
+		}),
+		defineOperation((*api.Operation).GetUpdateOperator, operationDefinition[*api.UpdateOperator]{
+			action: "operator.update", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			getTarget:     (*api.UpdateOperator).GetName,
+			apply:         func(s *State, _ *request, update *api.UpdateOperator) error { return s.updateOperator(update) },
+			captureFields: (*State).captureOperatorFields,
+		}),
+		defineOperation((*api.Operation).GetSuspendOperator, operationDefinition[*api.SuspendOperator]{
+			action: "operator.suspend", featureLevel: 2, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
+			getTarget:     (*api.SuspendOperator).GetName,
+			apply:         func(s *State, _ *request, suspend *api.SuspendOperator) error { return s.suspendOperator(suspend.Name) },
+			captureFields: (*State).captureOperatorFields,
+		}),
+		defineOperation((*api.Operation).GetRemoveOperator, operationDefinition[*api.RemoveOperator]{
+			action: "operator.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
+			getTarget:     (*api.RemoveOperator).GetName,
+			apply:         func(s *State, _ *request, remove *api.RemoveOperator) error { return s.removeOperator(remove.Name) },
+			captureFields: (*State).captureOperatorFields,
+		}),
+		defineOperation((*api.Operation).GetCreateJoinToken, operationDefinition[*api.JoinToken]{
+			action: "join-token.create", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			getTarget:     (*api.JoinToken).GetName,
+			apply:         (*State).createJoinToken,
+			summarize:     func(token *api.JoinToken) string { return "uses " + formatNumber(token.RemainingUses) },
+			captureFields: (*State).captureJoinTokenFields,
+		}),
+		defineOperation((*api.Operation).GetRevokeJoinToken, operationDefinition[*api.RevokeJoinToken]{
+			action: "join-token.revoke", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
+			getTarget:     (*api.RevokeJoinToken).GetName,
+			apply:         func(s *State, _ *request, revoke *api.RevokeJoinToken) error { return s.revokeJoinToken(revoke.Name) },
+			captureFields: (*State).captureJoinTokenFields,
+		}),
+		defineOperation((*api.Operation).GetUpdateGrant, operationDefinition[*api.UpdateGrant]{
+			action: "grant.update", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			getTarget:     (*api.UpdateGrant).GetService,
+			apply:         func(s *State, _ *request, update *api.UpdateGrant) error { return s.updateGrant(update) },
+			captureFields: (*State).captureGrantFields,
+		}),
+		defineOperation((*api.Operation).GetCancelCommand, operationDefinition[*api.CancelCommand]{
+			action: "command.cancel", featureLevel: 2, role: roleScaler, class: eventClassRoutine,
+			getTarget: func(cancel *api.CancelCommand) string { return formatID(cancel.CommandId) },
+			// No prefix applies to a command ID. cancelCommand limits an operator to its own commands.
+			authorize: func(*api.Operator, *api.CancelCommand) error { return nil },
+			apply: func(s *State, r *request, cancel *api.CancelCommand) error {
+				return s.cancelCommand(r, cancel.CommandId)
+			},
+		}),
+	}
+}
+
+func defineProposalOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetSetApprovalThreshold, operationDefinition[*api.SetApprovalThreshold]{
+			action: "cluster.approval-threshold", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, r *request, set *api.SetApprovalThreshold) error {
+				return s.setApprovalThreshold(r, set.Threshold)
+			},
+			captureFields: (*State).captureApprovalThreshold,
+		}),
+		defineOperation((*api.Operation).GetCreateProposal, operationDefinition[*api.CreateProposal]{
+			action: "proposal.create", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, r *request, create *api.CreateProposal) error {
+				return s.createProposal(r, create.Changes)
+			},
+			summarize: summarizeProposal,
+		}),
+		defineOperation((*api.Operation).GetApproveProposal, operationDefinition[*api.ApproveProposal]{
+			action: "proposal.approve", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			getTarget: func(approve *api.ApproveProposal) string { return formatID(approve.Id) },
+			apply: func(s *State, r *request, approve *api.ApproveProposal) error {
+				return s.approveProposal(r, approve.Id)
+			},
+		}),
+		defineOperation((*api.Operation).GetWithdrawProposal, operationDefinition[*api.WithdrawProposal]{
+			action: "proposal.withdraw", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			getTarget: func(withdraw *api.WithdrawProposal) string { return formatID(withdraw.Id) },
+			apply: func(s *State, r *request, withdraw *api.WithdrawProposal) error {
+				return s.withdrawProposal(r, withdraw.Id)
+			},
+		}),
+	}
+}
+
+func defineClusterOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetBeginReplacement, operationDefinition[*api.BeginReplacement]{
+			action: "replacement.begin", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			getTarget: func(begin *api.BeginReplacement) string { return begin.GetNewcomer().GetName() },
+			apply:     func(s *State, _ *request, begin *api.BeginReplacement) error { return s.beginReplacement(begin) },
+			summarize: func(begin *api.BeginReplacement) string { return "replaces manager " + formatNumber(begin.Index) },
+		}),
+		defineOperation((*api.Operation).GetStageManagerSet, operationDefinition[*api.StageManagerSet]{
+			action: "replacement.stage", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, _ *request, stage *api.StageManagerSet) error { return s.stageManagerSet(stage.Offers) },
+		}),
+		defineOperation((*api.Operation).GetCompleteReplacement, operationDefinition[*api.CompleteReplacement]{
+			action: "replacement.complete", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, _ *request, complete *api.CompleteReplacement) error {
+				return s.completeReplacement(complete.ManagerSetHash)
+			},
+			summarize: func(complete *api.CompleteReplacement) string {
+				return fmt.Sprintf("manager set %x", complete.ManagerSetHash)
+			},
+		}),
+		defineOperation((*api.Operation).GetCancelReplacement, operationDefinition[*api.CancelReplacement]{
+			action: "replacement.cancel", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, _ *request, _ *api.CancelReplacement) error { return s.cancelReplacement() },
+		}),
+		defineOperation((*api.Operation).GetSetFeatureLevel, operationDefinition[*api.SetFeatureLevel]{
+			action: "cluster.feature-level", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			getTarget: func(set *api.SetFeatureLevel) string { return formatNumber(set.Level) },
+			apply:     func(s *State, _ *request, set *api.SetFeatureLevel) error { return s.setFeatureLevel(set.Level) },
+		}),
+	}
+}
+
+// formatID returns the ID of a command or a proposal as the target of an event.
+func formatID(id []byte) string { return fmt.Sprintf("%.32x", id) }
+
+func summarizeProposal(create *api.CreateProposal) string {
+	var summaries []string
+	for _, change := range create.Changes {
+		proposed := change.ToOperation()
+		definition := findDefinition(proposed)
+		words := []string{definition.action, definition.getTarget(proposed), definition.summarize(proposed)}
+		summaries = append(summaries, strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " "))
+	}
+	return strings.Join(summaries, "; ")
+}
