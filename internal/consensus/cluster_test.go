@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -26,14 +27,6 @@ const (
 )
 
 var honest = []int{0, 2, 3}
-
-// application selects between views of one block and of many.
-type application struct {
-	*ledger.Ledger
-	isPipelined bool
-}
-
-func (a application) AllowsPipelining(*ledger.State) bool { return a.isPipelined }
 
 type member struct {
 	*consensus.Core
@@ -74,6 +67,10 @@ func startCluster(t *testing.T, isPipelined bool) *cluster {
 	scheme := &consensustest.HashScheme{}
 	for index := range c.members {
 		c.members[index] = &member{signer: consensustest.NewGenesisSigner(scheme, index), ledger: &ledger.Ledger{}}
+		if !isPipelined {
+			c.members[index].ledger.SequentialCommands = math.MaxUint64
+		}
+		c.members[index].application = consensus.EraseTypes(c.members[index].ledger)
 		c.members[index].ledger.Install(&ledger.State{}, nil, certificate.Checkpoint{})
 		c.restartMember(index)
 	}
@@ -90,7 +87,6 @@ func (c *cluster) restartMember(index int) {
 		root = consensus.Root{Checkpoint: last.Checkpoint, Commit: last.Proof.Certificate, State: last.Execution.State}
 	}
 	restarted.policy = leadership.New(index, leadership.DefaultMaxTimeout)
-	restarted.application = consensus.EraseTypes(application{restarted.ledger, c.isPipelined})
 	restarted.Core = consensus.New(consensus.Config{
 		Signer: *restarted.signer, Application: restarted.application, Policy: restarted.policy,
 		Statistics: &consensus.Statistics{}, Root: root,

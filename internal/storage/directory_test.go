@@ -6,11 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/stretchr/testify/require"
 )
 
-// A process can die after it has created a directory and before it has synced the parent.
+// A process can exit after it has created a directory and before it has synced the parent.
 func TestCreateDirectorySyncsWhatAnEarlierProcessLeftUnsynced(t *testing.T) {
 	for _, unsynced := range []string{"/data/replica", "/data/replica/log"} {
 		fs := vfs.NewCrashableMem()
