@@ -92,7 +92,7 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 			return []*peerpb.Vote{c.signVote(2, x), c.signSkip(2, 1)}, nil
 		},
 		"lock with one vote": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) { return []*peerpb.Vote{c.signVote(2, x)}, nil },
-		"lock with a rival": func(c *cluster, x, y, _ proposal) (_, _ []*peerpb.Vote) {
+		"lock with a conflicting block": func(c *cluster, x, y, _ proposal) (_, _ []*peerpb.Vote) {
 			return []*peerpb.Vote{c.signVote(2, x), c.signVote(3, y)}, nil
 		},
 		"lock across views": func(c *cluster, x, _, _ proposal) (_, _ []*peerpb.Vote) {

@@ -119,11 +119,11 @@ func TestThreeClosingVotesSelectTheBase(t *testing.T) {
 // The chain of a closing vote is unsigned. If a gap in it counted as a fork, a relay could select a base below a commit.
 func TestClosingVoteWithABrokenChainIsInvalid(t *testing.T) {
 	for name, alter := range map[string]func(c *cluster, vote *peerpb.Vote){
-		"no ancestors":     func(_ *cluster, vote *peerpb.Vote) { vote.Ancestors = nil },
-		"a gap at the end": func(_ *cluster, vote *peerpb.Vote) { vote.Ancestors = vote.Ancestors[1:] },
-		"no commit":        func(_ *cluster, vote *peerpb.Vote) { vote.Commit = nil },
-		"a rival ancestor": func(c *cluster, vote *peerpb.Vote) { vote.Ancestors[0] = c.buildBlock("ax").Header.Header },
-		"a forged commit":  func(_ *cluster, vote *peerpb.Vote) { vote.Commit.Signatures = vote.Commit.Signatures[1:] },
+		"no ancestors":           func(_ *cluster, vote *peerpb.Vote) { vote.Ancestors = nil },
+		"a gap at the end":       func(_ *cluster, vote *peerpb.Vote) { vote.Ancestors = vote.Ancestors[1:] },
+		"no commit":              func(_ *cluster, vote *peerpb.Vote) { vote.Commit = nil },
+		"a conflicting ancestor": func(c *cluster, vote *peerpb.Vote) { vote.Ancestors[0] = c.buildBlock("ax").Header.Header },
+		"a forged commit":        func(_ *cluster, vote *peerpb.Vote) { vote.Commit.Signatures = vote.Commit.Signatures[1:] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)

@@ -98,7 +98,7 @@ func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
 		return true
 	}
 	s.sendFromFaulty(managerA, &peerpb.PeerMessage{BlockRequest: hash[:]})
-	s.waitUntil("A has served the rival", time.Second, func() bool { return isServed })
+	s.waitUntil("A has served the conflicting block", time.Second, func() bool { return isServed })
 }
 
 func TestManagerWithOnlyItsKeysRejoinsAndThenReplacesAnother(t *testing.T) {
