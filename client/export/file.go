@@ -16,8 +16,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // field is one value of a spec, under a path such as task.ports[0].target.

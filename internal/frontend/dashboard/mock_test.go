@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/dashboard"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // mockReader responds to each query with one result, which may hold what no cluster would accept, and never changes.

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 type taskEntry = entry[*api.TaskInfo]

@@ -16,8 +16,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/localhttp"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // Config configures New.

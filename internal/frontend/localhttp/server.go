@@ -14,7 +14,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // Listen listens on address, a host:port whose host is localhost or a loopback IP address. Port 0 selects a free port.

@@ -5,8 +5,8 @@ import (
 	"os"
 
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // PrintNotices prints lines to standard error, as one block for the whole invocation.

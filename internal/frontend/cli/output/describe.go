@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // GetNodeName returns the name of node.

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/lists"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // Object is a JSON object.

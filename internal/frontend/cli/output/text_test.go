@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/frontend/apijson"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 const controlText = "a\x1b[2Jb\r\nc\td\u009b\u202e\x7f\U000e0001é"

@@ -12,10 +12,10 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/client/export"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 func addStreamsFlag(command *cobra.Command, usage string) *[]api.EventStream {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // verifiedEvidence is misbehavior that a manager's own signatures prove.

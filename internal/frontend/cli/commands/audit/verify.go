@@ -7,8 +7,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // newVerifyCommand returns an offline `verify` command. verify returns the JSON and text forms of what a proof shows.

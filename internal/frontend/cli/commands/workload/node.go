@@ -9,13 +9,13 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/listing"
 	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/cli/progress"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 var nodeListing = listing.Definition[*api.WorkerInfo]{

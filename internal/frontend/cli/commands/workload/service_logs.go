@@ -11,12 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/client"
-	"github.com/quorate/quorate/internal/frontend/apijson"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/listing"
 	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // logTimeLayout has a fixed width, so that lines sort by time.
