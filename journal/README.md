@@ -1,0 +1,152 @@
+# Journal
+
+Each entry records one design decision: the problem, how it was found, the options with their numbers, what failed, and why one was chosen. An entry
+describes the code of its time, so its figures, names and paths may be out of date. The [manual](../README.md#manual) describes today's product.
+
+To learn why Quorate is built as it is, read [the starting design](starting-design.md), then [leader replacement](leader-replacement.md) and
+[pipelined views](pipelined-views.md). A new entry needs a line on this page, which `go test ./internal/e2e/architecture` checks.
+
+## Overall design
+
+- [starting-design](starting-design.md): the plan before any code existed, and what became of each part.
+- [code-layout](code-layout.md): the layout of the packages, the split of the largest types, and the shared test harnesses.
+- [design-review](design-review.md): a review for duplicated logic and for pages that lagged the code.
+- [protocol-and-security-review](protocol-and-security-review.md): a review of the protocol and of security, and its findings.
+- [wrong-results-review](wrong-results-review.md): a review of the remaining wrong results, and of the docker driver.
+
+## Consensus and leaders
+
+- [leader-replacement](leader-replacement.md): how leaders are replaced, who may trigger it, and how workers learn the manager set.
+- [vote-rounds](vote-rounds.md): one round of votes or two.
+- [early-skip-votes](early-skip-votes.md): skipping a suspected leader's view in advance, or plain rotation.
+- [early-proposals](early-proposals.md): proposing before the parent's certificate, with one block in each view.
+- [pipelined-views](pipelined-views.md): many blocks in one view, and the closing votes that end it.
+- [pipelined-views-review](pipelined-views-review.md): an independent review of that protocol.
+- [leader-policy](leader-policy.md): who leads, and when a leader is skipped.
+- [expensive-blocks](expensive-blocks.md): a leader that delays commands by keeping its followers busy.
+
+## Storage and recovery
+
+- [replica-structure](replica-structure.md): the layers between the consensus core and the disk.
+- [log-storage](log-storage.md): plain segment files or Pebble.
+- [signing-journal](signing-journal.md): one sync for each vote.
+- [rejoin-tie](rejoin-tie.md): how one equivocation during one rejoin stopped the cluster for good.
+- [catch-up-costs](catch-up-costs.md): catch-up and snapshots that cost in proportion to what is missing.
+- [succession](succession.md): moving workers to a restored cluster.
+
+## The network
+
+- [wire-protocol](wire-protocol.md): gRPC or frames on TLS.
+- [bulk-data](bulk-data.md): keeping large commands off the path of small ones.
+- [packet-loss](packet-loss.md): parity over several connections, so that a lost packet costs milliseconds.
+
+## The state machine
+
+- [fleet-state-layout](fleet-state-layout.md): the copy-on-write layout of services, tasks and workers.
+- [scheduler-index](scheduler-index.md): finding the best worker without a scan.
+- [rollouts-and-moves](rollouts-and-moves.md): rolling updates, drains and evictions.
+- [orchestrator-invariants](orchestrator-invariants.md): the invariants that exposed wrong decisions of the orchestrator.
+- [eviction-delay](eviction-delay.md): why an eviction waits 3 s.
+- [eviction-after-outages](eviction-after-outages.md): evictions after shared outages, and workers without a lease.
+- [status-signatures](status-signatures.md): two witnesses or workers' signatures.
+- [witness-reports](witness-reports.md): reports that a leader can delay or replay.
+- [sessions-and-unknown-outcomes](sessions-and-unknown-outcomes.md): applying each command exactly once and in order.
+- [result-eviction-and-cancellation](result-eviction-and-cancellation.md): the results of exited clients, and commands that apply late.
+- [replacement-in-the-state](replacement-in-the-state.md): replacing a manager in several commands.
+- [feature-level-2](feature-level-2.md): keeping level 1 exact, and every level deterministic.
+- [event-history](event-history.md): an event history that a stolen key cannot flush.
+- [task-history](task-history.md): recording why each task ended.
+
+## The manager
+
+- [manager](manager.md): valid blocks, reports, leases and the manager's costs.
+- [signature-verification](signature-verification.md): verifying commands singly or in batches.
+- [order-push](order-push.md): assignment updates from all four managers, or from the nearest.
+- [order-pacing](order-pacing.md): assignment updates on a saturated link.
+- [pushed-shares](pushed-shares.md): sending secret shares with the assignment update.
+
+## Access and secrets
+
+- [operator-bounds](operator-bounds.md): quotas and expiry for an operator's key.
+- [two-administrators](two-administrators.md): approval by two administrators for changes of access.
+- [secret-binding](secret-binding.md): what the ciphertexts of a secret are bound to.
+- [task-logs](task-logs.md): task output through an untrusted manager.
+
+## Workers and containers
+
+- [worker-guard](worker-guard.md): what a worker checks, and what that costs.
+- [worker-identity](worker-identity.md): one agent for each key, and removal by certificate.
+- [worker-message-costs](worker-message-costs.md): bounding the work that one manager can cause a worker.
+- [process-driver](process-driver.md): running 15,000 child processes, each at most once.
+- [task-supervisor](task-supervisor.md): a supervisor process that outlives the agent.
+- [docker-driver](docker-driver.md): running real containers.
+- [pull-before-stop](pull-before-stop.md): pulling the new image before an update stops the old task.
+- [stop-delay](stop-delay.md): the delay before the stop signal.
+- [service-data-path](service-data-path.md): an overlay network, or translation to host ports.
+- [endpoint-distribution](endpoint-distribution.md): certified endpoints that do not slow assignment updates.
+
+## Clients and tools
+
+- [client-commands](client-commands.md): one outcome for each command, in send order.
+- [client-reads](client-reads.md): which managers send the result of a read.
+- [command-line](command-line.md): when the CLI stops waiting, its identity, and the development cluster.
+- [operator-waits](operator-waits.md): the round trips of new clients, watches, rollouts and replacements.
+- [true-outcomes](true-outcomes.md): exit codes and alerts that do not mislead.
+- [stack-files](stack-files.md): where a stack deploy must differ from compose-go.
+- [docker-semantics](docker-semantics.md): reading stack files and flags as Docker does.
+- [gateway](gateway.md): the HTTP gateway.
+- [dashboard](dashboard.md): where the dashboard runs, and what it shows.
+- [alerts-and-packaging](alerts-and-packaging.md): alerts on metrics that one manager may falsify, and the package.
+
+## Verification
+
+- [consensus-model](consensus-model.md): checking the voting rules exhaustively.
+- [simulator](simulator.md): the deterministic simulator.
+- [adaptive-adversary](adaptive-adversary.md): a simulated adversary that reacts to what it sees.
+- [strategy-search](strategy-search.md): searching for the faulty manager that causes the most delay.
+- [lab](lab.md): the lab's network delay, its effect latency, and what its checker trusts.
+- [liar](liar.md): the lab's faulty manager, and the takeover test.
+- [audit](audit.md): a second checker, written from the documents alone.
+- [planted-bugs](planted-bugs.md): showing that the tests can fail.
+- [process-histories](process-histories.md): random histories on real processes.
+- [regression-tests](regression-tests.md): whether the tests of the first release's faults fail on that release.
+- [rare-failures](rare-failures.md): four failures that were each seen once or twice.
+
+## Performance and measurements
+
+- [baseline](baseline.md): the first commit that could be measured.
+- [manager-cpu](manager-cpu.md): a manager's CPU time, idle and at peak load.
+- [bulk-load](bulk-load.md): small commands beside a drain, a large deploy and a flood.
+- [execution-at-scale](execution-at-scale.md): execution at ten times the fleet.
+- [fleet-at-ten-times](fleet-at-ten-times.md): the tail latency, the setup and the restart at that size.
+- [separate-machines](separate-machines.md): what runs on separate machines exposed.
+- [feature-timings](feature-timings.md): the features whose time grew faster than their job.
+- [peer-comparison](peer-comparison.md): comparing fairly with SwarmKit, CometBFT and etcd.
+- [release-0.1.0-figures](release-0.1.0-figures.md): the figures of release 0.1.0 on separate machines, on lossy links and for each feature.
+- [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
+
+## Old terms and paths
+
+Entries from before the [reorganization](code-layout.md) use these terms. The [glossary](../docs/glossary.md) defines the current ones.
+
+| in older entries | today |
+| --- | --- |
+| liar; lie | faulty or Byzantine manager; behavior |
+| fact | task status update |
+| order (to a worker) | assignment update |
+| answer | response |
+| handover; newcomer | reconfiguration; learner |
+| silent, silence; heard | unresponsive, heartbeat timeout; last seen |
+| victim; culprit | target; faulty signer |
+| obstructor | a manager with an omission fault |
+| standing | membership status |
+| offense; probation; judge | violation; observation period; evaluate |
+| world; tactic | simulator; strategy |
+| part (of the lab) | component |
+| review (of a service) | reconcile |
+| currency | freshness |
+| mark (of a manager) | the high-water mark of release 0.1.0, which the signing journal replaced |
+| the first release, the previous release, `741d9ee` | release 0.1.0 |
+
+| old path | today |
+| --- | --- |
