@@ -150,3 +150,17 @@ Entries from before the [reorganization](code-layout.md) use these terms. The [g
 
 | old path | today |
 | --- | --- |
+| `audit`, `model`, `mutations` | the same names in `internal/verify` |
+| `internal/lab`, `simulation`, `testcluster`, `dockertest`, `release`, `fuzzing` | the same names in `internal/verify` |
+| `internal/architecture`, `install`, `invariants`, `takeover`, `timings` | the same names in `internal/e2e` |
+| `internal/cli`, `compose`, `dashboard`, `gateway`, `localhttp` | the same names in `internal/frontend` |
+| `internal/bootstrap`, `devcluster` | the same names in `internal/cluster` |
+| `internal/link`, `transport`, `directory`, `tasklog`, `apijson` | the same names in `internal/wire` |
+| `internal/orderdelta` | `internal/wire/delta` |
+| `internal/taskspec`, `registry` | the same names in `internal/spec` |
+| `internal/wait`, `coroutine` | the same names in `internal/async` |
+| `internal/keystore` | `internal/storage/keystore` |
+| `internal/state/fleet` | `store`, `scheduler`, `orchestrator`, `query` and `snapshot` in `internal/state` |
+| `internal/worker/guard.go`, `overlay`, `discovery` | `guard` and `network` in `internal/worker` |
+| the messages of managers and workers in `api` | `peerpb`, `statepb`, `workerpb` and `streampb` in `internal/wire` |
+| `internal/require` | the library testify |

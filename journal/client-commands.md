@@ -20,7 +20,7 @@ leave a gap that blocks the session. For the same reason `Submit` refuses whatev
 | Name the predecessor in the new session's first command | No pause, but a new rule in the state machine, to save one commit latency every 22 minutes. |
 | Drain first (chosen) | Free whenever nothing is in flight after half of the lifetime; a pause of one commit at three quarters otherwise. |
 
-A hole in the starting design: it dates commands from the managers' clocks, but expires sessions in cluster time, which stands still
+A hole in the [starting design](starting-design.md): it dates commands from the managers' clocks, but expires sessions in cluster time, which stands still
 during an outage. After a long outage the clocks say that the session is over while its commands can still apply, and so after those
 of a new session. The client abandons a session only when a verified read shows cluster time past its expiry. Until then new commands
 are refused.

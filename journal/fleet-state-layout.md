@@ -34,7 +34,7 @@ that block from 552 to 515 allocations, and from 353, 355 and 361 µs to 360, 32
 
 ## The budget
 
-The starting design asks for one fair budget. One class cannot both finish a command of 800 changes in its own block and keep
+The [starting design](starting-design.md) asks for one fair budget. One class cannot both finish a command of 800 changes in its own block and keep
 the blocks of a 100,000-replica deploy short, so the services of a block's own commands have a budget apart from the backlog.
 The first version gave the backlog 1,280 changes in every block, and such blocks took up to 22 ms at p99, which each arriving
 command would wait for. It now gets about a quarter of that while commands keep arriving. `bulk-load.md` has the effect end to

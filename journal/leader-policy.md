@@ -10,7 +10,7 @@ the rest of the time, and it must not be able to cost much while staying unsuspe
 
 ## Decisions
 
-**The early skip is sent on entering the previous view.** The starting design sent it with the previous vote. A lock needs two
+**The early skip is sent on entering the previous view.** The [starting design](starting-design.md) sent it with the previous vote. A lock needs two
 votes and a skip certificate three, so the next leader would have waited for the slowest manager. Two views early would be
 better still, but the floor of a rejoin covers only one.
 

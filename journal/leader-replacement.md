@@ -61,6 +61,8 @@ ordinary catch-up, so no code runs two epochs.
 
 ## Holes in the starting design
 
+The [starting design](starting-design.md) missed the following.
+
 - **Descendants of a handover had rising heights.** The old epoch could certify h + 2 while the new one started at h + 1. A worker
   that had verified h + 2 would then refuse fresh orders, and one height would name two states. Descendants now repeat the height.
 - **The new epoch had no agreed parent.** Managers commit different descendants, and a handover certificate does not contain the

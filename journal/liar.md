@@ -85,6 +85,8 @@ the demo now read the event trail.
 
 ## Holes in the starting design
 
+The [starting design](starting-design.md) missed the following.
+
 - "A stolen manager cannot choose placements" is true only of a given order of commands. A leader orders different sessions within its
   block, and placements depend on that order.
 - Pinned sets make old signing keys valuable forever: three of one epoch can mislead a worker or client that still pins it. Erasing old

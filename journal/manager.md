@@ -2,7 +2,7 @@
 
 ## Blocks are valid only if an honest leader could have built them
 
-The starting design makes execution total: a duplicate or a gap in a block just produces no result. That is safe, but a liar could
+The [starting design](starting-design.md) makes execution total: a duplicate or a gap in a block just produces no result. That is safe, but a liar could
 fill each of its blocks with 4,096 replayed or self-signed commands, about 0.2 s of signature checks, and nobody could blame it.
 So `validatePayload` refuses a block unless every command is the next of its session, every report is new, and no signer has more
 than 256 commands. An invalid block makes its leader the suspect. The verdict must not depend on the pool, which only saves

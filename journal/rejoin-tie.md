@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design lets a manager that lost its log sign nothing until a fresh nonce has committed, and counts it as failed until
+The [starting design](starting-design.md) lets a manager that lost its log sign nothing until a fresh nonce has committed, and counts it as failed until
 then. With a liar that makes two faults, so a pause was expected. The audit, which runs real processes and reads no internal code,
 found that the pause never ended: three minutes after the liar had been restarted as an honest binary, all four managers were connected,
 in one view, and nothing committed. It happened in 12 of 16 seeds. Replacement and backup both need a commit, so the only remedy was an

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design replaces a manager with one command that names four fresh keys, and requires new shares of every
+The [starting design](starting-design.md) replaces a manager with one command that names four fresh keys, and requires new shares of every
 secret. Shares are sealed to the new keys, so the keys must be fixed first. They do not fit either: 10,000 secrets with four
 80-byte shares each are over 3 MB, and a command is at most 2 MiB.
 

@@ -43,7 +43,7 @@ Choosing one source needs scores and timeouts, and a liar trickles just inside t
 to be ahead needs neither. It costs up to three times the bandwidth for blocks, of which the log holds two snapshot intervals.
 Snapshots are larger, so their chunks are striped, and only the last are requested twice.
 
-The starting design had two peers vouch for one digest. Then a liar's bad chunk shows only at the end, and nobody knows whose it was.
+The [starting design](starting-design.md) had two peers vouch for one digest. Then a liar's bad chunk shows only at the end, and nobody knows whose it was.
 They now vouch for a list of chunk digests.
 
 Snapshots at fixed heights fit no load: a block holds between 0 and 6 MiB. They follow the chain's cumulative bytes, which all

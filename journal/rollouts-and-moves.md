@@ -20,6 +20,8 @@ assigned tasks in a slot.
 
 ## Holes in the starting design
 
+The [starting design](starting-design.md) missed the following.
+
 - **A superseding update could take down healthy replicas first.** Walking slots in order after a failed update leaves the
   broken slot broken while it replaces working ones. A rollout now begins with the slots that serve nothing, and they count
   against its first batch.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design seals each share to a manager, and the data key to the recovery key, but does not say under which context. One manager holds
+The [starting design](starting-design.md) seals each share to a manager, and the data key to the recovery key, but does not say under which context. One manager holds
 every sealed share and every ciphertext. With an operator who may only write secrets under a name prefix, that gives two ways to read any secret:
 
 1. Write the stolen payload and sealed shares under a name inside the prefix, and run a task that uses it. Honest managers open their shares.

@@ -13,7 +13,7 @@ client could sign two expiries for one ID; once the first record was swept, sequ
 expiry first in the key, expired sessions are also a prefix of the table, so the sweep needs no second index.
 
 **Four classes, and only one writes.** `Classify` and `Execute` share one function, so the pool and the state cannot
-disagree. Two cases in the starting design looked like rejections and are not:
+disagree. Two cases in the [starting design](starting-design.md) looked like rejections and are not:
 
 - A new cluster has time 0, and after an outage cluster time lags by the length of the outage. Clients date sessions from
   real clocks, so the expiry is then more than the one-hour lifetime ahead. Rejecting needs a record, or the command could

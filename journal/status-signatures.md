@@ -3,7 +3,7 @@
 ## The problem
 
 One manager must not be able to forge a task's status. Either workers sign what they say and blocks carry it, or each manager reports what it
-heard over mTLS and the state believes two of them. The starting design chose witnesses to save signatures. They need claims in the state, rules
+heard over mTLS and the state believes two of them. The [starting design](starting-design.md) chose witnesses to save signatures. They need claims in the state, rules
 for recency and a rule for disputed exits ([witness-reports.md](witness-reports.md)), so the saving has to be real.
 
 ## The alternative

@@ -3,8 +3,8 @@
 ## The problem
 
 With four managers, one vote round is enough to commit. The price is unusual rules: a lock may count skip votes, may exist without an
-honest block vote, and is unusable until its block is held. PBFT and Simplex have simpler rules and a second round. The starting
-design calculated that round at 16 ms of p99 without a fault, and 27 ms with a liar. Nobody had measured it.
+honest block vote, and is unusable until its block is held. PBFT and Simplex have simpler rules and a second round. The [starting
+design](starting-design.md) calculated that round at 16 ms of p99 without a fault, and 27 ms with a liar. Nobody had measured it.
 
 ## The alternative
 

@@ -8,7 +8,7 @@ outage honest managers sign a whole series, and a lying leader can feed the seri
 
 ## What "recent" and "renewed" mean
 
-The starting design evicts a worker on three recent claims, renewed after the third committed, and does not say how the
+The [starting design](starting-design.md) evicts a worker on three recent claims, renewed after the third committed, and does not say how the
 state can know either. Three readings, compared by argument:
 
 | evidence | against a stock of old reports | against a skewed honest clock |

@@ -43,6 +43,8 @@ if more than one manager has been rolled back.
 
 ## Holes in the starting design
 
+The [starting design](starting-design.md) missed the following.
+
 - **Height does not order checkpoints.** A new epoch starts from the handover block, so its heights repeat those of that
   block's committed descendants. A worker that had verified a descendant would refuse the new epoch's first orders. The
   mark is (epoch, height), and is void in a restored cluster.

@@ -50,39 +50,59 @@ func readImports(t *testing.T) map[string][]string {
 	return imports
 }
 
-// readLayers returns the directories in the first column of the package table, in reading order.
-func readLayers(t *testing.T) (layers []string) {
+// layer is one entry in the package tables of docs/architecture.md.
+type layer struct {
+	directory string
+	// includesSubpackages is false for the package at the root of a row's directory, whose subpackages have entries.
+	includesSubpackages bool
+}
+
+var packageTableRow = regexp.MustCompile("(?m)^\\| `([^`]+)` \\| `([^|]+)` \\|")
+
+// readLayers returns the entries of the package tables. A package may import only its own entry and later ones.
+func readLayers(t *testing.T) (layers []layer) {
 	document, err := fs.ReadFile(moduleFiles, "docs/architecture.md")
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(document), "\n## Packages\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, row := range regexp.MustCompile("(?m)^\\| (`[^|]*`) \\|").FindAllStringSubmatch(section, -1) {
-		layers = append(layers, strings.Split(strings.ReplaceAll(row[1], "`", ""), ", ")...)
+	for _, heading := range []string{"Verification", "The product"} {
+		_, section, isFound := strings.Cut(string(document), "\n### "+heading+"\n")
+		require.True(t, isFound, "docs/architecture.md has no section %q", heading)
+		section, _, _ = strings.Cut(section, "\n#")
+		for _, row := range packageTableRow.FindAllStringSubmatch(section, -1) {
+			for name := range strings.SplitSeq(row[2], "`, `") {
+				if name == path.Base(row[1]) {
+					layers = append(layers, layer{directory: row[1]})
+				} else {
+					layers = append(layers, layer{directory: path.Join(row[1], name), includesSubpackages: true})
+				}
+			}
+		}
 	}
 	return layers
 }
 
 func isWithin(name, directory string) bool { return strings.HasPrefix(name+"/", directory+"/") }
 
-// findLayer returns the index of the directory that holds the package name, or -1.
-func findLayer(directories []string, name string) int {
-	return slices.IndexFunc(directories, func(directory string) bool { return isWithin(name, directory) })
+// findLayer returns the index of the layer that holds the package name, or -1.
+func findLayer(layers []layer, name string) int {
+	return slices.IndexFunc(layers, func(candidate layer) bool {
+		return name == candidate.directory || candidate.includesSubpackages && isWithin(name, candidate.directory)
+	})
 }
 
 func TestImportsPointDownTheDocumentedTable(t *testing.T) {
 	imports, layers := readImports(t), readLayers(t)
 	for _, layer := range layers {
-		if _, err := fs.Stat(moduleFiles, layer); err != nil {
-			t.Errorf("the table in docs/architecture.md lists %s: %v", layer, err)
+		if _, err := fs.Stat(moduleFiles, layer.directory); err != nil {
+			t.Errorf("the tables in docs/architecture.md list %s: %v", layer.directory, err)
 		}
 	}
 	for importer, paths := range imports {
-		importerLayer := findLayer(layers, importer)
-		if importerLayer < 0 {
-			t.Errorf("the table in docs/architecture.md lacks %s", importer)
+		importerIndex := findLayer(layers, importer)
+		if importerIndex < 0 {
+			t.Errorf("the tables in docs/architecture.md lack %s", importer)
 		}
 		for _, imported := range paths {
-			if layer := findLayer(layers, imported); 0 <= layer && layer < importerLayer {
+			if index := findLayer(layers, imported); 0 <= index && index < importerIndex {
 				t.Errorf("%s imports %s, which precedes it in docs/architecture.md", importer, imported)
 			}
 		}
@@ -92,7 +112,7 @@ func TestImportsPointDownTheDocumentedTable(t *testing.T) {
 // findImportChain returns a chain of imports from name into one of the directories, or nil. It follows only the
 // module's own packages.
 func findImportChain(imports map[string][]string, name string, directories []string, visited map[string]bool) []string {
-	if findLayer(directories, name) >= 0 {
+	if slices.ContainsFunc(directories, func(directory string) bool { return isWithin(name, directory) }) {
 		return []string{name}
 	}
 	if visited[name] {
