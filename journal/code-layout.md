@@ -1,0 +1,78 @@
+# The layout of the code
+
+## Problem
+
+The imports were layered and the files were small, but the tree did not show it. `internal/` had 29 directories side by side, and a third of the source
+was verification tooling scattered among the product. `fleet.Fleet` had 171 methods in 25 files, and was the store, the scheduler, the orchestrator, the
+query engine and the snapshot codec at once. `manager.Manager` had about 70 methods for seven jobs. There were five ways to start a cluster, five
+harnesses for consensus and four supervisors of child processes. Many names were our own metaphors, which a new reader had to learn first.
+
+All of this was changed in one step, from `afd6be3` on, and no behavior was to change. The golden hashes, the fixtures of release 0.1.0 and the upgrade
+tests were not allowed to change with it. [The index](README.md#old-terms-and-paths) maps the old terms and paths to the new ones.
+
+## Two levels
+
+The first level of `internal/` now names the parts of the design, and `verify` and `e2e` hold all that only tests it. The table in
+[Architecture](../docs/architecture.md#packages) had one row for each layer, with full paths in import order, so the packages of one directory were
+spread over it. It now has one row for each directory. That is possible only if the directories themselves have no import cycle, and writing the table
+found one: `client/export` imported `apijson` from `frontend`, which imports the client.
+
+The messages that only managers and workers exchange left the public `api`. `certificate.Header` stayed public, because evidence of two proposals is
+verified with it. `client.WithNetwork` named an internal type, and became a generic option in `link`. A hook that `init` sets would not have been
+type-checked, and a value in a context would have been hidden.
+
+## The fleet
+
+`Fleet` became the packages `store`, `scheduler`, `orchestrator`, `query` and `snapshot`. The methods were moved by a type-aware rewrite, because every
+charge against the block's budget and the order of writes reach the hash.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| How to separate the parts | Packages, so that the compiler enforces the direction. The price is that the store's records have exported fields. | Embedded views in one package enforce nothing. |
+| What the rest of the state sees | The orchestrator. The manager gets only a `query.Reader`, so it cannot write. | A facade over all five. |
+| What the scheduler takes | The concrete store. | An interface would keep its inner loops from being inlined. This was not measured. |
+| Rollouts | They stay in the orchestrator. | A package of their own: they and `startTask` call each other. |
+| Feature level 1 | Its own algorithms are in `level1*.go`, and small differences stay branches. | A second orchestrator would duplicate the reconciliation. |
+| Operations | One table of typed definitions, searched in order with the scale first. It replaces six switches. | A map keyed by `reflect.Type`: the determinism check forbids `reflect`. |
+
+## The manager and the worker
+
+The dispatcher, the reports, the reads and the committed states each became a package, whose `Config` lists all that it uses of the others. The worker's
+guard became a package too, so the state that authorizes a task is private to about 200 lines without I/O.
+
+## Types across consensus
+
+The application's state and effects crossed consensus as `any`. `consensus.Application` now takes both as type parameters, and one adapter erases them for
+the protocol, at the cost of one slice for each call of `Commit`. Type parameters on the core, the node and the replica were rejected. They would have
+appeared on nearly every method that a security reviewer reads, for values that the protocol never inspects.
+
+## Harnesses
+
+The aim was one of each. That held for the parts, but not for the whole harnesses.
+
+| kind | merged | left apart, and why |
+| --- | --- | --- |
+| Child processes | `cluster/child` serves the development cluster, the lab, the audit and the end-to-end tests. | `bench/` keeps its own. In a trial, importing the main module raised 16 of its dependencies, among them CometBFT's signature library, so the compared systems would no longer have been the measured builds. |
+| Clusters | `cluster/launcher` runs nodes as processes, and `verify/inprocess` runs them in one process. `testcluster` only wraps the latter, so the demonstration links no test code. | The lab's supervisor uses `child` directly. It reconciles its components with a list of faults, which a launcher would only wrap. |
+| Consensus | `consensustest` replaces three signature schemes, five manager sets, three schedulers and two key directories. A benchmark that duplicated `corebench` is gone. | The drivers. Unit tests script single messages, the search needs a cost model and no disk, and the simulator needs whole nodes. A shared network would also change the random draws, so the pinned seeds would no longer reach the faults that they once exposed. |
+| Workloads | Nothing. | The lab's generator is already the only source of traces. The audit draws its commands as it runs and must stay independent, and the two benchmarks of ordering send opaque payloads. They share one line for Poisson arrivals, and a merge would change what a seed gives. |
+
+After the merge, 240 seeds of the simulator gave the same number of events, height, final block and fault counts as before. Of 44 results in virtual time,
+42 were the same. The other two are runs with noise, and the test signatures now have another size.
+
+## The command line and its version
+
+The CLI was split into what its commands share and five groups of commands. One package for each command was rejected, because `service`, `stack`, `secret`
+and `node` share their helpers. The help of all 89 commands is the same apart from three rewordings.
+
+A package built from an unreleased commit called itself 0.1.0. It now has that version only on the clean, tagged commit, and otherwise
+`0.1.0+TIME.REVISION`. Go's own pseudo-version was rejected for packages, because Debian would sort `0.0.0-...` before the release.
+
+## Names and the manual
+
+The most frequent metaphors were renamed mechanically, and each package and page was then repaired by reading it. Names that users or stored data depend on
+kept their old words: the trace's `victim`, the strategy's `fact_count`, the behaviors `forge-orders` and `silent`, and the metrics about orders.
+
+The manual cited commits, and showed figures of older code beside current ones. Those moved to [release-0.1.0-figures.md](release-0.1.0-figures.md) and
+[retired-measurements.md](retired-measurements.md). Tests now run the tutorial, resolve every link, and check the functions that the contributor's guide
+names, because such pages otherwise go stale with the next rename.
