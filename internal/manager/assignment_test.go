@@ -41,7 +41,7 @@ func (c *probedCluster) deployOnFirstManager(replicas uint32) {
 	})
 }
 
-// readAssignment sends status, which may be nil, with a read, and receives the answer.
+// readAssignment sends status, which may be nil, with a read, and receives the response.
 func (s *assignmentStream) readAssignment(t *testing.T, status *workerpb.WorkerStatus) {
 	t.Helper()
 	s.Send(&workerpb.WorkerRequest{Status: status, Heartbeat: &workerpb.Heartbeat{Number: 1, Read: true}})

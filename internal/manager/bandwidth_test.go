@@ -51,7 +51,7 @@ func countDownWorkers(cluster *testcluster.Cluster) (count uint64) {
 }
 
 // Sent at once, the deploy's assignment updates would occupy each manager's link for 16 s, which exceeds the lease, the
-// idle timeout of a stream and the silence timeout.
+// idle timeout of a stream and the heartbeat timeout.
 func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	t.Parallel()
 	const workerCount, specBytes, linkBytesPerSecond = 96, 64 << 10, 384 << 10

@@ -24,7 +24,7 @@ func TestWaitingRequestsAreBoundedInBytes(t *testing.T) {
 	query := api.Encode(&api.Query{Service: strings.Repeat("x", 15<<20)})
 	for index := range uint64(requestCount) {
 		stream.Send(&api.ClientRequest{Id: index + 1, Read: &api.ReadRequest{Query: query, PinnedHeight: 1 << 60}})
-		// The answer to a status request keeps the send queue below its limit.
+		// The response to a status request keeps the send queue below its limit.
 		stream.Send(&api.ClientRequest{Id: 100, Status: true})
 		for response := (&api.ClientResponse{}); response.Id != 100; {
 			response = &api.ClientResponse{}

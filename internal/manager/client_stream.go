@@ -163,7 +163,7 @@ func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) er
 	}
 }
 
-// startRequest answers request in the background, unless the stream or its key has too much in progress.
+// startRequest responds to request in the background, unless the stream or its key has too much in progress.
 func (m *Manager) startRequest(client *clientStream, requests requestgroup.Group, request *api.ClientRequest) error {
 	request.Commands = nil
 	size := int64(request.SizeVT() + requestOverheadBytes)

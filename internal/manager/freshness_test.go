@@ -23,8 +23,8 @@ import (
 	"github.com/quorate/quorate/internal/worker"
 )
 
-// refusalWindow is how long a request must stay unanswered to count as refused. A slow machine can only hide a wrong
-// answer, and never fails a correct manager.
+// refusalWindow is how long a request must stay without a response to count as refused. A slow machine can only hide a
+// wrong response, and never fails a correct manager.
 const refusalWindow = 500 * time.Millisecond
 
 // voteFilter drops block votes between the managers. To a voter that looks the same as a faulty manager that completes
@@ -92,7 +92,7 @@ func (f *voteFilter) waitForVoter(cluster *testcluster.Cluster) (voter int) {
 	return voter
 }
 
-// probe is a request to one manager on channel. receive reports whether the next message is the answer.
+// probe is a request to one manager on channel. receive reports whether the next message is the response.
 type probe struct {
 	channel transport.Channel
 	request api.Message
@@ -125,7 +125,7 @@ var (
 	}
 )
 
-var errNoResponse = errors.New("the manager has not answered")
+var errNoResponse = errors.New("the manager has not responded")
 
 // probedCluster has one worker whose agent is stopped, so that the test can use its key.
 type probedCluster struct {
@@ -156,7 +156,7 @@ func (c *probedCluster) deploySecretConsumer() {
 	c.Apply(operation)
 }
 
-// sendProbe returns nil if manager index answers within timeout, and errNoResponse if it got the request and did not.
+// sendProbe returns nil if manager index responds within timeout, and errNoResponse if it got the request and did not.
 func (c *probedCluster) sendProbe(index int, probe probe, timeout time.Duration) error {
 	key := c.workerKey
 	if probe.channel == transport.ChannelClient {
@@ -190,11 +190,11 @@ func (c *probedCluster) waitForResponses(probe probe) {
 func (c *probedCluster) expectNoResponse(index int, probe probe, reason string) {
 	c.t.Helper()
 	if err := c.sendProbe(index, probe, refusalWindow); !errors.Is(err, errNoResponse) {
-		c.t.Fatalf("manager %d got %v %s: error is %v, expected no answer", index, probe.request, reason, err)
+		c.t.Fatalf("manager %d got %v %s: error is %v, expected no response", index, probe.request, reason, err)
 	}
 }
 
-// checkVoterWaitsForCommit checks that probe is answered before and after a vote is unresolved, but not once it has
+// checkVoterWaitsForCommit checks that probe gets a response before and after a vote is unresolved, but not once it has
 // been for delay.
 func checkVoterWaitsForCommit(t *testing.T, probe probe, delay time.Duration) {
 	t.Parallel()
@@ -237,10 +237,10 @@ func TestVoteForAReconfigurationEndsLeasesAtOnce(t *testing.T) {
 	replacement.Go(func() {
 		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: learner.Identity}
 		if err := cluster.Client.ReplaceManager(ctx, options); ctx.Err() == nil {
-			t.Errorf("the replacement ended with error %v, although no vote for its handover was delivered", err)
+			t.Errorf("the replacement ended with error %v, although no vote for its reconfiguration was delivered", err)
 		}
 	})
-	cluster.expectNoResponse(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a handover")
+	cluster.expectNoResponse(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a reconfiguration")
 }
 
 func TestShareIsRefusedOnceTheTaskIsRemoved(t *testing.T) {

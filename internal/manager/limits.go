@@ -12,9 +12,9 @@ const (
 
 	// maxOperatorStreams bounds the open streams of one operator or join token.
 	maxOperatorStreams = 1024
-	// maxClientRequests bounds the unanswered requests of one client stream, commands aside.
+	// maxClientRequests bounds the outstanding requests of one client stream, commands aside.
 	maxClientRequests = 256
-	// maxKeyRequestBytes bounds the unanswered requests of all streams of one key. Each is charged its size and
+	// maxKeyRequestBytes bounds the outstanding requests of all streams of one key. Each is charged its size and
 	// requestOverheadBytes, for its goroutine.
 	maxKeyRequestBytes   = 64 << 20
 	requestOverheadBytes = 8 << 10

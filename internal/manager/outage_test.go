@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// outageDuration is long enough for every worker to look silent to a manager that hears nothing.
+	// outageDuration is long enough for every worker to appear unresponsive to a manager that receives nothing.
 	outageDuration = streampb.HeartbeatTimeout + 2*time.Second
 	// reconnectionDelay is long enough for an eviction, and far below the grace period of streampb.HeartbeatTimeout.
 	reconnectionDelay = 2 * time.Second

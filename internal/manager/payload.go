@@ -73,7 +73,7 @@ func isBlockFull(commands []*state.Command) bool {
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks
-// with replayed or useless messages. The verdict depends on parent and encoded alone: the caches only save work.
+// with replayed or useless messages. The result depends on parent and encoded alone: the caches only save work.
 func (m *Manager) validatePayload(parent *state.State, managers *certificate.Managers, encoded []byte) (state.Block, []certificate.PublicKey, error) {
 	if len(encoded) > peerpb.MaxPayloadBytes {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)

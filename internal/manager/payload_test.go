@@ -14,7 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// A manager that holds the genuine messages must reach the same verdict as one that holds none.
+// A manager that holds the genuine messages must reach the same result as one that holds none.
 func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 	chain := managertest.NewChain(t)
 	managers := chain.Trust.Current()

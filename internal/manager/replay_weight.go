@@ -5,7 +5,7 @@ import (
 )
 
 // The cost of replaying each part of a block, in units of 250 ns. All managers need the same values, or they cannot
-// vouch for each other's snapshots, so a change needs a new feature level.
+// confirm each other's snapshots, so a change needs a new feature level.
 const (
 	blockReplayWeight        = 64
 	reportReplayWeight       = 192

@@ -95,7 +95,7 @@ func TestStoredBytesCannotBeReplayedInAnotherContext(t *testing.T) {
 	if _, err := secret.Combine("other", sealed.payload, sealed.digest[:], sealed.openShares(t, epoch)); err == nil {
 		t.Error("the value decrypted under another name")
 	}
-	substitute := sealSecret(t, epoch, []byte("chosen by the liar"))
+	substitute := sealSecret(t, epoch, []byte("chosen by the faulty manager"))
 	if _, err := secret.Combine("db", substitute.payload, sealed.digest[:], substitute.openShares(t, epoch)); err == nil {
 		t.Error("a substituted payload was accepted")
 	}

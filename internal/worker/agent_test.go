@@ -62,7 +62,7 @@ func TestAssignmentUpdateTakesEffectWithoutTimerAndIsVerifiedOnce(t *testing.T) 
 		}
 		for index := range certificate.ManagerCount {
 			if !c.getStatusUpdate(index, 1).GetExited() || !c.getStatusUpdate(index, 3).GetHealthy() {
-				t.Errorf("manager %d has facts %v and %v", index, c.getStatusUpdate(index, 1), c.getStatusUpdate(index, 3))
+				t.Errorf("manager %d has status updates %v and %v", index, c.getStatusUpdate(index, 1), c.getStatusUpdate(index, 3))
 			}
 		}
 	})
@@ -109,7 +109,7 @@ func TestFalseChangeCounterCausesNoReadOfOtherManagers(t *testing.T) {
 		c.startAgent()
 		advanceClock(time.Minute)
 		if honest, faulty := c.countReads(0), c.countReads(3); honest != 1 || faulty > 36 {
-			t.Errorf("an honest manager got %d reads and the liar %d, expected 1 and one per heartbeat", honest, faulty)
+			t.Errorf("an honest manager got %d reads and the faulty manager %d, expected 1 and one per heartbeat", honest, faulty)
 		}
 		if count := c.getMetric("certificate_checks_total"); count != 1 {
 			t.Errorf("the agent checked %d certificates, expected 1", count)
@@ -154,7 +154,7 @@ func TestRestartedAgentAdoptsTasksAndRunsNoneTwice(t *testing.T) {
 		c.expectStarts(1, 2, 3, 4)
 		statusUpdate := c.getStatusUpdate(0, 2)
 		if statusUpdate.GetExitCode() != 7 || len(statusUpdate.Message) > statepb.MaxStatusUpdateMessageBytes || !utf8.ValidString(statusUpdate.Message) {
-			t.Errorf("the fact of the task that exited meanwhile is %v", statusUpdate)
+			t.Errorf("the status update of the task that exited meanwhile is %v", statusUpdate)
 		}
 
 		c.commit()
@@ -225,7 +225,7 @@ func TestExitIsReportedWithoutLease(t *testing.T) {
 		c.driver.CrashTasks()
 		advanceClock(0)
 		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetExited() || statusUpdate.ExitCode == 0 {
-			t.Errorf("the fact is %v, expected a failure", statusUpdate)
+			t.Errorf("the status update is %v, expected a failure", statusUpdate)
 		}
 	})
 }

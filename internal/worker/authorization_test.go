@@ -34,7 +34,7 @@ func listForgedAssignments(a authority) map[string]*workerpb.AssignmentUpdate {
 	genesis.Nonce = []byte("another")
 	twin := authority{a.name, lo.Must(certificate.NewTrust(api.Encode(genesis)))}
 	for twin.trust.Current().Epoch() < a.trust.Current().Epoch() {
-		twin = twin.handOver(1)
+		twin = twin.reconfigure(1)
 	}
 	return map[string]*workerpb.AssignmentUpdate{
 		"no certificate": change(func(update *workerpb.AssignmentUpdate, _ []*api.Signature) { update.Certificate = nil }),
@@ -51,7 +51,7 @@ func listForgedAssignments(a authority) map[string]*workerpb.AssignmentUpdate {
 			update.Certificate.Signatures = append(update.Certificate.Signatures, proposal)
 		}),
 		"another cluster":                    twin.createAssignmentUpdate(height, 666),
-		"next epoch":                         a.handOver(50).createAssignmentUpdate(height, 666),
+		"next epoch":                         a.reconfigure(50).createAssignmentUpdate(height, 666),
 		"previous epoch":                     newAuthority(a.name).createAssignmentUpdate(height, 666),
 		"another worker's assignment update": otherWorkers,
 		"another worker's proof":             change(func(update *workerpb.AssignmentUpdate, _ []*api.Signature) { update.Path = otherWorkers.Path }),
@@ -63,10 +63,10 @@ func listForgedAssignments(a authority) map[string]*workerpb.AssignmentUpdate {
 }
 
 func TestWorkerRefusesForgedAssignmentUpdates(t *testing.T) {
-	for name, forged := range listForgedAssignments(newAuthority("main").handOver(1)) {
+	for name, forged := range listForgedAssignments(newAuthority("main").reconfigure(1)) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
-				c.installManagers(c.handOver(1))
+				c.installManagers(c.reconfigure(1))
 				c.height = 4
 				c.commit(1)
 				c.startAgent()
@@ -74,7 +74,7 @@ func TestWorkerRefusesForgedAssignmentUpdates(t *testing.T) {
 				advanceClock(2 * invalidUpdatePenalty)
 				c.expectRunning(1)
 
-				// The same forgery as the answer to a read.
+				// The same forgery as the response to a read.
 				c.configure(func() {
 					c.managers[3].tamper = func(response *workerpb.WorkerResponse) bool { response.AssignmentUpdate = forged; return true }
 				})
@@ -134,7 +134,7 @@ func TestInvalidHeartbeatRepliesGiveNoLease(t *testing.T) {
 			time.AfterFunc(streampb.LeaseDuration, func() { manager.stream.Send(response) })
 			return false
 		},
-		"no answer to the read": func(_ *fakeManager, response *workerpb.WorkerResponse) bool {
+		"no response to the read": func(_ *fakeManager, response *workerpb.WorkerResponse) bool {
 			response.AssignmentUpdate = nil
 			return true
 		},
@@ -177,7 +177,7 @@ func TestLeaseRunsFromTheSendingOfTheHeartbeat(t *testing.T) {
 func TestLeaseDoesNotCarryIntoTheNextEpoch(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		c.startAgent()
-		// The new managers answer no heartbeat before their first commit.
+		// The new managers respond to no heartbeat before their first commit.
 		replaceManagers(c, 1)
 		advanceClock(time.Second)
 		c.pushFromFaulty(c.createAssignmentUpdate(5, 1))
@@ -211,7 +211,7 @@ func TestReturningWorkerNeverStartsTaskThatWasAddedAndRemoved(t *testing.T) {
 		c.startAgent()
 		c.setReachable(false, 0, 1, 2, 3)
 		added := c.commit(1, 2)
-		// Managers 0 and 1 signed the removal, and only they will wait for its certificate before they answer a read.
+		// Managers 0 and 1 signed the removal, and only they will wait for its certificate before they respond to a read.
 		c.commitTasks(createTasks(1), 0, 1)
 		advanceClock(2 * streampb.LeaseDuration)
 
@@ -298,7 +298,7 @@ func TestCheckpointThatNamesNextManagersServesNoRead(t *testing.T) {
 
 		// The new epoch starts from the reconfiguration block, so its heights may repeat those of that block's
 		// descendants.
-		c.installManagers(c.handOver(5))
+		c.installManagers(c.reconfigure(5))
 		update, _ := c.createAssignmentUpdates(c.createCheckpoint(6), 8, createTasks(2))
 		c.configure(func() {
 			for _, manager := range c.managers {
@@ -313,7 +313,7 @@ func TestCheckpointThatNamesNextManagersServesNoRead(t *testing.T) {
 func replaceManagers(c *fakeCluster, count int) {
 	for range count {
 		c.height++
-		c.installManagers(c.handOver(c.height))
+		c.installManagers(c.reconfigure(c.height))
 	}
 }
 
@@ -385,14 +385,14 @@ func TestWorkerMovesToRestoredClusterWithItsTasks(t *testing.T) {
 		c.expectRunning(1)
 		c.expectStarts(1, 2, 3)
 		if statusUpdate := c.getStatusUpdate(0, 2); !statusUpdate.GetExited() {
-			t.Fatalf("the fact of the reused task ID is %v, expected an exit", statusUpdate)
+			t.Fatalf("the status update of the reused task ID is %v, expected an exit", statusUpdate)
 		}
 	})
 }
 
 // FuzzAcceptAssignmentUpdate checks that a guard accepts no assignment other than the one that the managers certified.
 func FuzzAcceptAssignmentUpdate(f *testing.F) {
-	a := newAuthority("main").handOver(1)
+	a := newAuthority("main").reconfigure(1)
 	current, valid, forged := a.createAssignmentUpdate(5, 1), a.createAssignmentUpdate(100, 666), listForgedAssignments(a)
 	f.Add(api.Encode(valid), false)
 	for _, name := range slices.Sorted(maps.Keys(forged)) {

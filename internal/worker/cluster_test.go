@@ -141,7 +141,7 @@ func TestUnhealthyTaskIsReportedAsFailedAndReplaced(t *testing.T) {
 	c.WaitForService("web", 1)
 }
 
-func TestLogsPassLyingRelayAndAgentRestart(t *testing.T) {
+func TestLogsPassFaultyRelayAndAgentRestart(t *testing.T) {
 	t.Parallel()
 	var tamperedCount atomic.Int32
 	c := testcluster.Start(t, testcluster.Options{

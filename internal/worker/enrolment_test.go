@@ -74,7 +74,7 @@ func TestTaskThatTwoManagersKnowAsStartedIsNotStartedAgain(t *testing.T) {
 		c.startAgent()
 		c.expectStarts(2)
 		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetExited() || !strings.Contains(statusUpdate.GetMessage(), "no record") {
-			t.Errorf("the fact of task 1 is %v, expected a failure", statusUpdate)
+			t.Errorf("the status update of task 1 is %v, expected a failure", statusUpdate)
 		}
 	})
 }

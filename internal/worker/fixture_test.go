@@ -77,8 +77,8 @@ func (a authority) certify(checkpoint certificate.Checkpoint) *api.CommitCertifi
 	return commit
 }
 
-// handOver returns the authority of the next epoch.
-func (a authority) handOver(height uint64) authority {
+// reconfigure returns the authority of the next epoch.
+func (a authority) reconfigure(height uint64) authority {
 	checkpoint := a.createCheckpoint(height)
 	next := createManagerSet(a.name, checkpoint.Epoch+1)
 	checkpoint.NextManagersHash = certificate.HashManagerSet(next)

@@ -8,7 +8,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// sentHeartbeat is a heartbeat that has not been answered.
+// sentHeartbeat is a heartbeat that has no reply yet.
 type sentHeartbeat struct {
 	number uint64
 	sentAt time.Time
@@ -30,7 +30,7 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	return heartbeat
 }
 
-// receiveHeartbeatReply returns the heartbeat that reply answers. Each can be answered once. reply may be nil.
+// receiveHeartbeatReply returns the heartbeat that reply responds to. Each accepts one reply. reply may be nil.
 func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
 	slot := &s.heartbeats[reply.GetNumber()%heartbeatWindow]
 	sent := *slot
@@ -82,7 +82,7 @@ func (a *Agent) sendHeartbeats() {
 	}
 }
 
-// retrySoon brings the next heartbeat forward. A manager that is not ready drops requests without an answer.
+// retrySoon brings the next heartbeat forward. A manager that is not ready drops requests without a response.
 func (a *Agent) retrySoon() {
 	if a.running && a.heartbeatInterval > minRetryInterval {
 		a.heartbeatInterval = minRetryInterval

@@ -93,7 +93,7 @@ func TestOmissionCancelsPull(t *testing.T) {
 		c.commitContainers(1)
 		c.commitContainers()
 		if pulling.finishPull(1, nil) || c.getStatusUpdate(0, 1) != nil || len(c.agent.tasks) != 0 {
-			t.Errorf("the omitted task has the fact %v, or is still being prepared", c.getStatusUpdate(0, 1))
+			t.Errorf("the omitted task has the status update %v, or is still being prepared", c.getStatusUpdate(0, 1))
 		}
 		c.expectStarts()
 	})
@@ -155,7 +155,7 @@ func TestChangeCounterWaitsForBackgroundStartOfOmittedTask(t *testing.T) {
 		advanceClock(0)
 		c.expectRunning()
 		if statusUpdate := c.getStatusUpdate(0, 1); !statusUpdate.GetStarted() || !statusUpdate.GetExited() || !slices.ContainsFunc(c.listRequests(0), hasFinalCounter) {
-			t.Errorf("the fact is %v, expected a start, an exit and the final change counter", statusUpdate)
+			t.Errorf("the status update is %v, expected a start, an exit and the final change counter", statusUpdate)
 		}
 	})
 }
@@ -168,7 +168,7 @@ func TestTaskThatCannotBePreparedFailsWithTheCause(t *testing.T) {
 		pulling.finishPull(1, errors.New("manifest unknown"))
 		for taskID, expected := range map[uint64]string{1: "manifest unknown", 2: "the task is a stand-in", 3: "a field of a later release"} {
 			if statusUpdate := c.getStatusUpdate(0, taskID); statusUpdate.GetExitCode() == 0 || !strings.Contains(statusUpdate.GetMessage(), expected) {
-				t.Errorf("task %d has the fact %v, expected a failure with %q", taskID, statusUpdate, expected)
+				t.Errorf("task %d has the status update %v, expected a failure with %q", taskID, statusUpdate, expected)
 			}
 		}
 		c.expectStarts()
@@ -181,7 +181,7 @@ func TestStandInDriverRefusesContainer(t *testing.T) {
 		c.commitContainers(1)
 		c.expectStarts()
 		if statusUpdate := c.getStatusUpdate(0, 1); !strings.Contains(statusUpdate.GetMessage(), "this worker's driver runs stand-ins") {
-			t.Errorf("the fact is %v, expected a refusal", statusUpdate)
+			t.Errorf("the status update is %v, expected a refusal", statusUpdate)
 		}
 	})
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxStreamSpecBytes bounds the specs held for one stream. The answer to a read carries them all in one message.
+	// maxStreamSpecBytes bounds the specs held for one stream. The response to a read carries them all in one message.
 	maxStreamSpecBytes = api.MaxMessageBytes
 	// invalidUpdatePenalty is how long a stream is not read after an invalid assignment update, which no honest manager
 	// sends.
@@ -23,7 +23,7 @@ const (
 	// duplicateAgentTimeout is how long two managers refuse an agent as a duplicate before it exits.
 	duplicateAgentTimeout = 15 * time.Second
 
-	// heartbeatWindow is how many of a stream's newest heartbeats can still be answered.
+	// heartbeatWindow is how many of a stream's newest heartbeats can still get a reply.
 	heartbeatWindow = 8
 	// maxReportedReplyDelay keeps Heartbeat.reply_delay_ms from overflowing.
 	maxReportedReplyDelay = time.Hour
@@ -37,7 +37,7 @@ const (
 	// markDelay coalesces the writes of the mark.
 	markDelay = 10 * time.Second
 
-	// secretReplyTimeout is the time after which an unanswered secret request is repeated.
+	// secretReplyTimeout is the time after which an outstanding secret request is repeated.
 	secretReplyTimeout = 10 * time.Second
 	// secretTimeout is the time after which the tasks that wait for a secret fail.
 	secretTimeout = 30 * time.Second

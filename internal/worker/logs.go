@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/guard"
 )
 
-// receiveLogRequest answers an operator's request that the manager of s has relayed. It runs on that stream's
+// receiveLogRequest responds to an operator's request that the manager of s has relayed. It runs on that stream's
 // goroutine, so a flood or a slow disk delays only that manager's messages. It returns the size of the reply.
 func (a *Agent) receiveLogRequest(s *managerStream, request *api.RelayMessage) int {
 	reply := &api.RelayMessage{Id: request.Id}

@@ -27,7 +27,7 @@ func (a authority) createLogGrant(expiresAt time.Time) *api.Receipt {
 	return &api.Receipt{Result: result, Path: tree.Prove(0), Checkpoint: &api.CheckpointProof{Certificate: a.certify(checkpoint)}}
 }
 
-// relayLogRequest returns the worker's refusal of a request with grant, which is empty if the worker answers.
+// relayLogRequest returns the worker's refusal of a request with grant, which is empty if the worker responds.
 func (c *fakeCluster) relayLogRequest(grant *api.Receipt) string {
 	body := tasklog.EncodeRequest(grant, []*api.LogCursor{{TaskId: 1}})
 	c.configure(func() {

@@ -135,7 +135,7 @@ func (c *fakeCluster) commitTasks(tasks []testTask, indexes ...int) *workerpb.As
 	return update
 }
 
-// pushFromFaulty sends assignment update from manager 3, whatever that manager has committed.
+// pushFromFaulty sends update from manager 3, whatever that manager has committed.
 func (c *fakeCluster) pushFromFaulty(update *workerpb.AssignmentUpdate) {
 	c.configure(func() { c.managers[3].stream.Send(&workerpb.WorkerResponse{AssignmentUpdate: update}) })
 }

@@ -20,7 +20,7 @@ type peer struct {
 	// expectedCopies is the number of accepted changes of which the manager may still send its own copy.
 	expectedCopies int
 
-	// startedTaskIDs is from the manager's last answer to a read.
+	// startedTaskIDs is from the manager's last response to a read.
 	startedTaskIDs []uint64
 	// These bound the manager's consecutive refusals of the agent as a duplicate.
 	firstRefusalAt, lastRefusalAt time.Time

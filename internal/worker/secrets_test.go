@@ -14,7 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// createSecret returns a spec that uses a secret with value, and each manager's honest answer.
+// createSecret returns a spec that uses a secret with value, and each manager's honest response.
 func (c *fakeCluster) createSecret(value string) ([]byte, [certificate.ManagerCount]func(*workerpb.SecretRequest) *workerpb.SecretReply) {
 	managers := c.trust.Current()
 	payload, shares, err := secret.Seal("password", []byte(value), managers, lo.Must(secret.GenerateSealingKey()).PublicKey().Bytes())
@@ -22,15 +22,15 @@ func (c *fakeCluster) createSecret(value string) ([]byte, [certificate.ManagerCo
 		c.t.Fatal(err)
 	}
 	digest := secret.Digest(payload)
-	var answers [certificate.ManagerCount]func(*workerpb.SecretRequest) *workerpb.SecretReply
-	for index := range answers {
+	var responders [certificate.ManagerCount]func(*workerpb.SecretRequest) *workerpb.SecretReply
+	for index := range responders {
 		key := lo.Must(secret.ParseSealingKey(getSealingKeyBytes(index)))
 		share := lo.Must(secret.OpenShare(key, managers, index, "password", digest, shares.SealedShares[index]))
-		answers[index] = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
+		responders[index] = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
 			return &workerpb.SecretReply{Id: request.Id, Payload: payload, Share: share}
 		}
 	}
-	return api.Encode(&api.TaskSpec{Secrets: []*api.SecretReference{{Name: "password", Version: 1, Digest: digest[:]}}}), answers
+	return api.Encode(&api.TaskSpec{Secrets: []*api.SecretReference{{Name: "password", Version: 1, Digest: digest[:]}}}), responders
 }
 
 func refuseSecret(request *workerpb.SecretRequest) *workerpb.SecretReply {
@@ -38,27 +38,27 @@ func refuseSecret(request *workerpb.SecretRequest) *workerpb.SecretReply {
 }
 
 func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) {
-	for _, lie := range []string{"false payload", "false share", "empty reply"} {
-		t.Run(lie, func(t *testing.T) {
+	for _, behavior := range []string{"false payload", "false share", "empty reply"} {
+		t.Run(behavior, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-				spec, answers := c.createSecret("correct")
+				spec, responders := c.createSecret("correct")
 				_, forgedResponses := c.createSecret("forged")
 				c.managers[0].respondToSecretRequest = func(request *workerpb.SecretRequest) *workerpb.SecretReply {
 					reply := forgedResponses[0](request)
-					switch lie {
+					switch behavior {
 					case "false share":
-						reply.Payload = answers[0](request).Payload
+						reply.Payload = responders[0](request).Payload
 					case "empty reply":
 						reply.Payload, reply.Share = nil, nil
 					}
 					return reply
 				}
-				c.managers[1].respondToSecretRequest, c.managers[2].respondToSecretRequest = answers[1], refuseSecret
+				c.managers[1].respondToSecretRequest, c.managers[2].respondToSecretRequest = responders[1], refuseSecret
 				c.startAgent()
 				c.commitTasks([]testTask{{1, 1, spec}, {2, 2, testSpec}, {3, 3, spec}}, 0, 1, 2, 3)
 				c.expectStarts(2)
 
-				c.configure(func() { c.managers[2].respondToSecretRequest = answers[2] })
+				c.configure(func() { c.managers[2].respondToSecretRequest = responders[2] })
 				advanceClock(2 * minRetryInterval)
 				c.expectStarts(2, 1, 3)
 				if values := slices.Concat(c.driver.secrets[1], c.driver.secrets[3]); !slices.Equal(values, []string{"correct", "correct"}) {
@@ -74,11 +74,11 @@ func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) 
 
 func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		spec, answers := c.createSecret("correct")
+		spec, responders := c.createSecret("correct")
 		_, forgedResponses := c.createSecret("forged")
-		answers[0] = forgedResponses[0]
-		for index, answer := range answers {
-			reply := answer(&workerpb.SecretRequest{})
+		responders[0] = forgedResponses[0]
+		for index, respond := range responders {
+			reply := respond(&workerpb.SecretRequest{})
 			c.managers[index].pushedShares = []*workerpb.PushedShare{{Name: "password", Version: 1, Payload: reply.Payload, Share: reply.Share}}
 		}
 		c.startAgent()
@@ -115,12 +115,12 @@ func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
 		c.setReachable(true, 2, 3)
 		advanceClock(secretTimeout / 2)
 		if statusUpdate := c.getStatusUpdate(0, 1); statusUpdate != nil {
-			t.Fatalf("the outage gave the fact %v", statusUpdate)
+			t.Fatalf("the outage gave the status update %v", statusUpdate)
 		}
 		advanceClock(secretTimeout)
 		statusUpdate := c.getStatusUpdate(0, 1)
 		if !statusUpdate.GetExited() || statusUpdate.Started || statusUpdate.ExitCode == 0 || !strings.Contains(statusUpdate.Message, `secret "password"`) {
-			t.Errorf("the fact is %v, expected a failed start that names the secret", statusUpdate)
+			t.Errorf("the status update is %v, expected a failed start that names the secret", statusUpdate)
 		}
 		c.expectStarts()
 	})

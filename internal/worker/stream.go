@@ -190,7 +190,7 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *worker
 	return isExpected, err
 }
 
-// collectSpecs returns the specs that assignment update refers to, from among its own and those of the previous
+// collectSpecs returns the specs that update refers to, from among its own and those of the previous
 // assignment update.
 func collectSpecs(previous map[certificate.Hash][]byte, update *guard.UnverifiedUpdate) (map[certificate.Hash][]byte, error) {
 	received := make(map[certificate.Hash][]byte)

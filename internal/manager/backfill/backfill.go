@@ -140,7 +140,7 @@ func (b *Backfiller) copySegment(stream transport.Stream, record *statepb.Segmen
 	return b.config.Archive.AddCompressed(record, response.CompressedSegment)
 }
 
-// ServeSegments answers the requests of a manager of the current set.
+// ServeSegments responds to the requests of a manager of the current set.
 func (b *Backfiller) ServeSegments(ctx context.Context, stream transport.Stream) error {
 	trust := b.config.Replica.GetStatus().Trust
 	peer, isManager := trust.Current().FindIndex(stream.PeerKey())

@@ -21,7 +21,7 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 }
 
 // serveAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker
-// replaces heartbeat, so a worker has one position in the pacer's queue, and gets the answer that is valid longest.
+// replaces heartbeat, so a worker has one position in the pacer's queue, and gets the response that is valid longest.
 func (d *Dispatcher) serveAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *workerpb.Heartbeat) {
 	// After a reconfiguration, the whole fleet reads before the new epoch's first commit. A retry would come much later.
 	if !d.config.GetStatus().Ready {

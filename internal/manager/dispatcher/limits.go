@@ -29,9 +29,9 @@ const (
 	maxPushedShareBytes = 64 << 10
 	// maxUnpacedSecretBytes is the size above which a requested secret waits for the pacer.
 	maxUnpacedSecretBytes = 4 << 10
-	// maxWorkerRequests bounds the unanswered reads and secret requests of one worker.
+	// maxWorkerRequests bounds the outstanding reads and secret requests of one worker.
 	maxWorkerRequests = 64
-	// maxWorkerRelays bounds the relayed requests that one worker has not answered.
+	// maxWorkerRelays bounds the relayed requests that await the response of one worker.
 	maxWorkerRelays = 64
 	// maxRelayRequestBytes and maxRelayReplyBytes bound the body of a relayed message.
 	maxRelayRequestBytes = 256 << 10

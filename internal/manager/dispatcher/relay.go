@@ -9,7 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// relayTable matches a worker's answers to the relayed requests that wait for them.
+// relayTable matches a worker's responses to the relayed requests that wait for them.
 type relayTable struct {
 	mutex   sync.Mutex
 	lastID  uint64
@@ -20,7 +20,7 @@ func (t *relayTable) add() (uint64, chan *api.RelayMessage, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.waiting) == maxWorkerRelays {
-		return 0, nil, fmt.Errorf("the worker has %d unanswered requests", maxWorkerRelays)
+		return 0, nil, fmt.Errorf("the worker has %d outstanding requests", maxWorkerRelays)
 	}
 	if t.waiting == nil {
 		t.waiting = map[uint64]chan *api.RelayMessage{}
@@ -49,7 +49,7 @@ func (t *relayTable) deliverReply(reply *api.RelayMessage) error {
 	return nil
 }
 
-// RelayToWorker passes an opaque request to a worker, which authorizes it itself, and returns the answer.
+// RelayToWorker passes an opaque request to a worker, which authorizes it itself, and returns the response.
 func (d *Dispatcher) RelayToWorker(ctx context.Context, request *api.RelayMessage) (*api.RelayMessage, error) {
 	if len(request.Body) > maxRelayRequestBytes {
 		return nil, fmt.Errorf("relayed request has %d bytes, limit %d", len(request.Body), maxRelayRequestBytes)

@@ -10,7 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// serveRemovedWorker answers each heartbeat of a removed worker with its final assignment, which it verifies like any
+// serveRemovedWorker responds to each heartbeat of a removed worker with its final assignment, which it verifies like any
 // other. The worker's key can do nothing else, and the stream ends after removedWorkerStreamDuration.
 func (d *Dispatcher) serveRemovedWorker(ctx context.Context, stream transport.Stream, epoch uint64) error {
 	if previous, found := d.removedWorkerStreams.Swap(stream.PeerKey(), &stream); found {

@@ -126,7 +126,7 @@ func (p *Pool) findReceipt(command *state.Command) *storedReceipt {
 	return &receipts.stored[index]
 }
 
-// buildRepeatedResponses answers commands that arrived after their execution.
+// buildRepeatedResponses responds to commands that arrived after their execution.
 func (p *Pool) buildRepeatedResponses(executed []*state.Command) []*api.ClientResponse {
 	var responses []*api.ClientResponse
 	var withoutReceipt [][]byte

@@ -46,6 +46,6 @@ func TestStatusUpdatesWaitAtMostHalfOfTheTimeUnderLastingOverload(t *testing.T) 
 		longest = max(longest, current)
 	}
 	if longest != maxStatusUpdateDeferral || total > stepCount*step/2+maxStatusUpdateDeferral {
-		t.Errorf("facts waited %v at once and %v of %v, expected %v and about half", longest, total, stepCount*step, maxStatusUpdateDeferral)
+		t.Errorf("status updates waited %v at once and %v of %v, expected %v and about half", longest, total, stepCount*step, maxStatusUpdateDeferral)
 	}
 }

@@ -18,7 +18,7 @@ func TestReportWindowBoundsTheRepetitionOfStatusUpdates(t *testing.T) {
 	window.recordProposal(1)
 	expectSpace(true, "after the proposal of the oldest report")
 	window.recordReport(10, 0)
-	expectSpace(true, "after a report without facts")
+	expectSpace(true, "after a report without status updates")
 
 	// The clock causes reports while the window is full.
 	for sequence := uint64(11); sequence <= 20; sequence++ {

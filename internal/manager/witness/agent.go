@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// A manager answers the heartbeats of one agent for each key, and of another only after the first one's confirmations
+// A manager responds to the heartbeats of one agent for each key, and of another only after the first one's confirmations
 // have expired. Two leases would share an honest manager, so two agents never hold one at the same time.
 
 // ErrDuplicateAgent is the refusal of an agent whose key another agent uses.

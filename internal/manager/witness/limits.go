@@ -54,6 +54,6 @@ const (
 	maxAgentDescriptionBytes = statepb.MaxConditionBytes - 38
 
 	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
-	// After a longer gap the manager was paused or not ready, so the silence may be its own.
+	// After a longer gap the manager was paused or not ready, so the missing heartbeats may be its own fault.
 	maxScanGap = 2 * time.Second
 )

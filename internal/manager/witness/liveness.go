@@ -43,24 +43,24 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if observed.firstScanAt.IsZero() {
 			observed.firstScanAt = now
 		}
-		// A manager that the cluster does not hear either is no fault of the worker. Otherwise a faulty manager could
+		// A manager that does not reach the cluster either is no fault of the worker. Otherwise a faulty manager could
 		// evict any worker, or exclude it from placement, by withholding its replies while an honest manager is down.
 		if permitsLease(observed.unresponsiveManagers & reporterMask) {
 			observed.reachedQuorumAt = now
 		}
-		observedAge, silence := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.lastSeenAt)
-		if observed.hasLateReply && silence < overloadHeartbeatTimeout {
+		observedAge, lastSeenAge := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.lastSeenAt)
+		if observed.hasLateReply && lastSeenAge < overloadHeartbeatTimeout {
 			lateCount++
 		}
 		timeout := w.overload.getHeartbeatTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
-			if silence <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < MaxReportWorkers {
+			if lastSeenAge <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < MaxReportWorkers {
 				result.ResponsiveWorkers = append(result.ResponsiveWorkers, index)
 			}
-		} else if min(observedAge, max(silence, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < MaxReportWorkers {
+		} else if min(observedAge, max(lastSeenAge, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < MaxReportWorkers {
 			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
-		if silence <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
+		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
 				min(observedAge, observed.lastSeenAt.Sub(observed.leaseLostAt), observed.lastSeenAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {

@@ -74,7 +74,7 @@ func TestLateRepliesExtendTheHeartbeatTimeoutOnlyWhereTheyExplainIt(t *testing.T
 	} {
 		f := newScannedFleet(t, 16)
 		for delay := time.Duration(0); delay <= test.expectedDelay; delay += time.Second {
-			silent := f.runSecond(func(index int) *workerpb.Heartbeat {
+			unresponsive := f.runSecond(func(index int) *workerpb.Heartbeat {
 				switch {
 				case index == 0 && delay > 0:
 					return nil
@@ -83,8 +83,8 @@ func TestLateRepliesExtendTheHeartbeatTimeoutOnlyWhereTheyExplainIt(t *testing.T
 				}
 				return &workerpb.Heartbeat{ReplyDelayMs: 999}
 			}).UnresponsiveWorkers
-			if slices.Equal(silent, []uint32{0}) != (delay == test.expectedDelay) {
-				t.Fatalf("%+v: workers %v are silent after %v", test, silent, delay)
+			if slices.Equal(unresponsive, []uint32{0}) != (delay == test.expectedDelay) {
+				t.Fatalf("%+v: workers %v are unresponsive after %v", test, unresponsive, delay)
 			}
 		}
 	}
@@ -100,7 +100,7 @@ func TestWorkerWithoutALeaseIsExcludedAndUnresponsiveOnlyIfTheMissingManagersRep
 		}
 		isSchedulable := f.chain.State.Fleet().NeedsCondition(0, &statepb.WorkerCondition{LacksLease: true})
 		if len(liveness.UnresponsiveWorkers) != expectedUnresponsiveCount || isSchedulable != (expectedUnresponsiveCount == 0) {
-			t.Errorf("with %d reporting managers, workers %v are silent, and isSchedulable is %v", reporterCount, liveness.UnresponsiveWorkers, isSchedulable)
+			t.Errorf("with %d reporting managers, workers %v are unresponsive, and isSchedulable is %v", reporterCount, liveness.UnresponsiveWorkers, isSchedulable)
 		}
 	}
 }

@@ -7,8 +7,9 @@ import (
 )
 
 // A worker drops a stream that carries nothing for 6 s, and cannot open another through an overloaded link. It then
-// looks silent although it is healthy. Workers see an overload first, as late replies, and say so in their heartbeats.
-// A minority that does postpones only its own evictions. A majority postpones all, as it would by being down.
+// looks unresponsive although it is healthy. Workers see an overload first, as late replies, and say so in their
+// heartbeats. A minority that does postpones only its own evictions. A majority postpones all, as it would by being
+// down.
 
 // overload holds when a majority of the workers, and when a large group of them, last had late replies.
 type overload struct{ majorityLateAt, groupLateAt time.Time }

@@ -49,7 +49,7 @@ func (r *reporter) expectReport(statusUpdateCount int, situation string) *statep
 	r.Helper()
 	report := r.signReport(r.chain.State)
 	if len(report.StatusUpdates) != statusUpdateCount {
-		r.Fatalf("%s: the report has facts %v, expected %d", situation, report.StatusUpdates, statusUpdateCount)
+		r.Fatalf("%s: the report has status updates %v, expected %d", situation, report.StatusUpdates, statusUpdateCount)
 	}
 	return report
 }
@@ -62,7 +62,7 @@ func (r *reporter) commitReport(report *statepb.Report) {
 func (r *reporter) expectSettled() {
 	r.Helper()
 	if r.expectReport(0, "after the commit"); r.witness.HasUnsettledWorkers() || len(r.witness.observations[r.key].statusUpdates) > 0 {
-		r.Error("the witness still holds facts after their commit")
+		r.Error("the witness still holds status updates after their commit")
 	}
 }
 
@@ -75,7 +75,7 @@ func TestStatusUpdateIsKeptWhileTheStateLagsAndRepeatedUntilProposed(t *testing.
 	r.expectReport(1, "once the state has the task")
 	proposed := r.expectReport(1, "while no block holds the first report")
 	r.proposedSequence = proposed.Sequence
-	r.expectReport(0, "while a block holds the fact")
+	r.expectReport(0, "while a block holds the status update")
 	r.commitReport(proposed)
 	r.expectSettled()
 }
@@ -84,11 +84,11 @@ func TestLeaderCanDelayAStatusUpdateOnlyOnce(t *testing.T) {
 	r := newReporter(t, 1)
 	r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: r.taskIDs[0], Exited: true, ExitCode: 3})
 	r.proposedSequence = r.expectReport(1, "at first").Sequence
-	r.commitReport(r.expectReport(0, "while a block that will not commit holds the fact"))
+	r.commitReport(r.expectReport(0, "while a block that will not commit holds the status update"))
 	for range 3 {
-		r.proposedSequence = r.expectReport(1, "after a later report has committed without the fact").Sequence
+		r.proposedSequence = r.expectReport(1, "after a later report has committed without the status update").Sequence
 	}
-	r.commitReport(r.expectReport(1, "while blocks hold the repeated fact"))
+	r.commitReport(r.expectReport(1, "while blocks hold the repeated status update"))
 	r.expectSettled()
 }
 
@@ -120,7 +120,7 @@ func TestEveryStatusUpdateCommitsWhicheverReportsAreLost(t *testing.T) {
 		}
 		for _, statusUpdate := range newest {
 			if r.chain.State.NeedsStatusUpdate(0, 0, statusUpdate) {
-				t.Fatalf("seed %d: fact %v is missing after two reports in a row have committed", seed, statusUpdate)
+				t.Fatalf("seed %d: status update %v is missing after two reports in a row have committed", seed, statusUpdate)
 			}
 		}
 		r.expectSettled()
@@ -136,7 +136,7 @@ func TestStatusUpdatesBeyondTheReportLimitFollowInTheNextReport(t *testing.T) {
 	}
 	first := r.signReport(r.chain.State)
 	if size := first.SizeVT(); size > maxReportStatusUpdateBytes+16 || len(first.StatusUpdates) == taskCount {
-		t.Fatalf("the report has %d facts in %d bytes, limit %d bytes", len(first.StatusUpdates), size, maxReportStatusUpdateBytes)
+		t.Fatalf("the report has %d status updates in %d bytes, limit %d bytes", len(first.StatusUpdates), size, maxReportStatusUpdateBytes)
 	}
 	r.commitReport(first)
 	r.commitReport(r.expectReport(taskCount-len(first.StatusUpdates), "after a full report"))
@@ -159,11 +159,11 @@ func TestStatusUpdatesAboutUnknownTasksAreRateLimitedAndExaminedOnce(t *testing.
 		statusCount++
 	}
 	if limit := 2 + int(time.Minute/(maxWorkerTasks*statusUpdateCost)); statusCount > limit {
-		t.Errorf("the worker may send %d statuses of %d facts in a minute, expected at most %d", statusCount, maxWorkerTasks, limit)
+		t.Errorf("the worker may send %d statuses of %d status updates in a minute, expected at most %d", statusCount, maxWorkerTasks, limit)
 	}
 	r.expectReport(0, "for unknown tasks")
 	if queued := r.witness.observations[r.key].queuedTasks; len(queued) > 0 {
-		t.Errorf("%d facts would be examined again for each report", len(queued))
+		t.Errorf("%d status updates would be examined again for each report", len(queued))
 	}
 
 	honest := addWorker(r.chain, "north-1")
@@ -190,7 +190,7 @@ func TestExitOfAStoppedTaskIsReportedWithoutItsOutcome(t *testing.T) {
 	r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: r.taskIDs[0], Started: true, Exited: true, ExitCode: 143, Message: "terminated"})
 	report := r.expectReport(1, "after the exit")
 	if expected := (&statepb.TaskStatusUpdate{TaskId: r.taskIDs[0], Exited: true}); !report.StatusUpdates[0].EqualVT(expected) {
-		t.Errorf("got fact %v, expected %v", report.StatusUpdates[0], expected)
+		t.Errorf("got status update %v, expected %v", report.StatusUpdates[0], expected)
 	}
 	r.commitReport(report)
 	r.expectSettled()
@@ -205,7 +205,7 @@ func TestReducedReportsLoseNoStatusUpdate(t *testing.T) {
 		r.sequence++
 		statusUpdates := r.witness.CollectStatusUpdates(Draft{Committed: r.chain.State, Sequence: r.sequence, ReducedStatusUpdates: MaxReportStatusUpdates - limit})
 		if len(statusUpdates) != limit {
-			t.Fatalf("the report has %d facts, expected %d", len(statusUpdates), limit)
+			t.Fatalf("the report has %d status updates, expected %d", len(statusUpdates), limit)
 		}
 		r.commitReport(&statepb.Report{Sequence: r.sequence, StatusUpdates: statusUpdates})
 	}

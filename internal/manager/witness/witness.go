@@ -1,4 +1,4 @@
-// Package witness turns what one manager hears from workers into the content of its reports.
+// Package witness turns what one manager receives from workers into the content of its reports.
 //
 // Heartbeats only update a timestamp here. A report holds just what the committed state and the blocks in progress
 // lack, so a steady fleet adds nothing to consensus.
@@ -29,11 +29,11 @@ type pendingStatusUpdate struct {
 	isRepeated bool
 }
 
-// observation is what the manager has heard from one worker.
+// observation is what the manager has received from one worker.
 type observation struct {
 	key certificate.PublicKey
 	agentObservation
-	// firstScanAt starts the silence of a worker that has never been heard.
+	// firstScanAt starts the heartbeat timeout of a worker that has never been seen.
 	firstScanAt   time.Time
 	changeCounter uint64
 	liveTasks     map[uint64]struct{}
@@ -67,7 +67,7 @@ type Witness struct {
 	scanned []scannedWorker
 }
 
-// New returns a witness that has heard nothing.
+// New returns a witness without observations.
 func New() *Witness {
 	return &Witness{observations: map[certificate.PublicKey]*observation{}}
 }
@@ -107,7 +107,7 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 	observed.chargedUntil = observed.chargedUntil.Add(time.Duration(len(status.StatusUpdates)) * statusUpdateCost)
 	for _, statusUpdate := range status.StatusUpdates {
 		if len(statusUpdate.Message) > statepb.MaxStatusUpdateMessageBytes {
-			return fmt.Errorf("fact of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), statepb.MaxStatusUpdateMessageBytes)
+			return fmt.Errorf("status update of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), statepb.MaxStatusUpdateMessageBytes)
 		}
 	}
 	isFirst := status.Complete || observed.statusUpdates == nil

@@ -75,27 +75,27 @@ func TestOversizedStatusChangesNothing(t *testing.T) {
 
 func TestHeartbeatTimeoutIsReportedOnlyAfterTheManagersOwnGracePeriod(t *testing.T) {
 	chain, witness := managertest.NewChain(t), New()
-	heard := addWorker(chain, "north-0")
+	responsive := addWorker(chain, "north-0")
 	addWorker(chain, "north-1")
 	now := time.Now()
 	scanFor := func(duration time.Duration) []uint32 {
 		for end := now.Add(duration); now.Before(end); {
 			now = now.Add(time.Second)
-			require.NoError(t, witness.RecordHeartbeat(heard, 0, nil, now))
+			require.NoError(t, witness.RecordHeartbeat(responsive, 0, nil, now))
 			witness.ScanWorkers(chain.State, now)
 		}
 		return witness.GetLiveness(now).UnresponsiveWorkers
 	}
 	for _, phase := range []string{"start", "pause"} {
-		if silent := scanFor(streampb.HeartbeatTimeout); len(silent) != 0 {
-			t.Errorf("after a %s: workers %v are silent within the grace period", phase, silent)
+		if unresponsive := scanFor(streampb.HeartbeatTimeout); len(unresponsive) != 0 {
+			t.Errorf("after a %s: workers %v are unresponsive within the grace period", phase, unresponsive)
 		}
-		if silent := scanFor(time.Second); !slices.Equal(silent, []uint32{1}) {
-			t.Errorf("after a %s: workers %v are silent, expected only 1", phase, silent)
+		if unresponsive := scanFor(time.Second); !slices.Equal(unresponsive, []uint32{1}) {
+			t.Errorf("after a %s: workers %v are unresponsive, expected only 1", phase, unresponsive)
 		}
 		now = now.Add(time.Minute)
-		if silent := witness.GetLiveness(now).UnresponsiveWorkers; len(silent) != 0 {
-			t.Errorf("an outdated scan still claims workers %v", silent)
+		if unresponsive := witness.GetLiveness(now).UnresponsiveWorkers; len(unresponsive) != 0 {
+			t.Errorf("an outdated scan still claims workers %v", unresponsive)
 		}
 	}
 }

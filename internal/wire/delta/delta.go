@@ -1,4 +1,4 @@
-// Package delta expresses an assignment update as its difference from the previous assignment update on the same stream.
+// Package delta expresses an assignment update as its difference from the previous one on the same stream.
 //
 // It only saves bytes, and is not trusted: the receiver verifies a rebuilt assignment update exactly as it would a
 // whole one.

@@ -42,7 +42,7 @@ func createAssignmentUpdate(height uint64, taskIDs ...uint64) *workerpb.Assignme
 	}
 }
 
-// transferUpdate passes assignment update through both ends of a stream, and returns the message between them.
+// transferUpdate passes update through both ends of a stream, and returns the message between them.
 func transferUpdate(t interface{ Fatalf(string, ...any) }, sender, receiver *Base, update *workerpb.AssignmentUpdate) *workerpb.WorkerResponse {
 	sent, received := &workerpb.WorkerResponse{AssignmentUpdate: update}, &workerpb.WorkerResponse{}
 	sender.Compress(sent)

@@ -1,7 +1,8 @@
 // Package link opens streams to the current manager set and follows its reconfigurations.
 //
-// Every stream starts with streampb.Hello and streampb.Welcome. The Welcome carries the reconfigurations that the dialer lacks. They
-// certify themselves, so they are served to anyone and accepted from anyone, before either key is checked.
+// Every stream starts with streampb.Hello and streampb.Welcome. The Welcome carries the reconfigurations that the
+// dialer lacks. They certify themselves, so they are served to anyone and accepted from anyone, before either key is
+// checked.
 package link
 
 import (
@@ -17,7 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// RefusalError is a manager's refusal of a stream. The manager may merely lag, or lie.
+// RefusalError is a manager's refusal of a stream. The manager may merely lag, or be faulty.
 type RefusalError struct{ Reason string }
 
 // Error implements error.
@@ -128,7 +129,7 @@ func checkReconfigurations(trust *certificate.Trust, reconfigurations []*api.Rec
 	for _, reconfiguration := range reconfigurations {
 		// A valid reconfiguration can be padded, and would be persisted with its padding.
 		if size := reconfiguration.SizeVT(); size > maxReconfigurationBytes {
-			return fmt.Errorf("handover has %d bytes, limit %d", size, maxReconfigurationBytes)
+			return fmt.Errorf("reconfiguration has %d bytes, limit %d", size, maxReconfigurationBytes)
 		}
 	}
 	extended, err := trust.Extend(reconfigurations...)

@@ -13,14 +13,16 @@ const (
 	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
-	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd before it redials.
+	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd
+	// before it redials.
 	epochEndTimeout = 250 * time.Millisecond
 	// Workers that have kept three connections spread their handshakes with the new manager over this range.
 	minNewManagerDialDelay = 500 * time.Millisecond
 	maxNewManagerDialDelay = 2 * time.Second
 	// maxReboundLifetime bounds the use of an earlier epoch's TLS traffic keys.
 	maxReboundLifetime = 2 * time.Minute
-	// maxReconfigurationBytes is the largest encoded api.Handover. One with short names and addresses has about 900 bytes.
+	// maxReconfigurationBytes is the largest encoded api.Reconfiguration. One with short names and addresses has about
+	// 900 bytes.
 	maxReconfigurationBytes = 8 << 10
 	// maxRemoteTextBytes is how much of a peer's text QuoteRemoteText keeps.
 	maxRemoteTextBytes = 256

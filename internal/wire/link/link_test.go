@@ -115,7 +115,7 @@ func TestMaintainEndsOldStreamsAndSavesBeforeUse(t *testing.T) {
 	})
 }
 
-func TestMaintainRejectsLyingManager(t *testing.T) {
+func TestMaintainRejectsFaultyManager(t *testing.T) {
 	first := linktest.NewEpoch(t)
 	genuine := first.Replace(t, 0, 1).Trust.ListReconfigurationsSince(1)[0]
 	forge := func(change func(*api.Reconfiguration)) *streampb.Welcome {
@@ -129,7 +129,7 @@ func TestMaintainRejectsLyingManager(t *testing.T) {
 		expectedError string
 	}{
 		"another manager's key": {first.SigningKeys[1], &streampb.Welcome{}, "not this manager's key"},
-		"silence":               {first.SigningKeys[0], nil, "no message within"},
+		"no message":            {first.SigningKeys[0], nil, "no message within"},
 		"terminal escape":       {first.SigningKeys[0], &streampb.Welcome{Refusal: "\x1b[2J"}, `"\x1b[2J"`},
 		"two signatures": {first.SigningKeys[0], forge(func(h *api.Reconfiguration) {
 			h.Certificate.Signatures = h.Certificate.Signatures[:2]
@@ -177,7 +177,7 @@ func TestAcceptServesReconfigurationsToRefusedDialers(t *testing.T) {
 		return err
 	}
 	if reconfiguration, ok := errors.AsType[*link.ReconfigurationError](dial(first.Trust)); !ok || reconfiguration.Trust.Current().Epoch() != 2 {
-		t.Errorf("a dialer of epoch 1 got %v, expected the handover", reconfiguration)
+		t.Errorf("a dialer of epoch 1 got %v, expected the reconfiguration", reconfiguration)
 	}
 	for expected, trust := range map[string]*certificate.Trust{
 		"unknown key":        second.Trust,

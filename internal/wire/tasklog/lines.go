@@ -31,7 +31,7 @@ func newTailReader(lineCount int, window int64) *LineReader {
 // GetOffset returns the offset of the next cursor.
 func (r *LineReader) GetOffset() int64 { return r.offset }
 
-// AddChunk takes the answer to the cursor at GetOffset. It returns the completed lines without their terminators,
+// AddChunk takes the response to the cursor at GetOffset. It returns the completed lines without their terminators,
 // whether output was lost before them, and whether the reader has reached the end of the output so far.
 func (r *LineReader) AddChunk(chunk *api.LogChunk) (lines []string, hasGap, atEnd bool) {
 	hasGap = r.hasStarted && chunk.Offset != r.offset

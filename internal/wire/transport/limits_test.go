@@ -325,7 +325,7 @@ func TestKeyBudgetCountsOnlyBytesInMemory(t *testing.T) {
 		// The echo is queued while the message is still held.
 		stream.Send(newMessage(1, 3<<20))
 		if err := stream.Receive(&api.MerkleProof{}); err == nil {
-			t.Error("the server queued an answer beyond the key's budget")
+			t.Error("the server queued a response beyond the key's budget")
 		}
 	})
 }

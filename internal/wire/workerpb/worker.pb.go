@@ -256,7 +256,7 @@ func (x *AssignmentUpdate) GetSpecs() [][]byte {
 	return nil
 }
 
-// AssignmentDelta is an AssignmentUpdate, expressed against the previous assignment update on the stream. Package delta
+// AssignmentDelta is an AssignmentUpdate, expressed against the previous one on the stream. Package delta
 // defines the patches. The worker rebuilds the AssignmentUpdate and then verifies it like any other.
 type AssignmentDelta struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -525,15 +525,15 @@ type WorkerResponse struct {
 	AssignmentUpdate *AssignmentUpdate      `protobuf:"bytes,2,opt,name=assignment_update,json=assignmentUpdate,proto3" json:"assignment_update,omitempty"`
 	Secret           *SecretReply           `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	Relay            *api.RelayMessage      `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
-	// Shares of secrets that the new tasks of assignment update use. A worker requests those that are missing.
+	// Shares of secrets that the new tasks of assignment_update use. A worker requests those that are missing.
 	Shares []*PushedShare `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
-	// Replaces assignment update.
+	// Replaces assignment_update.
 	AssignmentDelta *AssignmentDelta `protobuf:"bytes,6,opt,name=assignment_delta,json=assignmentDelta,proto3" json:"assignment_delta,omitempty"`
 	// If not zero, the worker echoes it at once, with or without a lease. It measures the manager's link.
 	Probe uint64 `protobuf:"fixed64,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Set in the only response of a stream that the manager refuses because another agent uses the worker's key.
 	IsDuplicateAgent bool `protobuf:"varint,8,opt,name=is_duplicate_agent,json=isDuplicateAgent,proto3" json:"is_duplicate_agent,omitempty"`
-	// Set in the answer to a read: the sorted IDs of the assigned tasks above WorkerStatus.last_started_task_id whose
+	// Set in the response to a read: the sorted IDs of the assigned tasks above WorkerStatus.last_started_task_id whose
 	// start the cluster has confirmed. An agent that has no record of such a task must not start it.
 	StartedTaskIds []uint64         `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
 	Directory      *DirectoryUpdate `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -948,7 +948,7 @@ func (x *SecretRequest) GetVersion() uint64 {
 	return 0
 }
 
-// SecretReply answers SecretRequest.
+// SecretReply responds to SecretRequest.
 type SecretReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -29,7 +29,7 @@ var (
 	// ErrNoLease says that the worker keeps its running tasks, and starts and stops none.
 	ErrNoLease = errors.New("fewer than three managers have confirmed the epoch within the lease duration")
 
-	errNotRead    = errors.New("fewer than three managers have answered the read of the assignment")
+	errNotRead    = errors.New("fewer than three managers have responded to the read of the assignment")
 	errSuperseded = errors.New("fewer than three managers have confirmed the assignment within the lease duration")
 )
 
@@ -86,10 +86,10 @@ type Guard struct {
 	verifiedCheckpoint certificate.Checkpoint
 	verifiedCount      uint64
 
-	// confirmedAt and readAt hold, by manager index, when the newest answered heartbeat and read were SENT.
+	// confirmedAt and readAt hold, by manager index, when the newest confirmed heartbeat and read were SENT.
 	confirmedAt, readAt [certificate.ManagerCount]time.Time
-	// confirmedCounters holds the change counter in each newest answer, and currentAt when the newest heartbeat was sent
-	// whose answer named no assignment newer than this one.
+	// confirmedCounters holds the change counter in each newest response, and currentAt when the newest heartbeat was
+	// sent whose response named no assignment newer than this one.
 	confirmedCounters [certificate.ManagerCount]uint64
 	currentAt         [certificate.ManagerCount]time.Time
 	// hasRead is set when a read completes, and cleared when the lease lapses.
@@ -137,7 +137,7 @@ func (g *Guard) CheckLease(now time.Time) error {
 }
 
 // AcceptAssignmentUpdate is the only writer of g.assignment. The cheap checks come first, so that only the first copy
-// of a pushed assignment update costs signature checks. The answer to a read is verified, and raises the mark, even if
+// of a pushed assignment update costs signature checks. The response to a read is verified, and raises the mark, even if
 // it changes nothing.
 func (g *Guard) AcceptAssignmentUpdate(update *UnverifiedUpdate, isReadResponse bool) error {
 	checkpoint, assignment := &update.checkpoint, update.assignment
@@ -168,7 +168,7 @@ func (g *Guard) AcceptAssignmentUpdate(update *UnverifiedUpdate, isReadResponse 
 	return nil
 }
 
-// updateFreshness counts each answer that names no newer assignment as a confirmation of this one.
+// updateFreshness counts each response that names no newer assignment as a confirmation of this one.
 func (g *Guard) updateFreshness() {
 	for index, counter := range g.confirmedCounters {
 		if counter <= g.assignment.GetChangeCounter() {
@@ -188,8 +188,8 @@ func (g *Guard) RecordHeartbeatReply(index int, reply *workerpb.HeartbeatReply, 
 	}
 }
 
-// AcceptRead records the answer of manager index to a read sent at sentAt. One of any three managers is an honest
-// signer of every committed block, so after three answers the mark is at or past all that committed before they were
+// AcceptRead records the response of manager index to a read sent at sentAt. One of any three managers is an honest
+// signer of every committed block, so after three responses the mark is at or past all that committed before they were
 // sent.
 func (g *Guard) AcceptRead(index int, update *UnverifiedUpdate, sentAt, now time.Time) error {
 	if err := g.AcceptAssignmentUpdate(update, true); err != nil {

@@ -16,7 +16,7 @@ import (
 const (
 	modelTick     = 2 * time.Second
 	lastModelTick = 5
-	// lastStaleTick is the last tick at which an honest signer can answer without knowing its vote's outcome.
+	// lastStaleTick is the last tick at which an honest signer can respond without knowing its vote's outcome.
 	lastStaleTick     = 1
 	honestSignerCount = 2
 )

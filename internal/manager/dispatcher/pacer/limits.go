@@ -8,17 +8,17 @@ const (
 	initialBytesPerWorker = 2 << 10
 	minInitialWindowBytes = 256 << 10
 	maxInitialWindowBytes = 2 << 20
-	// minWindowBytes, for each probeTimeout, is the rate that remains if no worker answers.
+	// minWindowBytes, for each probeTimeout, is the rate that remains if no worker responds.
 	minWindowBytes = 64 << 10
 
 	// probesPerWindow sets how many bytes one probe stands for.
 	probesPerWindow = 64
 	// One probe is charged at most 1/maxChargeDivisor of the window. In a small window, that limit rises to
-	// minChargeLimitBytes or half of it. A worker that never answers cannot close the window, however large its
+	// minChargeLimitBytes or half of it. A worker that never responds cannot close the window, however large its
 	// assignment update.
 	maxChargeDivisor    = 8
 	minChargeLimitBytes = 128 << 10
-	// probeTimeout is the age at which an unanswered probe leaves the window, if no timely answer has overtaken it.
+	// probeTimeout is the age at which an outstanding probe leaves the window, if no timely response has overtaken it.
 	probeTimeout = time.Second
 
 	// The window holds what the link delivers in a round: twice the shortest round trip, within these bounds.

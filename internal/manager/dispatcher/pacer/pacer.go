@@ -3,7 +3,7 @@
 // TCP does not protect the manager's link from thousands of streams that each send a few kilobytes: every socket
 // buffer accepts its assignment update, and the queue forms in the network, in front of heartbeat replies and votes.
 // The pacer keeps that backlog in the manager, where changes coalesce. It attaches a probe to a sample of the
-// assignment updates, which the worker echoes, and bounds the bytes behind unanswered probes by what the link delivers
+// assignment updates, which the worker echoes, and bounds the bytes behind outstanding probes by what the link delivers
 // in about 100 ms.
 package pacer
 
@@ -19,7 +19,7 @@ import (
 
 // probe stands for the bytes that were sent, on any stream, since the previous probe.
 type probe struct {
-	// id is random, so that a worker cannot answer a probe that it has not received.
+	// id is random, so that a worker cannot echo a probe that it has not received.
 	id        uint64
 	worker    uint32
 	byteCount int
@@ -34,7 +34,7 @@ type Pacer struct {
 	released      wait.Signal
 
 	mutex sync.Mutex
-	// probes holds the unanswered probes, oldest first, and at most one for each worker.
+	// probes holds the outstanding probes, oldest first, and at most one for each worker.
 	probes                       []probe
 	inFlightBytes, unprobedBytes int
 	windowBytes                  int
@@ -42,10 +42,10 @@ type Pacer struct {
 
 	minRoundTrip time.Duration
 	respondedAt  time.Time
-	// deliveredBytes counts the probes answered since roundStartedAt.
+	// deliveredBytes counts the probes echoed since roundStartedAt.
 	deliveredBytes int
 	roundStartedAt time.Time
-	// timelySentAt is when the newest probe with a timely answer was sent. An earlier probe that is late shows a fault
+	// timelySentAt is when the newest probe with a timely response was sent. An earlier probe that is late shows a fault
 	// of its worker, not of the link. lateWorkers holds the workers of the later ones.
 	timelySentAt time.Time
 	lateWorkers  map[uint32]struct{}
@@ -118,25 +118,25 @@ func (p *Pacer) RecordReply(id uint64) {
 	if index < 0 {
 		return
 	}
-	answered, now := p.probes[index], time.Now()
+	echoed, now := p.probes[index], time.Now()
 	p.probes = slices.Delete(p.probes, index, index+1)
-	p.inFlightBytes -= answered.byteCount
+	p.inFlightBytes -= echoed.byteCount
 	p.released.Notify()
 
-	roundTrip := now.Sub(answered.sentAt)
+	roundTrip := now.Sub(echoed.sentAt)
 	p.minRoundTrip, p.respondedAt = min(roundTrip, p.minRoundTrip+now.Sub(p.respondedAt)/roundTripDecayDivisor), now
-	if !answered.sentAt.Before(p.timelySentAt) {
-		if p.isLate(answered, now) {
-			p.lateWorkers[answered.worker] = struct{}{}
+	if !echoed.sentAt.Before(p.timelySentAt) {
+		if p.isLate(echoed, now) {
+			p.lateWorkers[echoed.worker] = struct{}{}
 		} else {
-			p.timelySentAt = answered.sentAt
+			p.timelySentAt = echoed.sentAt
 			clear(p.lateWorkers)
 		}
 	}
 	if now.Sub(p.roundStartedAt) >= p.getRound() {
 		p.roundStartedAt, p.deliveredBytes = now, 0
 	}
-	p.deliveredBytes += answered.byteCount
+	p.deliveredBytes += echoed.byteCount
 	p.windowBytes = max(p.windowBytes, p.deliveredBytes)
 }
 

@@ -19,7 +19,7 @@ const (
 type simulatedLink struct {
 	bytesPerSecond int
 	roundTrip      time.Duration
-	// isUnresponsive selects the workers that answer no probe.
+	// isUnresponsive selects the workers that echo no probe.
 	isUnresponsive func(worker uint32) bool
 	idleAt         time.Time
 }

@@ -18,11 +18,11 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
-// Tasks share the machine's ports, so the task that is being replaced, or any other process, may answer a probe.
+// Tasks share the machine's ports, so the task that is being replaced, or any other process, may respond to a probe.
 
 var probeAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// probeOwnListener is driver.ProbeNetwork that passes only if a descendant of rootPID answers.
+// probeOwnListener is driver.ProbeNetwork that passes only if a descendant of rootPID responds.
 func probeOwnListener(ctx context.Context, check *api.HealthCheck, rootPID int) error {
 	port := uint16(cmp.Or(check.HttpPort, check.TcpPort))
 	foreignError := fmt.Errorf("port %d is served by a process that does not belong to this task", port)

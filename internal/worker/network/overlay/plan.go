@@ -182,7 +182,7 @@ func (in *inputs) planIngress() (plans []ingressPlan) {
 	return plans
 }
 
-// planNames returns what the resolver answers.
+// planNames returns the resolver's records.
 func (in *inputs) planNames() *resolver.Table {
 	table := &resolver.Table{Clients: map[netip.Addr]resolver.Client{}, Networks: map[string]*resolver.Network{}}
 	for _, task := range in.tasks {

@@ -2,7 +2,7 @@
 //
 // Each worker has one subnet on a bridge, and reaches the other subnets through VXLAN (tunnel.go). An nftables table
 // translates the virtual addresses of services and the ingress ports to endpoints, and drops traffic between tasks that
-// share no network (rules.nft). A separate process answers DNS queries (package resolver). All of these outlive the
+// share no network (rules.nft). A separate process responds to DNS queries (package resolver). All of these outlive the
 // agent.
 //
 // plan.go computes their state from the verified directory and the local tasks, and kernel.go writes it.

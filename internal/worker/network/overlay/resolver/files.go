@@ -47,7 +47,7 @@ type Network struct {
 	IsLarge    bool `json:"is_large"`
 }
 
-// Addresses holds the answers to NAME and to tasks.NAME. Without Services, the name does not exist.
+// Addresses holds the addresses of NAME and to tasks.NAME. Without Services, the name does not exist.
 type Addresses struct {
 	Services []netip.Addr `json:"services"`
 	Tasks    []netip.Addr `json:"tasks"`

@@ -15,7 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/directory"
 )
 
-// handler answers each task with the names of its own networks, and forwards other names.
+// handler responds to each task with the names of its own networks, and forwards other names.
 type handler struct {
 	files       Files
 	listServers func() []string
