@@ -117,24 +117,26 @@ func (s *delayedReplyStream) Send(message api.Message) {
 // To a manager, the stopped worker is the same as a healthy one that cannot reconnect through the overloaded link.
 func TestNoWorkerIsReportedUnresponsiveWhileRepliesAreLate(t *testing.T) {
 	t.Parallel()
-	var delay atomic.Int64
-	var pending sync.WaitGroup
-	t.Cleanup(pending.Wait)
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 4, WrapNetwork: func(_ int, network transport.Network) transport.Network {
-		return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &delayedReplyStream{stream, &delay, &pending} }}
-	}})
-	waitForLeases(cluster)
-	delay.Store(int64(streampb.HeartbeatInterval))
-	cluster.Workers[0].Stop()
-	time.Sleep(streampb.HeartbeatTimeout + 2*streampb.HeartbeatInterval)
-	if downCount := countDownWorkers(cluster); downCount != 0 {
-		t.Errorf("%d workers are down while replies are late, expected none", downCount)
-	}
-	delay.Store(0)
-	cluster.WaitUntil(func(context.Context) error {
-		if downCount := countDownWorkers(cluster); downCount != 1 {
-			return fmt.Errorf("%d workers are down after the overload, expected the stopped one", downCount)
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		var delay atomic.Int64
+		var pending sync.WaitGroup
+		t.Cleanup(pending.Wait)
+		cluster := start(testcluster.Options{Workers: 4, WrapNetwork: func(_ int, network transport.Network) transport.Network {
+			return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &delayedReplyStream{stream, &delay, &pending} }}
+		}})
+		waitForLeases(cluster)
+		delay.Store(int64(streampb.HeartbeatInterval))
+		cluster.Workers[0].Stop()
+		time.Sleep(streampb.HeartbeatTimeout + 2*streampb.HeartbeatInterval)
+		if downCount := countDownWorkers(cluster); downCount != 0 {
+			t.Errorf("%d workers are down while replies are late, expected none", downCount)
 		}
-		return nil
+		delay.Store(0)
+		cluster.WaitUntil(func(context.Context) error {
+			if downCount := countDownWorkers(cluster); downCount != 1 {
+				return fmt.Errorf("%d workers are down after the overload, expected the stopped one", downCount)
+			}
+			return nil
+		})
 	})
 }

@@ -48,29 +48,31 @@ func TestCommandsTakeEffectWithAnyOneManagerStopped(t *testing.T) {
 }
 
 func TestLossOfTheQuorumRefusesCommandsAndMovesNoTask(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 2})
-	cluster.Apply(newDeployOperation(6))
-	cluster.WaitForService("web", 6)
-	before := listRunningTasks(cluster)
-	operator := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(client.DefaultReadyTimeout))
-	for _, manager := range cluster.Managers[:2] {
-		manager.Stop()
-	}
-	if _, err := operator.GetCluster(t.Context()); !errors.Is(err, client.ErrRefused) {
-		t.Errorf("read with two managers: got error %v, expected a refusal", err)
-	}
-	if outcome := operator.Execute(t.Context(), newDeployOperation(1)); outcome.Status != client.StatusRefused {
-		t.Errorf("command with two managers: got %s, expected a refusal", outcome.Status)
-	}
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{Workers: 2})
+		cluster.Apply(newDeployOperation(6))
+		cluster.WaitForService("web", 6)
+		before := listRunningTasks(cluster)
+		operator := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(client.DefaultReadyTimeout))
+		for _, manager := range cluster.Managers[:2] {
+			manager.Stop()
+		}
+		if _, err := operator.GetCluster(t.Context()); !errors.Is(err, client.ErrRefused) {
+			t.Errorf("read with two managers: got error %v, expected a refusal", err)
+		}
+		if outcome := operator.Execute(t.Context(), newDeployOperation(1)); outcome.Status != client.StatusRefused {
+			t.Errorf("command with two managers: got %s, expected a refusal", outcome.Status)
+		}
 
-	for _, manager := range cluster.Managers[2:] {
-		manager.Stop()
-	}
-	for _, manager := range cluster.Managers {
-		manager.Start()
-	}
-	cluster.WaitForService("web", 6)
-	if after := listRunningTasks(cluster); !slices.Equal(after, before) {
-		t.Errorf("tasks %v run after the restart, expected %v", after, before)
-	}
+		for _, manager := range cluster.Managers[2:] {
+			manager.Stop()
+		}
+		for _, manager := range cluster.Managers {
+			manager.Start()
+		}
+		cluster.WaitForService("web", 6)
+		if after := listRunningTasks(cluster); !slices.Equal(after, before) {
+			t.Errorf("tasks %v run after the restart, expected %v", after, before)
+		}
+	})
 }

@@ -54,50 +54,52 @@ func TestManagerOutagesMarkNoWorkerDownAndMoveNoTask(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
-			var isHung [certificate.ManagerCount]atomic.Bool
-			cluster := testcluster.Start(t, testcluster.Options{Workers: 4, WrapNetwork: func(index int, network transport.Network) transport.Network {
-				return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &hangingStream{stream, &isHung[index]} }}
-			}})
-			cluster.Apply(newDeployOperation(12))
-			cluster.WaitForService("web", 12)
-			before := listRunningTasks(cluster)
+			testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+				var isHung [certificate.ManagerCount]atomic.Bool
+				cluster := start(testcluster.Options{Workers: 4, WrapNetwork: func(index int, network transport.Network) transport.Network {
+					return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &hangingStream{stream, &isHung[index]} }}
+				}})
+				cluster.Apply(newDeployOperation(12))
+				cluster.WaitForService("web", 12)
+				before := listRunningTasks(cluster)
 
-			if len(testCase.hung)+len(testCase.stopped) == certificate.ManagerCount {
-				// This worker reconnects after the managers have returned, when its last heartbeat is long past.
-				cluster.Workers[0].Stop()
-			}
-			for _, index := range testCase.hung {
-				isHung[index].Store(true)
-			}
-			for _, index := range testCase.stopped {
-				cluster.Managers[index].Stop()
-			}
-			time.Sleep(outageDuration)
-			for _, index := range testCase.hung {
-				isHung[index].Store(false)
-			}
-			for _, index := range testCase.stopped {
-				cluster.Managers[index].Start()
-			}
-			waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
-			cluster.Workers[0].Start()
-			for _, manager := range cluster.Managers {
-				manager.WaitUntilReady()
-			}
-			waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
-
-			result, _, err := cluster.Client.Read(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS})
-			if err != nil || len(result.Events) == 0 {
-				t.Fatalf("the audit trail is %v, with error %v", result, err)
-			}
-			for _, event := range result.Events {
-				if event.Action == "worker.down" {
-					t.Errorf("a worker was marked down: %v", event)
+				if len(testCase.hung)+len(testCase.stopped) == certificate.ManagerCount {
+					// This worker reconnects after the managers have returned, when its last heartbeat is long past.
+					cluster.Workers[0].Stop()
 				}
-			}
-			if after := listRunningTasks(cluster); !slices.Equal(after, before) {
-				t.Errorf("tasks %v run after the outage, expected %v", after, before)
-			}
+				for _, index := range testCase.hung {
+					isHung[index].Store(true)
+				}
+				for _, index := range testCase.stopped {
+					cluster.Managers[index].Stop()
+				}
+				time.Sleep(outageDuration)
+				for _, index := range testCase.hung {
+					isHung[index].Store(false)
+				}
+				for _, index := range testCase.stopped {
+					cluster.Managers[index].Start()
+				}
+				waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
+				cluster.Workers[0].Start()
+				for _, manager := range cluster.Managers {
+					manager.WaitUntilReady()
+				}
+				waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
+
+				result, _, err := cluster.Client.Read(t.Context(), &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS})
+				if err != nil || len(result.Events) == 0 {
+					t.Fatalf("the audit trail is %v, with error %v", result, err)
+				}
+				for _, event := range result.Events {
+					if event.Action == "worker.down" {
+						t.Errorf("a worker was marked down: %v", event)
+					}
+				}
+				if after := listRunningTasks(cluster); !slices.Equal(after, before) {
+					t.Errorf("tasks %v run after the outage, expected %v", after, before)
+				}
+			})
 		})
 	}
 }

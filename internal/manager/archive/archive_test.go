@@ -117,7 +117,7 @@ func TestWriterRetriesAfterAFailure(t *testing.T) {
 		defer cancel()
 		failures := make(chan error, 1)
 		go archive.RunWriter(ctx, func(err error) { failures <- err })
-		<-failures
+		require.Error(t, <-failures)
 		require.NoError(t, os.Remove(archive.directory))
 		time.Sleep(2 * writeRetryDelay)
 		synctest.Wait()

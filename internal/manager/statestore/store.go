@@ -112,6 +112,7 @@ func (s *Store) ListPossibleStates() []*state.State {
 	return states
 }
 
+// Prune drops the retained and pinned states that have expired at now.
 func (s *Store) Prune(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

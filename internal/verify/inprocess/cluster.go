@@ -24,6 +24,9 @@ type Config struct {
 	Logger *slog.Logger
 	// ConfigureManager, if set, may change a manager's configuration at each of its starts.
 	ConfigureManager func(index int, config *manager.Config)
+	// InMemory connects the nodes through pipes, so that the cluster can run on the virtual clock of testing/synctest.
+	// Its clients need the option client.WithDialer(cluster.DialSocket).
+	InMemory bool
 	// OnFailure is called, from any goroutine, when a node stops with an error.
 	OnFailure func(error)
 }
@@ -35,13 +38,17 @@ type Cluster struct {
 	Managers []*Manager
 	Workers  []*Worker
 
-	config Config
+	config  Config
+	sockets sockets
 }
 
 // Create creates the keys and data of four managers. The caller starts each of them, and finally calls Close.
 func Create(config Config) (_ *Cluster, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &Cluster{config: config}
+	c := &Cluster{config: config, sockets: loopbackSockets{}}
+	if config.InMemory {
+		c.sockets = &memorySockets{listeners: map[string]*memoryListener{}}
+	}
 	defer func() {
 		if err != nil {
 			c.Close()
@@ -50,7 +57,7 @@ func Create(config Config) (_ *Cluster, err error) {
 	var addresses [certificate.ManagerCount]string
 	for index := range addresses {
 		var listener net.Listener
-		if listener, err = bootstrap.ListenOnLoopback(); err != nil {
+		if listener, err = c.sockets.listen(""); err != nil {
 			return nil, err
 		}
 		addresses[index] = listener.Addr().String()
@@ -63,6 +70,11 @@ func Create(config Config) (_ *Cluster, err error) {
 		m.Identity, m.KeyDirectory, m.DataDirectory = c.Trust.Current().Set().Managers[index], c.KeyDirectories[index], c.DataDirectories[index]
 	}
 	return c, nil
+}
+
+// DialSocket opens a connection to the manager at address.
+func (c *Cluster) DialSocket(ctx context.Context, address string) (net.Conn, error) {
+	return c.sockets.dial(ctx, address)
 }
 
 // Close stops the workers and then the managers.

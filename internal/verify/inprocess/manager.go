@@ -30,7 +30,7 @@ type Manager struct {
 
 // CreateLearner creates the keys and data of a manager that is not a member of trust, for client.ReplaceManager.
 func (c *Cluster) CreateLearner(trust *certificate.Trust) (*Manager, error) {
-	listener, err := bootstrap.ListenOnLoopback()
+	listener, err := c.sockets.listen("")
 	if err != nil {
 		return nil, err
 	}
@@ -51,13 +51,13 @@ func (m *Manager) Start() (err error) {
 	m.Stop()
 	listener := m.firstListener
 	if m.firstListener = nil; listener == nil {
-		if listener, err = net.Listen("tcp", m.Identity.Address); err != nil {
+		if listener, err = m.cluster.sockets.listen(m.Identity.Address); err != nil {
 			return err
 		}
 	}
 	cluster := &m.cluster.config
 	config := manager.Config{
-		KeyDirectory: m.KeyDirectory, DataDirectory: m.DataDirectory, Listener: listener, Network: transport.NewNetwork(nil),
+		KeyDirectory: m.KeyDirectory, DataDirectory: m.DataDirectory, Listener: listener, Network: transport.NewNetwork(m.cluster.DialSocket),
 		Logger: cluster.Logger.With("node", m.Identity.Name), Version: cluster.Version,
 	}
 	if cluster.ConfigureManager != nil {

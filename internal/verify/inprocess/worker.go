@@ -69,7 +69,7 @@ func (w *Worker) Start() error {
 	metrics := prometheus.NewRegistry()
 	agent, err := worker.New(worker.Config{
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: w.DataDirectory, Driver: w.Driver,
-		Network: transport.NewNetwork(nil), Logger: w.cluster.config.Logger.With("node", w.Spec.Name), Metrics: metrics,
+		Network: transport.NewNetwork(w.cluster.DialSocket), Logger: w.cluster.config.Logger.With("node", w.Spec.Name), Metrics: metrics,
 	})
 	if err != nil {
 		return err

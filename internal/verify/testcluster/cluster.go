@@ -45,6 +45,9 @@ type Options struct {
 	ConfigureManager func(index int, config *manager.Config)
 	// Logger receives all logs. By default they go to a file whose end is printed if the test fails.
 	Logger *slog.Logger
+
+	// inMemory is inprocess.Config.InMemory.
+	inMemory bool
 }
 
 func (o Options) configureManager(index int, config *manager.Config) {
@@ -82,7 +85,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	var err error
 	c.nodes, err = inprocess.Create(inprocess.Config{
 		Directory: c.directory, Version: "test", Logger: c.options.Logger, ConfigureManager: options.configureManager,
-		OnFailure: func(err error) { t.Error(err) },
+		InMemory: options.inMemory, OnFailure: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(c.nodes.Close)
@@ -115,6 +118,9 @@ func (c *Cluster) openLog() *slog.Logger {
 // Dial returns a client that is connected to three ready managers. It is closed when the test ends.
 func (c *Cluster) Dial(config client.Config, options ...client.Option) *client.Client {
 	c.t.Helper()
+	if c.options.inMemory {
+		options = append([]client.Option{client.WithDialer(c.nodes.DialSocket)}, options...)
+	}
 	connected, err := client.Dial(context.Background(), config, append([]client.Option{client.WithReadyTimeout(Timeout)}, options...)...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connected.Close() })

@@ -71,6 +71,7 @@ func listSockets(port, remotePort uint16) (sockets []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	//nolint:staticcheck // The suggested netlink interface needs a kernel module and address family that /proc does not.
 	for _, readTable := range []func() (procfs.NetTCP, error){proc.NetTCP, proc.NetTCP6} {
 		table, err := readTable()
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
