@@ -1,8 +1,11 @@
 package manager_test
 
 import (
+	"context"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -19,22 +22,29 @@ func TestWaitingRequestsAreBoundedInBytes(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer stream.Close()
-	// Each read waits for a height that never comes. Together they exceed 64 MiB.
-	const requestCount = 5
+	// Each read waits for a height that never comes, and excessCount of them exceed 64 MiB. On a slow machine the oldest
+	// one times out before that, so the test sends reads until the manager refuses one or holds excessCount at once.
+	const excessCount, statusRequestID = 5, 1
 	query := api.Encode(&api.Query{Service: strings.Repeat("x", 15<<20)})
-	for index := range uint64(requestCount) {
-		stream.Send(&api.ClientRequest{Id: index + 1, Read: &api.ReadRequest{Query: query, PinnedHeight: 1 << 60}})
-		// The response to a status request keeps the send queue below its limit.
-		stream.Send(&api.ClientRequest{Id: 100, Status: true})
-		for response := (&api.ClientResponse{}); response.Id != 100; {
+	heldCount := 0
+	for readID := uint64(statusRequestID + 1); heldCount < excessCount; readID++ {
+		stream.Send(&api.ClientRequest{Id: readID, Read: &api.ReadRequest{Query: query, PinnedHeight: 1 << 60}})
+		heldCount++
+		// The response to a status request follows the refusal of the read, and keeps the send queue below its limit.
+		stream.Send(&api.ClientRequest{Id: statusRequestID, Status: true})
+		for response := (&api.ClientResponse{}); response.Id != statusRequestID; {
 			response = &api.ClientResponse{}
-			if err := stream.Receive(response); err != nil {
-				t.Fatal(err)
+			require.NoError(t, stream.Receive(response))
+			if response.Id <= statusRequestID {
+				continue
 			}
-			if response.Id == requestCount && strings.Contains(response.Error, "bytes") {
+			if strings.Contains(response.Error, "bytes") {
+				require.GreaterOrEqual(t, readID-statusRequestID, uint64(excessCount), "a read within the limit was refused")
 				return
 			}
+			require.Contains(t, response.Error, context.DeadlineExceeded.Error())
+			heldCount--
 		}
 	}
-	t.Error("the manager holds all the requests")
+	t.Errorf("the manager holds %d reads of 15 MiB at once", heldCount)
 }
