@@ -4,7 +4,7 @@
 
 The imports were layered and the files were small, but the tree did not show it. `internal/` had 29 directories side by side, and a third of the source
 was verification tooling scattered among the product. `fleet.Fleet` had 171 methods in 25 files, and was the store, the scheduler, the orchestrator, the
-query engine and the snapshot codec at once. `manager.Manager` had about 70 methods for seven jobs. There were five ways to start a cluster, five
+query engine and the snapshot codec at once. `manager.Manager` had 68 methods for seven jobs. There were five ways to start a cluster, five
 harnesses for consensus and four supervisors of child processes. Many names were our own metaphors, which a new reader had to learn first.
 
 All of this was changed in one step, from `afd6be3` on, and no behavior was to change. The golden hashes, the fixtures of release 0.1.0 and the upgrade
@@ -37,8 +37,12 @@ charge against the block's budget and the order of writes reach the hash.
 
 ## The manager and the worker
 
-The dispatcher, the reports, the reads and the committed states each became a package, whose `Config` lists all that it uses of the others. The worker's
-guard became a package too, so the state that authorizes a task is private to about 200 lines without I/O.
+`Manager` went from 68 methods to 28. The dispatcher, the reports, the reads, the freshness check and the committed states each became a package, whose
+`Config` lists all that it uses of the others. One interface back to `Manager` was rejected, because it would keep the cycle and hide what each part uses.
+Command admission, payload validation and the clients' streams stay together, because they share the pool and the cache of verifiers.
+
+The worker's guard became a package of about 270 lines without I/O. Its state is private, so the compiler shows that only a verified assignment update can
+write it. The agent stays at the root of `internal/worker`, since a package of its own would only have renamed imports.
 
 ## Types across consensus
 
@@ -59,6 +63,15 @@ The aim was one of each. That held for the parts, but not for the whole harnesse
 
 After the merge, 240 seeds of the simulator gave the same number of events, height, final block and fault counts as before. Of 44 results in virtual time,
 42 were the same. The other two are runs with noise, and the test signatures now have another size.
+
+## Libraries and waits
+
+testify replaced our own assertions, and `prometheus/procfs` most of our parsing of `/proc`. Four reads remain: procfs lacks a zombie's exit status, the
+list of children and the boot ID, and it truncates an environment at 1 MiB.
+
+A test cluster can now run in virtual time over in-memory connections, which took the outage tests from 18 and 30 s to between 1 and 6 s. Under the race
+detector they still use real time and sockets, because the Go 1.26 runtime crashed there on a timer that was already due. A test that lacks a program or a
+privilege is skipped, but fails if `CI` is set.
 
 ## The command line and its version
 
