@@ -40,7 +40,7 @@ archive of 350 kB.
 
 ## Backup and rolling restart at peak load
 
-docs/operations.md has the figures. To check "whole" without trusting the backup's own digest, I listed the cluster just before
+[retired-measurements.md](retired-measurements.md) has the figures. To check "whole" without trusting the backup's own digest, I listed the cluster just before
 and after the backup, and compared with the restored one. All 1,147 services, 1,988 workers, 28,479 tasks and 8 secrets that
 were equal in both lists were equal in the restore. Every other service had a version between the two, and nothing that was in
 both lists was missing.

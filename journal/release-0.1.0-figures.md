@@ -1,6 +1,6 @@
 # Figures of release 0.1.0
 
-These figures describe release 0.1.0 (`741d9ee`) and the commits that led to it, whose views hold one block each. They stood in the manual until
+These figures describe release 0.1.0 (`741d9ee`) and the commits that led to it, whose views hold one block each. They left the manual after
 [pipelined views](pipelined-views.md) replaced that protocol. They are kept because most of these runs have not been repeated, and because later
 work was compared with them. [separate-machines.md](separate-machines.md) tells what the runs exposed.
 

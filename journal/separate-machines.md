@@ -1,6 +1,6 @@
 # Separate machines: what they exposed
 
-The current figures are in [docs/machines.md](../docs/machines.md). Every number here is a single run, on virtual machines whose
+The figures of these runs are in [release-0.1.0-figures.md](release-0.1.0-figures.md). Every number here is a single run, on virtual machines whose
 speeds vary, so small differences mean nothing.
 
 ## At peak load, almost nothing broke
