@@ -23,7 +23,10 @@ const (
 	logTailBytes = 3000
 )
 
-// Config says how to run a command. All fields are optional.
+// ErrStopTimeout is wrapped by the error of a Stop that had to kill the process.
+var ErrStopTimeout = errors.New("no exit after SIGTERM")
+
+// Config configures a process. All fields are optional.
 type Config struct {
 	// Name identifies the process in errors.
 	Name string
@@ -202,7 +205,7 @@ func (p *Process) Stop() error {
 	case <-p.exited:
 	case <-time.After(timeout):
 		Kill(p)
-		return fmt.Errorf("%s did not exit within %v of SIGTERM", p.config.Name, timeout)
+		return fmt.Errorf("%s: %w within %v", p.config.Name, ErrStopTimeout, timeout)
 	}
 	if exit, ok := errors.AsType[*exec.ExitError](p.exitError); ok && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM {
 		return nil // The signal arrived before the process had installed its handler.

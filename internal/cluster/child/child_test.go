@@ -48,7 +48,7 @@ func TestStopEndsAPausedProcess(t *testing.T) {
 
 func TestStopKillsAProcessThatIgnoresSIGTERM(t *testing.T) {
 	process := startScript(t, "trap '' TERM; echo; exec sleep 600", Config{StopTimeout: time.Millisecond})
-	require.EqualError(t, process.Stop(), "script did not exit within 1ms of SIGTERM")
+	require.EqualError(t, process.Stop(), "script: no exit after SIGTERM within 1ms")
 	require.False(t, process.IsRunning())
 }
 

@@ -149,7 +149,7 @@ func canConnect(namespace, address string) bool {
 	return err == nil && connection.Close() == nil
 }
 
-// resolveName asks the DNS server in the container's resolv.conf.
+// resolveName queries the DNS server in the container's resolv.conf.
 func (c containerNetwork) resolveName(name string) (addresses []string) {
 	lo.Must(0, dockertest.RunInNetworkNamespace(c.namespace, func() error {
 		response, _, err := (&dns.Client{Timeout: 10 * time.Second}).Exchange(new(dns.Msg).SetQuestion(name+".", dns.TypeA), "127.0.0.11:53")

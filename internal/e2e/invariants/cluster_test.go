@@ -105,15 +105,15 @@ func (c *cluster) drainAndActivate(name string) {
 	c.setAvailability(name, api.Availability_AVAILABILITY_ACTIVE)
 }
 
-func (c *cluster) waitForResult(query *api.Query, isExpected func(*api.QueryResult) bool) (result *api.QueryResult) {
+func (c *cluster) waitForResult(query *api.Query, isExpected func(*api.QueryResult) bool) {
 	c.t.Helper()
-	testcluster.WaitUntil(c.t, func() (err error) {
-		if result, _, err = c.Client.Read(c.t.Context(), query); err == nil && !isExpected(result) {
+	testcluster.WaitUntil(c.t, func() error {
+		result, _, err := c.Client.Read(c.t.Context(), query)
+		if err == nil && !isExpected(result) {
 			return fmt.Errorf("query %v gives %v", query, result)
 		}
 		return err
 	})
-	return result
 }
 
 func (c *cluster) waitForWorker(name string, isExpected func(*api.WorkerInfo) bool) {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// printSummary says what the record covers.
+// printSummary prints what the record covers.
 func printSummary(output io.Writer, observed *record) {
 	outcomes := map[string]int{}
 	for _, sent := range observed.Commands {

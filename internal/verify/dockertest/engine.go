@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/cluster/child"
 )
 
 // engineTimeout bounds the start and the stop of an engine.
@@ -38,9 +39,7 @@ type Engine struct {
 	Options EngineOptions
 
 	directory string
-	process   *exec.Cmd
-	// exitContext ends when process has exited.
-	exitContext context.Context
+	process   *child.Process
 }
 
 // StartEngine returns an engine that lasts until the end of the test. See RequireIsolation.
@@ -88,48 +87,42 @@ func (e *Engine) Start() error {
 	if e.Options.NetworkNamespace != "" {
 		arguments = append([]string{"nsenter", "--net=" + e.Options.NetworkNamespace}, arguments...)
 	}
-	log, err := os.Create(getPath("log"))
+	process, err := child.Start(exec.Command(arguments[0], arguments[1:]...), child.Config{Name: "dockerd", LogPath: getPath("log"), StopTimeout: engineTimeout})
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	process := exec.Command(arguments[0], arguments[1:]...)
-	process.Stdout, process.Stderr = log, log
-	if err := process.Start(); err != nil {
-		return err
-	}
-	exitContext, markExited := context.WithCancelCause(context.Background())
-	go func() { markExited(process.Wait()) }()
-	e.process, e.exitContext = process, exitContext
-	ctx, cancel := context.WithTimeout(exitContext, engineTimeout)
+	e.process = process
+	ctx, cancel := context.WithTimeout(context.Background(), engineTimeout)
 	defer cancel()
 	if err := wait.Until(ctx, 20*time.Millisecond, func() bool {
 		_, err := e.ContainerList(ctx, client.ContainerListOptions{})
-		return err == nil
-	}); err != nil {
-		output, _ := os.ReadFile(log.Name())
-		return errors.Join(fmt.Errorf("dockerd did not start: %w\n%s", err, output), e.Stop())
+		return err == nil || !process.IsRunning()
+	}); err != nil || !process.IsRunning() {
+		return errors.Join(fmt.Errorf("dockerd did not start; its log ends with:\n%s", process.ReadLogTail()), err, e.Stop())
 	}
 	return nil
 }
 
-// Stop shuts the engine down. Its containers keep running only with --live-restore.
+// Stop shuts the engine down, and accepts any exit status. Its containers keep running only with --live-restore.
 func (e *Engine) Stop() error {
-	if err := e.Signal(syscall.SIGTERM); err != nil && !errors.Is(err, os.ErrProcessDone) {
+	if err := e.process.Stop(); errors.Is(err, child.ErrStopTimeout) {
 		return err
-	}
-	if wait.Sleep(e.exitContext, engineTimeout) == nil {
-		return errors.Join(fmt.Errorf("dockerd did not stop within %v", engineTimeout), e.process.Process.Kill())
 	}
 	return nil
 }
 
 // Signal sends a signal to dockerd, such as SIGSTOP.
-func (e *Engine) Signal(signal syscall.Signal) error { return e.process.Process.Signal(signal) }
+func (e *Engine) Signal(signal syscall.Signal) error {
+	if !e.process.IsRunning() {
+		return os.ErrProcessDone
+	}
+	e.process.Signal(signal)
+	return nil
+}
 
 // Close removes the engine with its containers and images.
 func (e *Engine) Close() (err error) {
-	if e.exitContext.Err() != nil {
+	if !e.process.IsRunning() {
 		err = e.Start()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), engineTimeout)

@@ -31,7 +31,7 @@ var isolationCommand = []string{
 // IsIsolated reports whether this process runs in the namespaces of RunIsolated.
 func IsIsolated() bool { return os.Getenv(isolationVariable) != "" }
 
-// CheckRequirements says why this process cannot run a private engine, if it cannot.
+// CheckRequirements returns why this process cannot run a private engine, if it cannot.
 func CheckRequirements() error {
 	if os.Geteuid() != 0 {
 		return errors.New("a private Docker Engine needs root")

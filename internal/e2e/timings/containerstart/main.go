@@ -37,7 +37,7 @@ type system struct {
 	name string
 	// prepare, if set, precedes each request and is not measured.
 	prepare func(ctx context.Context) error
-	// scaleUp asks for one more container, which makes replicaCount in all.
+	// scaleUp requests one more container, which makes replicaCount in all.
 	scaleUp func(ctx context.Context, replicaCount uint32) error
 	// createLatencies and startLatencies hold the times from each request to those events of the engine.
 	createLatencies, startLatencies []time.Duration

@@ -82,7 +82,7 @@ func (f *flooder) sendEmptySyncEntries() {
 	}
 }
 
-// sendSyncRequests asks for all blocks since the start of the flood. Successive requests differ.
+// sendSyncRequests requests all blocks since the start of the flood. Successive requests differ.
 func (f *flooder) sendSyncRequests() {
 	if checkpoint, err := certificate.DecodeCheckpoint(f.epoch.getCommit().GetCheckpoint()); err == nil && f.firstHeight == 0 {
 		f.firstHeight = checkpoint.Height

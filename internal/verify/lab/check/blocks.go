@@ -75,7 +75,7 @@ func (c *checker) collectAccounts() map[uint64][]*account {
 		if _, isRepeated := found.firstTimes[s.Name]; !isRepeated {
 			found.firstTimes[s.Name] = record.Time
 		}
-		if !c.timeline.wasHit(trace.Endpoint{IsManager: true, Manager: s.ManagerIndex}, record.Time, trace.ActionByzantine) {
+		if !c.timeline.wasAffected(trace.Endpoint{IsManager: true, Manager: s.ManagerIndex}, record.Time, trace.ActionByzantine) {
 			found.honestManager = s.Name
 		}
 	}

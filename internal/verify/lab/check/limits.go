@@ -7,7 +7,7 @@ const (
 	maxCommitGap = 10 * time.Second
 	// recoveryAllowance is how long after a fault has cut it off a client or worker still counts as cut off.
 	recoveryAllowance = 5 * time.Second
-	// inFlightAllowance is how long before a fault a request may have started and still count as hit by it.
+	// inFlightAllowance is how long before a fault a request may have started and still count as affected by it.
 	inFlightAllowance = time.Second
 	// lateStartAllowance is added to the lease, for the time that an agent needs to start the tasks of an assignment update.
 	lateStartAllowance = 2 * time.Second

@@ -137,7 +137,7 @@ func (c *checker) checkFinalState(m *model) {
 	c.checkNames("drained workers", drained, m.drained)
 	c.checkNames("secrets", c.final.Secrets, m.secrets)
 	for _, index := range c.final.DownWorkers {
-		if !c.timeline.wasHit(c.getWorkerEndpoint(index), c.finalAt, outageActions...) {
+		if !c.timeline.wasAffected(c.getWorkerEndpoint(index), c.finalAt, outageActions...) {
 			c.addViolation(RuleWorkerDown, "worker %s is down, but no fault has hit it", c.getWorkerName(index))
 		}
 	}

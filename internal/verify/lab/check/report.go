@@ -147,7 +147,7 @@ type ClockReport struct {
 type FaultReport struct {
 	trace.Fault
 	AtMs float64 `json:"at_ms"`
-	// ReadyMs counts from the fault's end until the managers that it hit are ready.
+	// ReadyMs counts from the fault's end until the managers that it affected are ready.
 	ReadyMs float64 `json:"ready_ms,omitempty"`
 	// ReconnectMs counts from the fault's end until each manager has all workers connected.
 	ReconnectMs float64 `json:"reconnect_ms,omitempty"`

@@ -112,22 +112,22 @@ func (c *checker) describeCause(change history.Change) string {
 
 // hasCause reports whether the cause that the managers give for a stop is real, and concerns the task.
 func (c *checker) hasCause(agreed *block, change history.Change) bool {
-	wasHit := func(worker int, actions ...string) bool {
-		return c.timeline.wasHit(c.getWorkerEndpoint(worker), agreed.committedAt, actions...)
+	wasAffected := func(worker int, actions ...string) bool {
+		return c.timeline.wasAffected(c.getWorkerEndpoint(worker), agreed.committedAt, actions...)
 	}
 	// A displaced task stops when its replacement runs. If that replacement is moved or fails first,
 	// the stop bears the cause of the later event, which names another worker.
 	drain := c.firstDrains[c.getWorkerName(change.Worker)]
-	isDisplaced := drain != nil && drain.block.Height <= agreed.Height || wasHit(change.Worker, outageActions...)
+	isDisplaced := drain != nil && drain.block.Height <= agreed.Height || wasAffected(change.Worker, outageActions...)
 	switch change.Cause {
 	case api.CauseKind_CAUSE_KIND_COMMAND, api.CauseKind_CAUSE_KIND_CONTINUATION:
 		sent := c.byID[change.Command]
 		return sent != nil && sent.isApplied() && sent.block.Height <= agreed.Height &&
 			(sent.event.Service == change.Service || sent.event.Type == trace.TypeDrain && isDisplaced)
 	case api.CauseKind_CAUSE_KIND_TASK_EXIT:
-		return wasHit(change.Worker, crashingActions...) || isDisplaced && wasHit(change.CauseWorker, crashingActions...)
+		return wasAffected(change.Worker, crashingActions...) || isDisplaced && wasAffected(change.CauseWorker, crashingActions...)
 	case api.CauseKind_CAUSE_KIND_WORKER_DOWN, api.CauseKind_CAUSE_KIND_WORKER_UP:
-		return wasHit(change.CauseWorker, outageActions...)
+		return wasAffected(change.CauseWorker, outageActions...)
 	}
 	return false
 }
@@ -193,7 +193,7 @@ func (c *checker) checkStart(started *task, at clock.Time) {
 	}
 	// A pause can separate an agent's lease check from the start by any time.
 	if started.removed != nil && at.Sub(started.removed.committedAt) > streampb.LeaseDuration+lateStartAllowance &&
-		!c.timeline.wasHit(endpoint, at, trace.ActionPause) {
+		!c.timeline.wasAffected(endpoint, at, trace.ActionPause) {
 		c.addViolation(RuleLateStart, "worker %s started task %d %v after its removal", endpoint.Worker, started.ID, at.Sub(started.removed.committedAt))
 	}
 }
@@ -219,7 +219,7 @@ func (c *checker) checkRunningTasks() {
 	}
 	for index, a := range c.agents {
 		endpoint := c.getWorkerEndpoint(index)
-		if !c.timeline.isConnected(endpoint, c.finalAt) && c.timeline.wasHit(endpoint, c.finalAt, outageActions...) {
+		if !c.timeline.isConnected(endpoint, c.finalAt) && c.timeline.wasAffected(endpoint, c.finalAt, outageActions...) {
 			continue
 		}
 		if !a.isRecorded {

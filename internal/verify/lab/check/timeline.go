@@ -49,7 +49,7 @@ type timedFault struct {
 	interval
 }
 
-// timeline says who could reach three honest managers, and when.
+// timeline records who could reach three honest managers, and when.
 type timeline struct {
 	fleet  *trace.Fleet
 	faults []*timedFault
@@ -181,8 +181,8 @@ func (t *timeline) isCutOff(endpoint trace.Endpoint, start, end clock.Time) bool
 	})
 }
 
-// wasHit reports whether a fault with one of actions had hit endpoint by the time at.
-func (t *timeline) wasHit(endpoint trace.Endpoint, at clock.Time, actions ...string) bool {
+// wasAffected reports whether a fault with one of actions had affected endpoint by the time at.
+func (t *timeline) wasAffected(endpoint trace.Endpoint, at clock.Time, actions ...string) bool {
 	return slices.ContainsFunc(t.faults, func(fault *timedFault) bool {
 		return fault.start <= at && slices.Contains(actions, fault.Action) && fault.Target.Contains(endpoint)
 	})

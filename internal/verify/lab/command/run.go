@@ -74,7 +74,7 @@ func checkHistories(input check.Input, paths []string, exportPath string) (repor
 	return check.Check(input)
 }
 
-// reportFlags says where a report and the merged history go.
+// reportFlags holds the output paths of the report and the merged history.
 type reportFlags struct {
 	reportPath, historyPath string
 }

@@ -23,7 +23,7 @@ type Conditions struct {
 	Faults []history.Fault
 	// SpareIndexes maps the number of each spare manager that is in use to its index in the set.
 	SpareIndexes map[int]int
-	// Members holds the number of the manager at each index. A fault that names an index hits only that manager.
+	// Members holds the number of the manager at each index. A fault that names an index affects only that manager.
 	Members [certificate.ManagerCount]int
 	// StatusRequest rises when the supervisor needs a Notification from every manager.
 	StatusRequest int
@@ -31,7 +31,7 @@ type Conditions struct {
 	AreFaultsOver bool
 }
 
-// HasFault reports whether a fault with action hits endpoint.
+// HasFault reports whether a fault with action affects endpoint.
 func (c *Conditions) HasFault(action string, endpoint trace.Endpoint) bool {
 	return slices.ContainsFunc(c.Faults, func(fault history.Fault) bool {
 		return fault.Action == action && fault.Target.Contains(endpoint)

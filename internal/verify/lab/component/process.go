@@ -62,7 +62,7 @@ type Process struct {
 	links      map[linkKey]*netem.Link
 }
 
-// Identity says which component a process is.
+// Identity identifies a component.
 type Identity struct {
 	Kind history.Kind
 	// Name names the component's files.

@@ -21,7 +21,7 @@ type Record struct {
 	Clock  *clock.Sample `json:"clock,omitempty"`
 	Stage  Stage         `json:"stage,omitempty"`
 	Fault  *Fault        `json:"fault,omitempty"`
-	// Failure says why a component could not do its job.
+	// Failure is the error with which a component ended.
 	Failure string  `json:"failure,omitempty"`
 	Sample  *Sample `json:"sample,omitempty"`
 
@@ -249,7 +249,7 @@ type Result struct {
 	Code    api.ResultCode `json:"code"`
 }
 
-// Change says that a task entered or left an assignment.
+// Change records that a task entered or left an assignment.
 type Change struct {
 	Task
 	IsStart bool          `json:"is_start,omitempty"`

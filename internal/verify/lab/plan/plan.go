@@ -53,7 +53,7 @@ type Plan struct {
 	OperatorRegions map[string]int `json:"operator_regions,omitempty"`
 	// BlocksLinks is set if a fault of the trace needs connections that can be blocked.
 	BlocksLinks bool `json:"blocks_links"`
-	// MayBeFaulty is set for each manager index that a byzantine fault of the trace can hit.
+	// MayBeFaulty is set for each manager index that a byzantine fault of the trace can affect.
 	MayBeFaulty [certificate.ManagerCount]bool `json:"may_lie"`
 
 	Directory string `json:"-"`

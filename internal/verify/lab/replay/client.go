@@ -40,7 +40,7 @@ type traceClient struct {
 	queue    []request
 	isPaused bool
 	isKilled bool
-	// wasKilled is set until the client that a kill hit has been closed.
+	// wasKilled is set until the client that a fault killed has been closed.
 	wasKilled bool
 	isClosed  bool
 

@@ -50,7 +50,7 @@ func (s *supervisor) startComponent(config componentConfig) (*componentProcess, 
 	}
 	processConfig := child.Config{
 		Name: config.name, LogPath: filepath.Join(s.OutputDirectory, config.name+".log"), LogMode: 0o644,
-StopTimeout: stopTimeout, Cores: config.cores,
+		StopTimeout: stopTimeout, Cores: config.cores,
 		ReadOutput:       func(output io.Reader) { readNotifications(output, config.onNotification) },
 		OnUnexpectedExit: func(process *child.Process) { config.onExit(process.Wait()) },
 	}

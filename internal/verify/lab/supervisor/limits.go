@@ -12,7 +12,7 @@ const (
 
 	// startDelay lets every component learn the start of the run phase in advance.
 	startDelay = 200 * time.Millisecond
-	// statusTimeout is how long a manager may take to say which view it is in.
+	// statusTimeout is how long a manager may take to report its view.
 	statusTimeout = 50 * time.Millisecond
 	// faultTail is how long after the last event a fault that lasts until the end stays in force.
 	faultTail = 2 * time.Second

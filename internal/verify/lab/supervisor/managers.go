@@ -52,7 +52,7 @@ func (s *supervisor) addManager(index int) *managerHost {
 	return host
 }
 
-// hasFault reports whether a fault with one of actions hits host. A learner does not inherit the faults of its index.
+// hasFault reports whether a fault with one of actions affects host. A learner does not inherit the faults of its index.
 func (s *supervisor) hasFault(host *managerHost, actions ...string) bool {
 	return s.members[host.index] == host && slices.ContainsFunc(actions, func(action string) bool {
 		return s.conditions.HasFault(action, s.plan.Fleet.GetManagerEndpoint(host.index))
@@ -115,33 +115,33 @@ func (h *managerHost) copyData() error {
 	return component.ReplaceDirectory(h.getCopyDirectory(), source)
 }
 
-// collectStatuses asks the members that run, are honest and are not cut off, and returns how many it asked.
-func (s *supervisor) collectStatuses() (statuses []managerStatus, askedCount int, err error) {
+// collectStatuses queries the members that run, are honest and are not cut off, and returns their number.
+func (s *supervisor) collectStatuses() (statuses []managerStatus, queriedCount int, err error) {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
-	var asked []*managerHost
+	var queried []*managerHost
 	var request int
 	err = s.update(func() error {
 		s.conditions.StatusRequest++
 		request = s.conditions.StatusRequest
 		for _, host := range s.members {
 			if host.process != nil && !s.hasFault(host, trace.ActionPause, trace.ActionPartition, trace.ActionByzantine) {
-				asked = append(asked, host)
+				queried = append(queried, host)
 			}
 		}
 		return nil
 	})
-	for timeout := time.After(statusTimeout); len(statuses) < len(asked); {
+	for timeout := time.After(statusTimeout); len(statuses) < len(queried); {
 		select {
 		case status := <-s.statuses:
-			if status.StatusRequest == request && slices.Contains(asked, status.host) {
+			if status.StatusRequest == request && slices.Contains(queried, status.host) {
 				statuses = append(statuses, status)
 			}
 		case <-timeout:
-			return statuses, len(asked), err
+			return statuses, len(queried), err
 		}
 	}
-	return statuses, len(asked), err
+	return statuses, len(queried), err
 }
 
 // resolveTarget replaces leader and follower, using the highest view of an honest manager.
@@ -157,11 +157,11 @@ func (s *supervisor) resolveTarget(target trace.Target) (trace.Target, error) {
 	return target.ResolveView(view), err
 }
 
-// waitForManagers waits until every manager that no fault hits is ready.
+// waitForManagers waits until every manager that no fault affects is ready.
 func (s *supervisor) waitForManagers(ctx context.Context) error {
 	for start := time.Now(); time.Since(start) < recoveryTimeout; {
-		statuses, askedCount, err := s.collectStatuses()
-		if err != nil || len(statuses) == askedCount && !slices.ContainsFunc(statuses, func(status managerStatus) bool { return !status.IsReady }) {
+		statuses, queriedCount, err := s.collectStatuses()
+		if err != nil || len(statuses) == queriedCount && !slices.ContainsFunc(statuses, func(status managerStatus) bool { return !status.IsReady }) {
 			return err
 		}
 		if err := wait.Sleep(ctx, statusTimeout); err != nil {

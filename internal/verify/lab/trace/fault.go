@@ -145,7 +145,7 @@ type Endpoint struct {
 	Worker    string
 }
 
-// Target selects the endpoints that a fault hits.
+// Target selects the endpoints that a fault affects.
 type Target string
 
 // The targets that depend on the current view. They contain no endpoint until they are resolved to a manager.
