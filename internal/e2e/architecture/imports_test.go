@@ -145,6 +145,7 @@ func TestIndependentPackagesDoNotImportEachOther(t *testing.T) {
 		{"internal/state", slices.Concat(inputOutput, replication, []string{"math/rand"})},
 		{"certificate", []string{"internal"}},
 		{"internal/verify/audit", []string{"internal/verify/lab"}},
+		{"internal/verify/model", []string{"api", "certificate", "internal/consensus", "internal/verify/consensustest"}},
 	} {
 		if _, isKnown := imports[rule.root]; !isKnown {
 			t.Errorf("package %s does not exist", rule.root)
