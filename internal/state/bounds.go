@@ -227,7 +227,8 @@ func checkQuotas(before, after *State, operator *api.Operator, operations []*api
 			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, quota[resource])
 	}
 	if resource, amount := findExcess("", &unreservedQuota); amount > 0 {
-		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d", amount, resourceNames[resource], unreservedQuota[resource])
+		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d",
+			amount, resourceNames[resource], unreservedQuota[resource])
 	}
 	return nil
 }

@@ -103,7 +103,10 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 		if operations := request.command.Body.Operations; len(operations) > 0 {
 			operation = operations[request.operationIndex]
 		}
-		event := &api.Event{Signer: request.signer.name, Code: result.Code, Action: findDefinition(operation).action, Target: getTarget(operation), Message: result.Message}
+		event := &api.Event{
+			Signer: request.signer.name, Code: result.Code, Message: result.Message,
+			Action: findDefinition(operation).action, Target: getTarget(operation),
+		}
 		if stream := selectStream(eventClassRoutine, event); s.history.GetBudgetDelayMs(signer, stream, s.header.TimeMs) > 0 {
 			if s.history.ClaimBudgetReport(signer, stream, s.header.TimeMs) {
 				s.appendEvent(eventClassRoutine, &api.Event{

@@ -18,9 +18,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// A snapshot is snapshotMagic, snapshotVersion, the state hash, the header, the membership, the tables in the order
-// of listTables, from level 2 the history, and the fleet. The state hash chains writes, so it cannot be recomputed from a snapshot: the reader
-// must authenticate the bytes by their digest.
+// A snapshot is snapshotMagic, snapshotVersion, the state hash, the header, the membership, the tables in the order of
+// listTables, from level 2 the history, and the fleet. The state hash chains writes, so it cannot be recomputed from a
+// snapshot: the reader must authenticate the bytes by their digest.
 const (
 	snapshotMagic   = "quorate/snapshot"
 	snapshotVersion = 1
@@ -138,8 +138,9 @@ func (s *State) rebuildIndexes() (err error) {
 // Restore returns the state at height 0 of a new cluster whose genesis names the snapshot backup.
 //
 // Services, tasks, workers, secrets, unsealed events and operators below the role admin are kept. Managers and
-// administrators come from the genesis. The approval threshold, proposals, sessions, join tokens, unconfirmed claims and secret shares
-// are dropped: the administrator reshares the secrets with the recovery key or, if the genesis has a new one, gives them new values.
+// administrators come from the genesis. The approval threshold, proposals, sessions, join tokens, unconfirmed claims
+// and secret shares are dropped: the administrator reshares the secrets with the recovery key or, if the genesis has a
+// new one, gives them new values.
 func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	genesis, hasher := trust.Genesis(), sha256.New()
 	old, err := ReadSnapshot(io.TeeReader(backup, hasher))

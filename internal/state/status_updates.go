@@ -25,8 +25,8 @@ type claim struct {
 // taskClaims is indexed by manager.
 type taskClaims [certificate.ManagerCount]claim
 
-// addStatusUpdate returns c extended by statusUpdate. Flags stay set and the first outcome is kept, so a manager can make the state
-// rewrite a task's claims at most four times.
+// addStatusUpdate returns c extended by statusUpdate. Flags stay set and the first outcome is kept, so a manager can
+// make the state rewrite a task's claims at most four times.
 func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 	c.started, c.healthy = c.started || statusUpdate.GetStarted(), c.healthy || statusUpdate.GetHealthy()
 	c.prepared = c.prepared || statusUpdate.GetPrepared()
@@ -94,8 +94,9 @@ func encodeClaims(claims taskClaims) *statepb.TaskClaims {
 
 var noClaim = &statepb.TaskStatusUpdate{}
 
-// NeedsStatusUpdate reports whether manager signer should put statusUpdate, which it has from worker workerIndex, into its next
-// report: the task is that worker's, and the state has neither confirmed the status update nor stored the manager's claim.
+// NeedsStatusUpdate reports whether manager signer should put statusUpdate, which it has from worker workerIndex, into
+// its next report: the task is that worker's, and the state has neither confirmed the status update nor stored the
+// manager's claim.
 func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *statepb.TaskStatusUpdate) bool {
 	progress, found := s.Fleet().GetTaskProgress(statusUpdate.GetTaskId())
 	if !found || progress.WorkerIndex != workerIndex || signer < 0 || signer >= certificate.ManagerCount {
@@ -105,8 +106,8 @@ func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *
 	return stored.addStatusUpdate(statusUpdate).omitConfirmed(progress) != stored.omitConfirmed(progress)
 }
 
-// applyStatusUpdates adds the status updates of reports to the claims, and applies those that two managers now agree on. It groups
-// them by task first, so that a status update that two reports of one block hold is never stored.
+// applyStatusUpdates adds the status updates of reports to the claims, and applies those that two managers now agree
+// on. It groups them by task first, so that a status update that two reports of one block hold is never stored.
 func (s *State) applyStatusUpdates(reports []Report, timeAdvanced bool) {
 	type signedStatusUpdate struct {
 		taskID uint64

@@ -13,8 +13,8 @@ import (
 //  2. In batches, the other unready slots of earlier revisions.
 //  3. In batches, the ready slots, and a stop-first one only while the unready ones leave room in the parallelism.
 
-func (o *Orchestrator) repairSlots(s *store.Service) {
-	for r := &s.Rollout; r.Stage == store.StageRepairing && o.hasBudget(); {
+func (c *rolloutController) repairSlots(s *store.Service) {
+	for r := &s.Rollout; r.Stage == store.StageRepairing && c.work.hasBudget(); {
 		key, _, found := s.UnreadySlots.Seek(r.Cursor)
 		if !found {
 			r.Stage, r.Cursor = store.StageScanning, 0
@@ -22,9 +22,9 @@ func (o *Orchestrator) repairSlots(s *store.Service) {
 		}
 		r.Cursor = key + 1
 		if number := store.GetSlotNumber(key); needsRepair(s, s.GetSlot(number), store.GetKeyReadiness(key)&^store.ReadinessCovered) {
-			o.updateSlot(s, number)
+			c.updateSlot(s, number)
 		}
-		o.store.Block.Cost += slotReadCost
+		c.store.Block.Cost += slotReadCost
 	}
 }
 
@@ -38,33 +38,33 @@ func needsRepair(s *store.Service, sl *store.Slot, class store.Readiness) bool {
 }
 
 // fillBatches takes slots until the rollout has to wait, or none is outdated.
-func (o *Orchestrator) fillBatches(s *store.Service) {
-	for r := &s.Rollout; r.Stage == store.StageScanning && o.hasBudget(); {
-		number := o.findUnreadyOutdatedSlot(s)
+func (c *rolloutController) fillBatches(s *store.Service) {
+	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget(); {
+		number := c.findUnreadyOutdatedSlot(s)
 		if number == 0 {
-			number = o.advanceCursor(s)
+			number = c.advanceCursor(s)
 		}
 		if number == 0 {
 			return
 		}
 		if r.BatchRemaining == 0 {
 			r.Cause = store.DeferCause(r.Cause)
-			if s.IsBatchUnfinished() || o.store.ClockMs < o.getRolloutWakeTime(s) {
+			if s.IsBatchUnfinished() || c.store.ClockMs < c.getRolloutWakeTime(s) {
 				return
 			}
-			r.BatchRemaining, r.ProgressClockMs, r.FirstBatchMonitorMs = spec.GetBatchSize(s.GetRolloutPolicy()), o.store.ClockMs, 0
+			r.BatchRemaining, r.ProgressClockMs, r.FirstBatchMonitorMs = spec.GetBatchSize(s.GetRolloutPolicy()), c.store.ClockMs, 0
 		}
-		if o.stopsReadyTask(s, s.GetSlot(number)) && !o.canStopReadyTask(s, 0) {
+		if c.stopsReadyTask(s, s.GetSlot(number)) && !c.canStopReadyTask(s, 0) {
 			r.Cause = store.DeferCause(r.Cause)
 			return
 		}
-		o.updateSlot(s, number)
+		c.updateSlot(s, number)
 	}
 }
 
 // findUnreadyOutdatedSlot returns the number of an unready slot of an earlier revision, or 0. It passes over a slot
 // that needs a worker if the current revision has none either.
-func (o *Orchestrator) findUnreadyOutdatedSlot(s *store.Service) uint32 {
+func (c *rolloutController) findUnreadyOutdatedSlot(s *store.Service) uint32 {
 	if s.UnreadySlots.Len() == 0 {
 		return 0
 	}
@@ -72,7 +72,7 @@ func (o *Orchestrator) findUnreadyOutdatedSlot(s *store.Service) uint32 {
 		for class := store.ReadinessFinished; class <= store.ReadinessStarting; class++ {
 			for _, earlier := range s.Config.Retained {
 				number := s.FindUnreadySlot(class|flag, earlier)
-				if number != 0 && (class != store.ReadinessUnassigned || o.findWorkerForUpdate(s, number) != nil) {
+				if number != 0 && (class != store.ReadinessUnassigned || c.findWorkerForUpdate(s, number) != nil) {
 					return number
 				}
 			}
@@ -83,18 +83,18 @@ func (o *Orchestrator) findUnreadyOutdatedSlot(s *store.Service) uint32 {
 
 // advanceCursor moves the cursor to the next outdated slot, and returns its number. It returns 0 if the budget is
 // spent, or if there is none, in which case monitoring begins.
-func (o *Orchestrator) advanceCursor(s *store.Service) uint32 {
-	for r := &s.Rollout; o.hasBudget(); r.Cursor++ {
+func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
+	for r := &s.Rollout; c.work.hasBudget(); r.Cursor++ {
 		index, sl := s.Slots.Seek(uint32(r.Cursor))
 		if sl == nil || !mayHaveOutdatedSlots(s) && s.PhaseCounts[store.PhaseUnplaced] == 0 {
 			r.Stage, r.BatchRemaining, r.Cause = store.StageMonitoring, 0, store.DeferCause(r.Cause)
 			return 0
 		}
 		r.Cursor = uint64(index)
-		if !r.WaitsFor(sl) && (o.needsNewTask(s, sl) || sl.Phase == store.PhaseUnplaced && o.findWorkerForUpdate(s, index+1) != nil) {
+		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
 			return index + 1
 		}
-		o.store.Block.Cost += 2 * slotReadCost
+		c.store.Block.Cost += 2 * slotReadCost
 	}
 	return 0
 }
@@ -105,41 +105,34 @@ func mayHaveOutdatedSlots(s *store.Service) bool {
 		len(s.Uses) > store.CountIf(s.FindTemplateUse(s.Config.Template) >= 0)
 }
 
-func (o *Orchestrator) findWorkerForUpdate(s *store.Service, number uint32) *store.Worker {
-	return o.scheduler.FindWorker(s, s.Config.ParsedRevision, number)
+func (c *rolloutController) findWorkerForUpdate(s *store.Service, number uint32) *store.Worker {
+	return c.scheduler.FindWorker(s, s.Config.ParsedRevision, number)
 }
 
 // stopsReadyTask reports whether updating sl would stop a ready task before its replacement is ready.
-func (o *Orchestrator) stopsReadyTask(s *store.Service, sl *store.Slot) bool {
-	return sl.TaskID != 0 && o.store.FindTask(sl.TaskID).IsServing() && !s.GetRolloutPolicy().GetStartFirst()
+func (c *rolloutController) stopsReadyTask(s *store.Service, sl *store.Slot) bool {
+	return sl.TaskID != 0 && c.store.FindTask(sl.TaskID).IsServing() && !s.GetRolloutPolicy().GetStartFirst()
 }
 
 // canStopReadyTask reports whether fewer replicas are unready than the parallelism allows, whatever made them so.
 // Replicas that will not run do not count: finished ones, and those outside the batch that fit on no worker. Nor do
 // the failures that the policy has tolerated, or excusedCount further slots.
-func (o *Orchestrator) canStopReadyTask(s *store.Service, excusedCount int) bool {
+func (c *rolloutController) canStopReadyTask(s *store.Service, excusedCount int) bool {
 	r, missing := &s.Rollout, int(s.GetMissingCount())
 	limit := int(min(spec.GetBatchSize(s.GetRolloutPolicy()), store.MaxTotalReplicas)+r.Failures) + excusedCount
 	unready := s.UnreadySlots.Len() + missing - int(s.PhaseCounts[store.PhaseFinished])
-	if unready >= limit && missing > 0 && o.scheduler.FindWorker(s, s.GetNewSlotRevision(), 0) == nil {
+	if unready >= limit && missing > 0 && c.scheduler.FindWorker(s, s.GetNewSlotRevision(), 0) == nil {
 		unready -= missing
 	}
 	unassigned := int(s.PhaseCounts[store.PhaseVacant] + s.PhaseCounts[store.PhaseUnplaced] - r.Batch.Unassigned + r.Batch.Exempt)
-	return unready < limit || unready-unassigned < limit && (s.IsGlobal() || o.findWorkerForUpdate(s, 0) == nil)
-}
-
-// isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
-func (o *Orchestrator) isOutdated(s *store.Service, id uint64) bool {
-	w, limit := o.store.Workers.Get(store.GetWorkerIndex(id)), s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
-	return !o.store.FindTask(id).Template.RunsLike(s.Config.Template) || !s.Config.Placement.Admits(w.Terms) ||
-		limit != 0 && w.CountAssignedTasks(s.ID) > limit
+	return unready < limit || unready-unassigned < limit && (s.IsGlobal() || c.findWorkerForUpdate(s, 0) == nil)
 }
 
 // needsNewTask reports whether the rollout replaces the task of a slot, or starts one in a slot whose task has exited.
-func (o *Orchestrator) needsNewTask(s *store.Service, sl *store.Slot) bool {
+func (c *rolloutController) needsNewTask(s *store.Service, sl *store.Slot) bool {
 	switch {
 	case sl.TaskID != 0:
-		return o.isOutdated(s, sl.TaskID)
+		return c.tasks.isOutdated(s, sl.TaskID)
 	case sl.Phase > store.PhaseDelayed || sl.Restart.ExitRollout == s.Rollout.Number:
 		return false
 	case sl.Phase == store.PhaseDelayed:
@@ -155,118 +148,120 @@ func (o *Orchestrator) needsNewTask(s *store.Service, sl *store.Slot) bool {
 
 // updateSlot gives the current revision to a slot that is unready or outdated. The slot joins the batch, unless it is
 // not about to run.
-func (o *Orchestrator) updateSlot(s *store.Service, number uint32) {
+func (c *rolloutController) updateSlot(s *store.Service, number uint32) {
 	r, next := &s.Rollout, *s.GetSlot(number)
-	switch outdated := o.needsNewTask(s, &next); {
+	switch outdated := c.needsNewTask(s, &next); {
 	case r.WaitsFor(&next):
 	case !outdated && next.Phase <= store.PhaseDelayed:
 		next.Revision, next.Restart = s.Config.Number, new(*next.Restart)
 		next.Restart.ExitRollout = 0
-		o.store.WriteSlot(s, number, &next)
+		c.store.WriteSlot(s, number, &next)
 	case store.ReadinessOfPhase[next.Phase] != store.ReadinessUnassigned:
-		o.addToBatch(s, number, outdated)
+		c.addToBatch(s, number, outdated)
 	default:
-		o.updateUnassignedSlot(s, number)
+		c.updateUnassignedSlot(s, number)
 	}
 }
 
 // updateUnassignedSlot is updateSlot for a slot that needs a worker. If there is none, the rollout waits for the slot
 // only if an update has caused that.
-func (o *Orchestrator) updateUnassignedSlot(s *store.Service, number uint32) {
+func (c *rolloutController) updateUnassignedSlot(s *store.Service, number uint32) {
 	r, next := &s.Rollout, *s.GetSlot(number)
-	switch w := o.findWorkerForUpdate(s, number); {
-	case o.canReinstate(&next):
-		o.store.WriteSlot(s, number, o.reinstate(&next))
-		o.revisitSlot(s, number, r.Cause)
+	switch w := c.findWorkerForUpdate(s, number); {
+	case c.tasks.canReinstate(&next):
+		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
+		c.revisions.revisitSlot(s, number, r.Cause)
 	case w != nil:
 		next.Revision, next.Rollout, next.Restart = s.Config.Number, r.Number, nil
-		o.startTask(s, number, next, w.Index)
-		o.countBatchSlot(r)
-	case next.Rollout != 0 && !next.Exempt && o.isPendingBecauseOfUpdate(s, number):
-		o.addToBatch(s, number, false)
+		c.tasks.startTask(s, number, next, w.Index)
+		c.countBatchSlot(r)
+	case next.Rollout != 0 && !next.Exempt && c.isPendingBecauseOfUpdate(s, number):
+		c.addToBatch(s, number, false)
 	}
 }
 
 // isPendingBecauseOfUpdate reports whether a slot has no worker because of the current revision, and not because the
 // service has more replicas than the workers can hold.
-func (o *Orchestrator) isPendingBecauseOfUpdate(s *store.Service, number uint32) bool {
+func (c *rolloutController) isPendingBecauseOfUpdate(s *store.Service, number uint32) bool {
 	return s.Config.IsCurrent(s.GetSlot(number).Revision) && s.GetUpdatedCount() == 0 ||
-		len(s.Config.Retained) > 0 && o.scheduler.FindWorker(s, s.Config.Retained[0], number) != nil
+		len(s.Config.Retained) > 0 && c.scheduler.FindWorker(s, s.Config.Retained[0], number) != nil
 }
 
 // addToBatch makes the rollout wait for a slot, and replaces the slot's task if it is outdated.
-func (o *Orchestrator) addToBatch(s *store.Service, number uint32, outdated bool) {
+func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated bool) {
 	r, next := &s.Rollout, *s.GetSlot(number)
-	wasServing := o.store.FindTask(next.TaskID).IsServing() || o.store.FindTask(next.PredecessorID).IsServing()
+	wasServing := c.store.FindTask(next.TaskID).IsServing() || c.store.FindTask(next.PredecessorID).IsServing()
 	if outdated {
-		next = o.retireTask(s, next)
+		next = c.retireTask(s, next)
 	}
 	next.Revision, next.Rollout = s.Config.Number, r.Number
 	switch {
-	case o.canReinstate(&next) && !o.isOutdated(s, next.PredecessorID):
-		o.store.WriteSlot(s, number, o.reinstate(&next))
+	case c.tasks.canReinstate(&next) && !c.tasks.isOutdated(s, next.PredecessorID):
+		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
 		return
-	case next.Phase == store.PhaseVacant && o.pullsBeforeStop(s, next.PredecessorID):
-		if !o.holdBesidePredecessor(s, number, &next) {
-			o.store.WriteSlot(s, number, &next)
+	case next.Phase == store.PhaseVacant && c.pullsBeforeStop(s, next.PredecessorID):
+		if !c.holdBesidePredecessor(s, number, &next) {
+			c.store.WriteSlot(s, number, &next)
 		}
-	case o.canReinstate(&next) && !s.GetRolloutPolicy().GetStartFirst() && !o.store.IsLevel1():
+	case c.tasks.canReinstate(&next) && !s.GetRolloutPolicy().GetStartFirst() && !c.store.IsLevel1():
 		// The predecessor is left from a start-first update or a move. It is replaced like any other task.
-		o.store.WriteSlot(s, number, o.reinstate(&next))
-		o.revisitSlot(s, number, r.Cause)
+		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
+		c.revisions.revisitSlot(s, number, r.Cause)
 		return
-	case next.Phase == store.PhaseAwaitingExit && outdated && o.scheduler.AcceptsInSlot(o.store.Workers.Get(store.GetWorkerIndex(next.PredecessorID)), s.Config.ParsedRevision, number):
+	case next.Phase == store.PhaseAwaitingExit && outdated &&
+		c.scheduler.AcceptsInSlot(c.store.GetWorkerOf(next.PredecessorID), s.Config.ParsedRevision, number):
 		// The worker starts a task only after the previous one of its slot has exited. Replacing the task on the same
 		// worker is therefore stop-first, without the consensus round that would confirm the exit.
-		o.startTask(s, number, store.Slot{Cause: r.Cause, Revision: next.Revision, Rollout: r.Number}, store.GetWorkerIndex(next.PredecessorID))
-	case next.Phase == store.PhaseUnplaced && !o.store.IsLevel1():
-		o.store.WriteSlot(s, number, next.Vacate(r.Cause))
+		c.tasks.startTask(s, number, store.Slot{Cause: r.Cause, Revision: next.Revision, Rollout: r.Number}, store.GetWorkerIndex(next.PredecessorID))
+	case next.Phase == store.PhaseUnplaced && !c.store.IsLevel1():
+		c.store.WriteSlot(s, number, next.Vacate(r.Cause))
 	case next.Phase == store.PhaseSteady:
-		o.store.WriteSlot(s, number, next.Settle())
+		c.store.WriteSlot(s, number, next.Settle())
 	default:
-		next.Exempt = next.TaskID == 0 && !o.store.IsLevel1() && o.isExempt(s, number, &next, wasServing)
-		o.store.WriteSlot(s, number, &next)
+		next.Exempt = next.TaskID == 0 && !c.store.IsLevel1() && c.isExempt(s, number, &next, wasServing)
+		c.store.WriteSlot(s, number, &next)
 	}
-	o.countBatchSlot(r)
+	c.countBatchSlot(r)
 }
 
 // isExempt returns slot.exempt for a slot that joins the batch without a task. Pending replicas of the same service
 // may take the room that there is for it now, which is not the update's fault.
-func (o *Orchestrator) isExempt(s *store.Service, number uint32, next *store.Slot, wasServing bool) bool {
+func (c *rolloutController) isExempt(s *store.Service, number uint32, next *store.Slot, wasServing bool) bool {
 	if !wasServing || next.Exempt && next.PredecessorID == 0 {
-		return next.Exempt || o.findWorkerForUpdate(s, number) != nil || !o.isPendingBecauseOfUpdate(s, number)
+		return next.Exempt || c.findWorkerForUpdate(s, number) != nil || !c.isPendingBecauseOfUpdate(s, number)
 	}
 	// The slot may have lost its worker only because other tasks of the service are stopping there.
-	w := o.store.Workers.Get(store.GetWorkerIndex(next.PredecessorID))
+	w := c.store.GetWorkerOf(next.PredecessorID)
 	return next.Phase == store.PhaseAwaitingExit && w.IsSchedulable() && s.Config.Placement.Admits(w.Terms) &&
-		o.scheduler.FindShortage(w, s.Config.ParsedRevision, number) == scheduler.ShortageReplicaLimit &&
+		c.scheduler.FindShortage(w, s.Config.ParsedRevision, number) == scheduler.ShortageReplicaLimit &&
 		w.CountAssignedTasks(s.ID) < s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
 }
 
-func (o *Orchestrator) countBatchSlot(r *store.Rollout) {
+func (c *rolloutController) countBatchSlot(r *store.Rollout) {
 	r.BatchRemaining -= min(r.BatchRemaining, 1)
-	r.ReplacedTasks, r.ProgressClockMs = true, o.store.ClockMs
+	r.ReplacedTasks, r.ProgressClockMs = true, c.store.ClockMs
 }
 
 // retireTask stops or demotes the task of an outdated slot, as the policy says, and returns the slot without it.
-func (o *Orchestrator) retireTask(s *store.Service, current store.Slot) store.Slot {
+func (c *rolloutController) retireTask(s *store.Service, current store.Slot) store.Slot {
 	cause := s.Rollout.Cause
 	current.Restart = nil
 	if current.TaskID == 0 || current.PredecessorID != 0 {
-		o.stopTask(current.TaskID, cause, reasonUpdated)
+		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		return *current.Vacate(cause)
 	}
-	if !o.store.Workers.Get(store.GetWorkerIndex(current.TaskID)).IsOperable() && (s.IsGlobal() || !s.GetRolloutPolicy().GetStartFirst()) {
-		o.stopTask(current.TaskID, cause, reasonUpdated)
+	if !c.store.GetWorkerOf(current.TaskID).IsOperable() && (s.IsGlobal() || !s.GetRolloutPolicy().GetStartFirst()) {
+		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		current.Exempt = true
 		return *current.Vacate(cause)
 	}
-	if s.GetRolloutPolicy().GetStartFirst() && o.store.FindTask(current.TaskID).IsReady() || o.store.IsLevel1() && o.store.IsWorkerDown(store.GetWorkerIndex(current.TaskID)) {
+	if s.GetRolloutPolicy().GetStartFirst() && c.store.FindTask(current.TaskID).IsReady() ||
+		c.store.IsLevel1() && c.store.IsWorkerDown(store.GetWorkerIndex(current.TaskID)) {
 		return *current.Demote(cause)
 	}
-	if o.pullsBeforeStop(s, current.TaskID) {
+	if c.pullsBeforeStop(s, current.TaskID) {
 		return *current.Demote(cause)
 	}
-	o.stopTask(current.TaskID, cause, reasonUpdated)
+	c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 	return store.Slot{Phase: store.PhaseAwaitingExit, PredecessorID: current.TaskID, Cause: store.DeferCause(cause)}
 }

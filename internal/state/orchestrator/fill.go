@@ -5,31 +5,40 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
+// replicaController gives a service as many slots as it has replicas, and each slot a task.
+type replicaController struct {
+	store     *store.Store
+	scheduler *scheduler.Scheduler
+	work      *workQueue
+	tasks     *taskController
+	rollouts  *rolloutController
+}
+
 // fillSlots places the tasks of vacant slots and of missing replicas.
-func (o *Orchestrator) fillSlots(s *store.Service) {
-	if !o.hasBudget() {
+func (c *replicaController) fillSlots(s *store.Service) {
+	if !c.work.hasBudget() {
 		return
 	}
 	blocked := false
 	for r := range s.Config.ListSlotRevisions() {
-		blocked = o.fillSlotsOfRevision(s, r) || blocked
+		blocked = c.fillSlotsOfRevision(s, r) || blocked
 	}
 	wasBlocked := s.Blocked
-	if o.store.SetBlocked(s, blocked); blocked {
+	if c.store.SetBlocked(s, blocked); blocked {
 		// Placements that have to wait for capacity are no longer direct effects of commands.
 		deferResizes(s)
-		o.deferSlots(s, store.PhaseVacant)
+		c.tasks.deferSlots(s, store.PhaseVacant)
 	}
 	// A rollout does not wait for every pending replica.
-	if blocked && !wasBlocked && s.Rollout.IsActive() && !o.store.IsLevel1() {
-		o.store.Queues.Enqueue(s)
+	if blocked && !wasBlocked && s.Rollout.IsActive() && !c.store.IsLevel1() {
+		c.store.Queues.Enqueue(s)
 	}
 }
 
 // fillSlotsOfRevision places tasks of r, the direct effects of commands first. It reports whether one fits on no worker.
-func (o *Orchestrator) fillSlotsOfRevision(s *store.Service, r *store.ParsedRevision) (blocked bool) {
+func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.ParsedRevision) (blocked bool) {
 	var targets *scheduler.Selector
-	for o.hasBudget() {
+	for c.work.hasBudget() {
 		number, vacant := findVacantSlot(s, r)
 		isMissing := s.GetMissingCount() > 0 && s.GetNewSlotRevision() == r
 		if vacant == nil && !isMissing {
@@ -38,29 +47,29 @@ func (o *Orchestrator) fillSlotsOfRevision(s *store.Service, r *store.ParsedRevi
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}
-		if vacant != nil && o.holdBesidePredecessor(s, number, vacant) {
+		if vacant != nil && c.rollouts.holdBesidePredecessor(s, number, vacant) {
 			targets = nil
 			continue
 		}
 		if vacant != nil && vacant.Restart != nil && len(vacant.Restart.FailedWorkers) > 0 {
 			// The block has one selector, which this search resets.
 			targets = nil
-			if workerIndex, found := o.scheduler.NewTargetSelector(s, r).Exclude(vacant.Restart.FailedWorkers).Peek(); found {
-				o.startTask(s, number, *vacant, workerIndex)
+			if workerIndex, found := c.scheduler.NewTargetSelector(s, r).Exclude(vacant.Restart.FailedWorkers).Peek(); found {
+				c.tasks.startTask(s, number, *vacant, workerIndex)
 				continue
 			}
 		}
 		if targets == nil {
-			targets = o.scheduler.NewTargetSelector(s, r)
+			targets = c.scheduler.NewTargetSelector(s, r)
 		}
 		workerIndex, found := targets.Peek()
 		if !found {
 			return true
 		}
 		if targets.Advance(); vacant != nil {
-			o.startTask(s, number, *vacant, workerIndex)
+			c.tasks.startTask(s, number, *vacant, workerIndex)
 		} else {
-			o.addSlot(s, r, workerIndex)
+			c.addSlot(s, r, workerIndex)
 		}
 	}
 	return false
@@ -80,12 +89,23 @@ func findVacantSlot(s *store.Service, r *store.ParsedRevision) (number uint32, v
 }
 
 // addSlot starts a missing replica with revision r.
-func (o *Orchestrator) addSlot(s *store.Service, r *store.ParsedRevision, workerIndex uint32) {
+func (c *replicaController) addSlot(s *store.Service, r *store.ParsedRevision, workerIndex uint32) {
 	next := store.Slot{Cause: s.Resizes[0].Cause, Revision: r.Number}
 	if s.IsNextSlotInRollout() {
 		next.Rollout = s.Rollout.Number
-		o.countBatchSlot(&s.Rollout)
+		c.rollouts.countBatchSlot(&s.Rollout)
 	}
-	o.startTask(s, s.Slots.FindFreeIndex()+1, next, workerIndex)
+	c.tasks.startTask(s, s.Slots.FindFreeIndex()+1, next, workerIndex)
 	finishResizeStep(s)
+}
+
+// releaseDueRestarts makes the slots vacant whose restart timer has expired.
+func (c *replicaController) releaseDueRestarts(s *store.Service) {
+	for c.work.hasBudget() {
+		number, first := s.FindFirstSlot(store.PhaseDelayed)
+		if first == nil || first.Restart.DueClockMs > c.store.ClockMs {
+			return
+		}
+		c.store.WriteSlot(s, number, first.Vacate(first.Cause))
+	}
 }

@@ -8,19 +8,19 @@ import (
 // A global service has a slot for each worker that should run it, numbered by the worker's index plus one.
 
 // scanWorkers continues to add and remove the slots of a global service whose spec is new.
-func (o *Orchestrator) scanWorkers(s *store.Service) {
-	for s.Scan.Cause != nil && o.hasBudget() {
-		index, w := o.store.Workers.Seek(s.Scan.Cursor)
+func (c *replicaController) scanWorkers(s *store.Service) {
+	for s.Scan.Cause != nil && c.work.hasBudget() {
+		index, w := c.store.Workers.Seek(s.Scan.Cursor)
 		if w == nil {
 			s.Scan = store.Scan{}
 			return
 		}
 		s.Scan.Cursor = index + 1
-		o.store.Block.Cost += slotReadCost
-		if o.needsSlotChange(s, w) {
-			o.toggleGlobalSlot(s, w, s.Scan.Cause)
+		c.store.Block.Cost += slotReadCost
+		if c.needsSlotChange(s, w) {
+			c.toggleGlobalSlot(s, w, s.Scan.Cause)
 		} else if sl := s.GetSlot(index + 1); sl != nil && sl.Phase == store.PhaseUnplaced {
-			o.placeGlobalSlot(s, index+1, *sl.Vacate(s.Scan.Cause))
+			c.placeGlobalSlot(s, index+1, *sl.Vacate(s.Scan.Cause))
 		}
 	}
 }
@@ -28,84 +28,84 @@ func (o *Orchestrator) scanWorkers(s *store.Service) {
 // needsSlotChange reports whether a global service lacks a slot on w, or has one that must go.
 // A paused worker, and a down one until its eviction, keeps its slot but gets no new one. A finished slot outlasts a
 // drain or an eviction, so that its task does not run again when the worker returns.
-func (o *Orchestrator) needsSlotChange(s *store.Service, w *store.Worker) bool {
+func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
 	admitted, sl := s.Config.Placement.Admits(w.Terms), s.GetSlot(w.Index+1)
 	if sl == nil {
 		return admitted && w.IsSchedulable()
 	}
-	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !o.store.IsLevel1()
-	return !admitted || !isFinished && o.scheduler.ReleasesGlobalSlots(w)
+	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !c.store.IsLevel1()
+	return !admitted || !isFinished && c.scheduler.ReleasesGlobalSlots(w)
 }
 
 // finishDrains stops the global tasks of each draining worker whose last other task has just exited.
-func (o *Orchestrator) finishDrains() {
-	for _, index := range o.store.Block.FreedWorkers {
-		if w := o.store.Workers.Get(index); w != nil && w.DrainCause != nil && o.scheduler.ReleasesGlobalSlots(w) {
-			o.reconcileGlobalSlots(w, w.DrainCause)
+func (c *replicaController) finishDrains() {
+	for _, index := range c.store.Block.FreedWorkers {
+		if w := c.store.Workers.Get(index); w != nil && w.DrainCause != nil && c.scheduler.ReleasesGlobalSlots(w) {
+			c.reconcileGlobalSlots(w, w.DrainCause)
 		}
 	}
 }
 
-func (o *Orchestrator) toggleGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
+func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
 	if s.GetSlot(w.Index+1) == nil {
-		o.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision().Number})
+		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision().Number})
 	} else {
-		o.removeSlot(s, w.Index+1, cause, reasonOfWorker)
+		c.tasks.removeSlot(s, w.Index+1, cause, reasonOfWorker)
 	}
 }
 
 // reconcileGlobalSlots adds and removes the slots of all global services on a worker that has changed.
-func (o *Orchestrator) reconcileGlobalSlots(w *store.Worker, cause *api.Cause) {
-	for index := range o.store.GlobalServices.All() {
-		o.store.Block.Cost += slotReadCost
-		if o.needsSlotChange(o.store.Services.Get(index), o.store.Workers.Get(w.Index)) {
-			s := o.store.EditService(index)
-			o.toggleGlobalSlot(s, w, cause)
-			o.store.Queues.Enqueue(s)
+func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cause) {
+	for index := range c.store.GlobalServices.All() {
+		c.store.Block.Cost += slotReadCost
+		if c.needsSlotChange(c.store.Services.Get(index), c.store.Workers.Get(w.Index)) {
+			s := c.store.EditService(index)
+			c.toggleGlobalSlot(s, w, cause)
+			c.store.Queues.Enqueue(s)
 		}
 	}
 }
 
-func (o *Orchestrator) fillGlobalSlots(s *store.Service) {
-	for o.hasBudget() {
+func (c *replicaController) fillGlobalSlots(s *store.Service) {
+	for c.work.hasBudget() {
 		number, vacant := s.FindFirstSlot(store.PhaseVacant)
 		if vacant == nil {
 			return
 		}
-		o.placeGlobalSlot(s, number, *vacant)
+		c.placeGlobalSlot(s, number, *vacant)
 	}
 }
 
-func (o *Orchestrator) placeGlobalSlot(s *store.Service, number uint32, next store.Slot) {
-	if o.holdBesidePredecessor(s, number, &next) {
+func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, next store.Slot) {
+	if c.rollouts.holdBesidePredecessor(s, number, &next) {
 		return
 	}
-	w := o.store.Workers.Get(number - 1)
+	w := c.store.Workers.Get(number - 1)
 	switch r := s.GetGlobalSlotRevision(&next, w); {
-	case o.scheduler.AcceptsInSlot(w, r, number):
+	case c.scheduler.AcceptsInSlot(w, r, number):
 		next.Revision = r.Number
-		o.startTask(s, number, next, w.Index)
-	case o.scheduler.ReleasesGlobalSlots(w) && !o.store.IsLevel1():
-		o.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
+		c.tasks.startTask(s, number, next, w.Index)
+	case c.scheduler.ReleasesGlobalSlots(w) && !c.store.IsLevel1():
+		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
 	default:
 		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-		if o.store.WriteSlot(s, number, &next); next.Exempt && s.Rollout.WaitsFor(&next) {
-			o.store.Queues.Enqueue(s)
+		if c.store.WriteSlot(s, number, &next); next.Exempt && s.Rollout.WaitsFor(&next) {
+			c.store.Queues.Enqueue(s)
 		}
 	}
 }
 
 // wakeGlobalSlots queues the unplaced slots that now fit on w.
-func (o *Orchestrator) wakeGlobalSlots(w *store.Worker) {
-	for index := range o.store.GlobalServices.All() {
-		s, number := o.store.Services.Get(index), w.Index+1
+func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
+	for index := range c.store.GlobalServices.All() {
+		s, number := c.store.Services.Get(index), w.Index+1
 		if s.PhaseCounts[store.PhaseUnplaced] == 0 {
 			continue
 		}
-		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && o.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), number) {
-			s = o.store.EditService(index)
-			o.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
-			o.store.Queues.Enqueue(s)
+		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), number) {
+			s = c.store.EditService(index)
+			c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
+			c.store.Queues.Enqueue(s)
 		}
 	}
 }

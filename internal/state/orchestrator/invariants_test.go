@@ -149,7 +149,7 @@ func (s *simulation) checkInvariants(parent *Orchestrator, effects Effects) {
 }
 
 func (s *simulation) checkStart(id uint64) {
-	t, w := s.fleet.store.FindTask(id), s.fleet.store.Workers.Get(store.GetWorkerIndex(id))
+	t, w := s.fleet.store.FindTask(id), s.fleet.store.GetWorkerOf(id)
 	owner := s.fleet.store.FindService(t.Template.ServiceID)
 	if owner == nil {
 		return

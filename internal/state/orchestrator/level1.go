@@ -61,7 +61,8 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 	}
 	for index, sl := s.Slots.Seek(0); sl != nil; index, sl = s.Slots.Seek(index + 1) {
 		next := *sl
-		if s.Rollout.WaitsFor(sl) || sl.TaskID != 0 && !o.isOutdated(s, sl.TaskID) || sl.TaskID == 0 && sl.Restart != nil && sl.Restart.ExitRollout == s.Rollout.Number {
+		if s.Rollout.WaitsFor(sl) || sl.TaskID != 0 && !o.tasks.isOutdated(s, sl.TaskID) ||
+			sl.TaskID == 0 && sl.Restart != nil && sl.Restart.ExitRollout == s.Rollout.Number {
 			next.Revision = s.Config.Number
 		}
 		if sl.Phase == store.PhaseFinished {
@@ -79,7 +80,7 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 
 // countLevel1BusyBlock is updateBusyPeriod at feature level 1, which counts blocks instead of time.
 func (o *Orchestrator) countLevel1BusyBlock() bool {
-	if o.block.commandCount > 0 {
+	if o.work.commandCount > 0 {
 		o.store.Level1BusyBlocks = level1BusyBlockCount
 	}
 	if o.store.Level1BusyBlocks == 0 {

@@ -8,14 +8,14 @@ import (
 
 // advanceLevel1Rollout is advanceRollout for an active rollout at feature level 1. It takes the slots that are not
 // steady at once, and then all others in order, whether or not their tasks are ready.
-func (o *Orchestrator) advanceLevel1Rollout(s *store.Service) {
+func (c *rolloutController) advanceLevel1Rollout(s *store.Service) {
 	r := &s.Rollout
-	if r.Batch.Total > 0 && o.store.ClockMs >= o.getRolloutWakeTime(s) {
-		o.failStalledRollout(s)
-		o.advanceRollout(s)
+	if r.Batch.Total > 0 && c.store.ClockMs >= c.getRolloutWakeTime(s) {
+		c.failStalledRollout(s)
+		c.advanceRollout(s)
 		return
 	}
-	for r.Stage == store.StageRepairing && o.hasBudget() {
+	for r.Stage == store.StageRepairing && c.work.hasBudget() {
 		key, _, found := s.UnsteadySlots.Seek(r.Cursor)
 		if !found {
 			r.Stage, r.Cursor = store.StageScanning, 0
@@ -23,18 +23,18 @@ func (o *Orchestrator) advanceLevel1Rollout(s *store.Service) {
 		}
 		r.Cursor = key + 1
 		if number := store.GetSlotNumber(key); s.GetSlot(number).Phase != store.PhaseDisplaced {
-			o.updateLevel1Slot(s, number)
+			c.updateLevel1Slot(s, number)
 		}
-		o.store.Block.Cost += slotReadCost
+		c.store.Block.Cost += slotReadCost
 	}
-	o.scanLevel1Slots(s)
-	if r.Stage == store.StageMonitoring && r.Batch.Total == 0 && o.store.ClockMs >= o.getRolloutWakeTime(s) {
-		o.completeRollout(s)
+	c.scanLevel1Slots(s)
+	if r.Stage == store.StageMonitoring && r.Batch.Total == 0 && c.store.ClockMs >= c.getRolloutWakeTime(s) {
+		c.completeRollout(s)
 	}
 }
 
-func (o *Orchestrator) scanLevel1Slots(s *store.Service) {
-	for r := &s.Rollout; r.Stage == store.StageScanning && o.hasBudget(); {
+func (c *rolloutController) scanLevel1Slots(s *store.Service) {
+	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget(); {
 		index, next := s.Slots.Seek(uint32(r.Cursor))
 		if next == nil || !mayHaveOutdatedSlots(s) {
 			r.Stage, r.PlacementChanged, r.Cause = store.StageMonitoring, false, store.DeferCause(r.Cause)
@@ -42,22 +42,22 @@ func (o *Orchestrator) scanLevel1Slots(s *store.Service) {
 		}
 		if r.BatchRemaining == 0 {
 			r.Cause = store.DeferCause(r.Cause)
-			if r.Batch.Total > 0 || o.store.ClockMs < o.getRolloutWakeTime(s) {
+			if r.Batch.Total > 0 || c.store.ClockMs < c.getRolloutWakeTime(s) {
 				return
 			}
 			r.BatchRemaining = spec.GetBatchSize(s.GetRolloutPolicy())
 		}
 		r.Cursor = uint64(index) + 1
-		o.updateLevel1Slot(s, index+1)
-		o.store.Block.Cost += 2 * slotReadCost
+		c.updateLevel1Slot(s, index+1)
+		c.store.Block.Cost += 2 * slotReadCost
 	}
 }
 
-func (o *Orchestrator) updateLevel1Slot(s *store.Service, number uint32) {
+func (c *rolloutController) updateLevel1Slot(s *store.Service, number uint32) {
 	sl := s.GetSlot(number)
-	outdated := sl.TaskID != 0 && o.isOutdated(s, sl.TaskID) || sl.Phase <= store.PhaseDelayed && sl.Restart.ExitRollout != s.Rollout.Number
+	outdated := sl.TaskID != 0 && c.tasks.isOutdated(s, sl.TaskID) || sl.Phase <= store.PhaseDelayed && sl.Restart.ExitRollout != s.Rollout.Number
 	if !s.Rollout.WaitsFor(sl) && (outdated || sl.Rollout != 0) {
-		o.addToBatch(s, number, outdated)
+		c.addToBatch(s, number, outdated)
 	}
 }
 

@@ -15,31 +15,31 @@ func canMove(s *store.Service) bool {
 }
 
 // moveDisplacedTasks begins as many moves off draining workers as the disruption budget allows.
-func (o *Orchestrator) moveDisplacedTasks(s *store.Service) {
-	for canMove(s) && o.hasBudget() {
+func (c *replicaController) moveDisplacedTasks(s *store.Service) {
+	for canMove(s) && c.work.hasBudget() {
 		number, displaced := s.FindFirstSlot(store.PhaseDisplaced)
 		if displaced == nil {
 			return
 		}
 		next := displaced.Demote(displaced.Cause)
 		next.Moving = true
-		o.store.WriteSlot(s, number, next)
+		c.store.WriteSlot(s, number, next)
 	}
-	o.deferSlots(s, store.PhaseDisplaced)
+	c.tasks.deferSlots(s, store.PhaseDisplaced)
 }
 
 // advanceRebalance visits the slots in order, and moves each task for which a strictly better worker exists.
 // It pauses after a turn that moved tasks, and ends after a pass that moved none.
-func (o *Orchestrator) advanceRebalance(s *store.Service) {
-	if s.Scan.Cause == nil || s.Rollout.IsActive() || o.store.ClockMs < s.Scan.ResumeClockMs {
+func (c *replicaController) advanceRebalance(s *store.Service) {
+	if s.Scan.Cause == nil || s.Rollout.IsActive() || c.store.ClockMs < s.Scan.ResumeClockMs {
 		return
 	}
-	for canMove(s) && o.hasBudget() {
+	for canMove(s) && c.work.hasBudget() {
 		index, current := s.Slots.Seek(s.Scan.Cursor)
 		switch {
 		case current != nil:
 			s.Scan.Cursor = index + 1
-			o.rebalanceSlot(s, index+1, current)
+			c.rebalanceSlot(s, index+1, current)
 		case s.Scan.Moved && s.MovingCount > 0:
 			// The next pass must not see the load of this pass's predecessors.
 			return
@@ -53,26 +53,26 @@ func (o *Orchestrator) advanceRebalance(s *store.Service) {
 	}
 }
 
-func (o *Orchestrator) rebalanceSlot(s *store.Service, number uint32, current *store.Slot) {
-	o.store.Block.Cost += store.SlotWriteCost
+func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, current *store.Slot) {
+	c.store.Block.Cost += store.SlotWriteCost
 	// The replacement of a task that cannot become ready would hold the disruption budget for good.
-	r, t := s.GetSlotRevision(current), o.store.FindTask(current.TaskID)
-	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || !t.IsReady() && !o.store.IsLevel1() {
+	r, t := s.GetSlotRevision(current), c.store.FindTask(current.TaskID)
+	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || !t.IsReady() && !c.store.IsLevel1() {
 		return
 	}
-	source := o.store.Workers.Get(store.GetWorkerIndex(current.TaskID))
+	source := c.store.GetWorkerOf(current.TaskID)
 	s.TaskCounts.Add(source.Index, -1)
-	targets := o.scheduler.NewTargetSelector(s, r)
+	targets := c.scheduler.NewTargetSelector(s, r)
 	target, found := targets.Peek()
 	improves := found && slices.Compare(
-		append(targets.ListCountsAround(target), o.store.Workers.Get(target).AssignedCount),
+		append(targets.ListCountsAround(target), c.store.Workers.Get(target).AssignedCount),
 		append(targets.ListCountsAround(source.Index), source.AssignedCount-1)) < 0
 	s.TaskCounts.Add(source.Index, 1)
-	o.store.Block.Cost, o.store.Block.SearchCost = o.store.Block.Cost+o.store.Block.SearchCost, 0
+	c.store.Block.Cost, c.store.Block.SearchCost = c.store.Block.Cost+c.store.Block.SearchCost, 0
 	if improves && !source.Down {
 		next := current.Demote(s.Scan.Cause)
 		next.Moving = true
-		o.startTask(s, number, *next, target)
-		s.Scan.Moved, s.Scan.ResumeClockMs = true, o.store.ClockMs+rebalanceIntervalMs
+		c.tasks.startTask(s, number, *next, target)
+		s.Scan.Moved, s.Scan.ResumeClockMs = true, c.store.ClockMs+rebalanceIntervalMs
 	}
 }

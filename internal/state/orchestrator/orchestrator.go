@@ -4,6 +4,14 @@
 // ScaleService, change only the desired state. EndBlock reconciles the tasks with it, within a budget, and queues what
 // is left. Start reading at reconcileService, which lists the steps for one service.
 //
+// The steps belong to controllers, from the top down:
+//
+//	workerController    drains, evictions and freed capacity (reconcile_worker.go, eviction.go, recovery.go, waiters.go)
+//	replicaController   scaling, restarts and moves (fill.go, scale_down.go, move.go, global.go)
+//	rolloutController   rolling updates and rollbacks (rollout.go, batch.go, hold.go)
+//	taskController      the start and the stop of one task (task.go)
+//	revisionController  the desired spec and replica count (revision.go, resize.go)
+//
 // The behavior of feature level 1 is in the files level1*.go, and in branches on Store.IsLevel1.
 package orchestrator
 
@@ -17,16 +25,29 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// Orchestrator is the only writer of one version of the store. All that outlasts a block is in the store.
+// Orchestrator is the only writer of one version of the store. It validates operations, applies status updates, and
+// runs the controllers. All that outlasts a block is in the store.
 type Orchestrator struct {
 	store     *store.Store
 	scheduler scheduler.Scheduler
-	block     block
+	// signer is that of the command that is executing.
+	signer string
+
+	// Each of these uses only those that precede it.
+	effects   effectRecorder
+	work      workQueue
+	revisions revisionController
+	tasks     taskController
+	rollouts  rolloutController
+	replicas  replicaController
+	workers   workerController
 }
 
 // New returns the orchestrator of st, which must be outside a block.
 func New(st *store.Store) *Orchestrator {
-	return &Orchestrator{store: st, scheduler: scheduler.New(st)}
+	o := &Orchestrator{store: st, scheduler: scheduler.New(st)}
+	o.connectControllers()
+	return o
 }
 
 // Store returns the version that o writes.
@@ -36,30 +57,33 @@ func (o *Orchestrator) Store() *store.Store { return o.store }
 // Store.Fork apply.
 func (o *Orchestrator) Fork() *Orchestrator {
 	forked := o.store.Fork()
-	return &Orchestrator{store: forked, scheduler: o.scheduler.Fork(forked), block: o.block}
+	fork := &Orchestrator{store: forked, scheduler: o.scheduler.Fork(forked), signer: o.signer, effects: o.effects, work: o.work}
+	fork.connectControllers()
+	fork.rollouts.preparedTasks = o.rollouts.preparedTasks
+	return fork
 }
 
-// Effects is what a block changed.
-type Effects struct {
-	// ChangedWorkers lists, in order, the indexes whose assignment changed, added and removed workers included.
-	ChangedWorkers []uint32
-	TaskChanges    []TaskChange
-	Events         []Event
+// connectControllers points each controller at the store and at the other controllers of o.
+func (o *Orchestrator) connectControllers() {
+	st, sc, effects, work, revisions, tasks := o.store, &o.scheduler, &o.effects, &o.work, &o.revisions, &o.tasks
+	effects.store, work.store = st, st
+	o.revisions = revisionController{store: st, work: work}
+	o.tasks = taskController{store: st, effects: effects, work: work, revisions: revisions}
+	o.rollouts = rolloutController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks}
+	o.replicas = replicaController{store: st, scheduler: sc, work: work, tasks: tasks, rollouts: &o.rollouts}
+	o.workers = workerController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, replicas: &o.replicas}
 }
-
-// Event is something that the fleet did by itself, such as rollout.paused or worker.down.
-type Event struct{ Action, Target, Message string }
 
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
 func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
-	o.store.Block.Height, o.block.initialQueueSequence = height, o.store.Queues.Sequence
+	o.store.Block.Height, o.work.initialQueueSequence = height, o.store.Queues.Sequence
 	if clusterTimeMs > o.store.TimeMs {
 		stepMs := min(clusterTimeMs-o.store.TimeMs, maxClockStepMs)
 		hasManagerOutageEnded := clusterTimeMs-o.store.TimeMs >= minManagerOutageMs
 		o.store.TimeMs, o.store.ClockMs = clusterTimeMs, o.store.ClockMs+stepMs
-		o.refillEvictionCredit(stepMs)
+		o.workers.refillEvictionCredit(stepMs)
 		if hasManagerOutageEnded && o.store.EvictionQueue.Len() > 0 || o.store.AreEvictionsPaused() {
-			o.beginRecovery()
+			o.workers.beginRecovery()
 		}
 	}
 }
@@ -68,66 +92,44 @@ func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 // self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
 func (o *Orchestrator) EndBlock(hasher io.Writer) Effects { return o.endBlock(hasher, &blockBudget) }
 
+func (o *Orchestrator) endBlock(hasher io.Writer, available *budget) Effects {
+	o.work.budget = available
+	o.workers.reconcileChangedWorkers()
+	o.workers.evictWorkers()
+	o.rollouts.endHolds()
+	o.fireTimers()
+	o.reconcileServices()
+
+	effects := Effects{ChangedWorkers: o.store.SealBlock(hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
+	o.scheduler.ReleaseMemory()
+	o.signer, o.rollouts.preparedTasks = "", nil
+	o.effects, o.work = effectRecorder{store: o.store}, workQueue{store: o.store}
+	return effects
+}
+
 // HasWork reports whether an empty block at the same cluster time would make progress.
 func (o *Orchestrator) HasWork() bool {
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
-	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.findEvictableWorker() != nil || timerDue
+	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have
 // used after the backup, and keeps every assignment, so that no task restarts.
 func (o *Orchestrator) PrepareRestore() {
 	o.store.TaskSequence += restoreSequenceStep
-	o.beginRestoreRecovery()
-}
-
-func (o *Orchestrator) emitEvent(action, target, message string) {
-	o.block.effects.Events = append(o.block.effects.Events, Event{Action: action, Target: target, Message: message})
+	o.workers.beginRestoreRecovery()
 }
 
 // BeginCommand names the signer of the operations that follow, for the causes of their task changes.
 func (o *Orchestrator) BeginCommand(signer string) {
 	if !o.store.IsLevel1() {
-		o.block.signer = signer
+		o.signer = signer
 	}
 }
 
 // acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
 func (o *Orchestrator) acceptCommand(commandID certificate.Hash) *api.Cause {
 	// One command may hold many operations, and each arrives here.
-	o.block.commandCount = min(o.block.commandCount+1, statepb.MaxPayloadCommands)
-	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: o.block.signer}
-}
-
-// block holds what lasts only from BeginBlock to EndBlock.
-type block struct {
-	commandCount int
-	budget       *budget
-	// signer is that of the command that is executing.
-	signer string
-	// initialQueueSequence is the sequence number of the backlog at the start of the block.
-	initialQueueSequence uint64
-	// limit is the cost of the block at which the current step must return.
-	limit int
-
-	foregroundServices []foregroundService
-	foregroundWorkers  []uint32
-	preparedTasks      []uint64
-	effects            Effects
-	// changeBuffer is the pooled memory of effects.TaskChanges, or nil.
-	changeBuffer *[]TaskChange
-}
-
-func (o *Orchestrator) endBlock(hasher io.Writer, available *budget) Effects {
-	o.block.budget = available
-	o.reconcileChangedWorkers()
-	o.evictWorkers()
-	o.endHolds()
-	o.fireTimers()
-	o.reconcileServices()
-
-	effects := Effects{ChangedWorkers: o.store.SealBlock(hasher), TaskChanges: o.takeTaskChanges(), Events: o.block.effects.Events}
-	o.scheduler.ReleaseMemory()
-	o.block = block{}
-	return effects
+	o.work.commandCount = min(o.work.commandCount+1, statepb.MaxPayloadCommands)
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: o.signer}
 }

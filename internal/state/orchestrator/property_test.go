@@ -294,16 +294,16 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 			targets := o.scheduler.NewTargetSelector(current, current.Config.ParsedRevision)
 			for range rapid.IntRange(1, 250).Draw(t, "starts") {
 				if w := requireAgreement(targets); w != nil {
-					o.startTask(current, current.Slots.FindFreeIndex()+1, store.Slot{Revision: current.Config.Number}, w.Index)
+					o.tasks.startTask(current, current.Slots.FindFreeIndex()+1, store.Slot{Revision: current.Config.Number}, w.Index)
 				}
 			}
 			for key, _, found := current.UnsteadySlots.Min(); found; key, _, found = current.UnsteadySlots.Min() {
-				o.removeSlot(current, store.GetSlotNumber(key), nil, reasonOfWorker)
+				o.tasks.removeSlot(current, store.GetSlotNumber(key), nil, reasonOfWorker)
 			}
 			crowded := o.scheduler.NewRemovalSelector(current)
 			for range rapid.IntRange(1, 100).Draw(t, "stops") {
 				if w := requireAgreement(crowded); w != nil {
-					o.removeSlot(current, o.scheduler.SelectSlotOnWorker(current, w, nil), nil, reasonOfWorker)
+					o.tasks.removeSlot(current, o.scheduler.SelectSlotOnWorker(current, w, nil), nil, reasonOfWorker)
 				}
 			}
 		}

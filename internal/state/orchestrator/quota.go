@@ -17,13 +17,8 @@ func (o *Orchestrator) checkReplicaQuota(name string, existing *store.Service, r
 	return o.checkTotalReplicas(int(replicas))
 }
 
-// countReplicas returns the sum of the replica counts, in which a global service counts once for each worker.
-func (o *Orchestrator) countReplicas() int {
-	return o.store.Totals.Replicas + o.store.GlobalServices.Count()*o.store.Workers.Len()
-}
-
 func (o *Orchestrator) checkTotalReplicas(added int) error {
-	if total := o.countReplicas() + added; total > store.MaxTotalReplicas {
+	if total := o.store.CountReplicas() + added; total > store.MaxTotalReplicas {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"all services together would have %d replicas, the quota is %d", total, store.MaxTotalReplicas)
 	}

@@ -3,7 +3,6 @@ package orchestrator
 import (
 	"math"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -11,34 +10,11 @@ import (
 // budget. What they leave undone joins the backlog, a persistent round-robin queue with a budget of its own, as do
 // the services that status updates, timers and evictions changed.
 
-// foregroundService is a service that a command of this block changed.
-type foregroundService struct {
-	index uint32
-	// isBehind is set if an earlier block left the service in the backlog.
-	isBehind bool
-}
-
-func (o *Orchestrator) hasBudget() bool { return o.store.Block.Cost < o.block.limit }
-
-// endTurn makes the remaining steps of a service wait for its next turn.
-func (o *Orchestrator) endTurn() { o.block.limit = o.store.Block.Cost }
-
-// scheduleService has a service reconciled: in the foreground if cause is a command, or else from the backlog.
-func (o *Orchestrator) scheduleService(s *store.Service, cause *api.Cause) {
-	if !store.IsDirect(cause) {
-		o.store.Queues.Enqueue(s)
-	} else if !s.Foreground {
-		s.Foreground = true
-		isBehind := s.QueuePosition != 0 && s.QueuePosition <= o.block.initialQueueSequence
-		o.block.foregroundServices = append(o.block.foregroundServices, foregroundService{s.GetIndex(), isBehind})
-	}
-}
-
 func (o *Orchestrator) reconcileServices() {
 	o.store.Block.Cost, o.store.Block.SearchCost = 0, 0
-	available := o.block.budget
-	fullShares := min(o.block.commandCount, available.fullShareCount)
-	allowance := fullShares*available.perCommand + (o.block.commandCount-fullShares)*available.perFurtherCommand
+	available := o.work.budget
+	fullShares := min(o.work.commandCount, available.fullShareCount)
+	allowance := fullShares*available.perCommand + (o.work.commandCount-fullShares)*available.perFurtherCommand
 	o.reconcileForeground(available.foreground + allowance)
 
 	limit, roundCount := available.idleBacklog*o.getBacklogFactor(), math.MaxInt
@@ -48,7 +24,8 @@ func (o *Orchestrator) reconcileServices() {
 	o.reconcileBacklog(max(limit, o.store.Block.Cost+available.busyBacklog), roundCount)
 }
 
-// getBacklogFactor lets the blocks of a large fleet without commands grow, so that each assignment update carries more changes.
+// getBacklogFactor lets the blocks of a large fleet without commands grow, so that each assignment update carries more
+// changes.
 func (o *Orchestrator) getBacklogFactor() int {
 	if o.store.IsLevel1() {
 		return 1
@@ -61,7 +38,7 @@ func (o *Orchestrator) updateBusyPeriod() bool {
 	if o.store.IsLevel1() {
 		return o.countLevel1BusyBlock()
 	}
-	if o.block.commandCount > 0 {
+	if o.work.commandCount > 0 {
 		o.store.BusyUntilClockMs = o.store.ClockMs + busyPeriodMs
 	}
 	return o.store.ClockMs < o.store.BusyUntilClockMs
@@ -71,11 +48,11 @@ func (o *Orchestrator) updateBusyPeriod() bool {
 // commands finish first whatever their position in the block. A service that is behind gets only the short turns:
 // otherwise each drain of one of its workers would spend the whole foreground budget on its earlier work.
 func (o *Orchestrator) reconcileForeground(limit int) {
-	remaining := o.block.foregroundServices
-	for quantum := o.block.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
+	remaining := o.work.foregroundServices
+	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
 		for _, changed := range remaining {
-			if s := o.store.EditService(changed.index); o.store.Block.Cost >= limit || changed.isBehind && quantum > o.block.budget.backlogQuantum {
+			if s := o.store.EditService(changed.index); o.store.Block.Cost >= limit || changed.isBehind && quantum > o.work.budget.backlogQuantum {
 				o.store.Queues.Enqueue(s)
 			} else if !o.reconcileService(s, min(o.store.Block.Cost+quantum, limit)) {
 				unfinished = append(unfinished, changed)
@@ -87,11 +64,11 @@ func (o *Orchestrator) reconcileForeground(limit int) {
 
 // reconcileBacklog gives each queued service at most roundCount turns.
 func (o *Orchestrator) reconcileBacklog(limit, roundCount int) {
-	for o.wakeWaiters(); o.store.Queues.Backlog.Len() > 0 && o.store.Block.Cost < limit && roundCount > 0; o.wakeWaiters() {
+	for o.workers.wakeWaiters(); o.store.Queues.Backlog.Len() > 0 && o.store.Block.Cost < limit && roundCount > 0; o.workers.wakeWaiters() {
 		roundCount--
 		for count := o.store.Queues.Backlog.Len(); count > 0 && o.store.Block.Cost < limit; count-- {
 			_, index, _ := o.store.Queues.Backlog.Min()
-			if s := o.store.EditService(index); !o.reconcileService(s, o.store.Block.Cost+o.block.budget.backlogQuantum) {
+			if s := o.store.EditService(index); !o.reconcileService(s, o.store.Block.Cost+o.work.budget.backlogQuantum) {
 				o.store.Queues.Enqueue(s)
 			}
 		}
@@ -102,24 +79,24 @@ func (o *Orchestrator) reconcileBacklog(limit, roundCount int) {
 // Each step does nothing without budget, so no step runs before the earlier ones have finished.
 func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished bool) {
 	o.store.Queues.Dequeue(s)
-	o.block.limit = limit
+	o.work.limit = limit
 	switch {
 	case s.Removed:
-		o.removeExcessSlots(s)
+		o.replicas.removeExcessSlots(s)
 	case s.IsGlobal():
-		o.scanWorkers(s)
-		o.advanceRollout(s)
-		o.releaseDueRestarts(s)
-		o.fillGlobalSlots(s)
+		o.replicas.scanWorkers(s)
+		o.rollouts.advanceRollout(s)
+		o.replicas.releaseDueRestarts(s)
+		o.replicas.fillGlobalSlots(s)
 	default:
-		o.removeExcessSlots(s)
-		o.advanceRollout(s)
-		o.moveDisplacedTasks(s)
-		o.releaseDueRestarts(s)
-		o.fillSlots(s)
-		o.advanceRebalance(s)
+		o.replicas.removeExcessSlots(s)
+		o.rollouts.advanceRollout(s)
+		o.replicas.moveDisplacedTasks(s)
+		o.replicas.releaseDueRestarts(s)
+		o.replicas.fillSlots(s)
+		o.replicas.advanceRebalance(s)
 	}
-	if finished = o.hasBudget(); finished {
+	if finished = o.work.hasBudget(); finished {
 		o.store.Queues.SetTimer(s, o.computeWakeTime(s))
 	}
 	o.store.Block.Cost += serviceVisitCost + o.store.Block.SearchCost
@@ -129,7 +106,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
-	dueTimes := [3]int64{o.getRolloutWakeTime(s)}
+	dueTimes := [3]int64{o.rollouts.getRolloutWakeTime(s)}
 	if s.Scan.Cause != nil {
 		dueTimes[1] = s.Scan.ResumeClockMs
 	}
@@ -145,7 +122,7 @@ func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
 }
 
 func (o *Orchestrator) fireTimers() {
-	for range o.block.budget.timerCount {
+	for range o.work.budget.timerCount {
 		index, found := o.store.Queues.FindDueTimer(o.store.ClockMs)
 		if !found {
 			return

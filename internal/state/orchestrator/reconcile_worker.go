@@ -4,118 +4,117 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
+// workerController reacts to changes of workers: it moves their tasks, evicts them, and queues the services that fit
+// on them again.
+type workerController struct {
+	store     *store.Store
+	scheduler *scheduler.Scheduler
+	effects   *effectRecorder
+	work      *workQueue
+	revisions *revisionController
+	tasks     *taskController
+	replicas  *replicaController
+}
+
 // reconcileChangedWorkers reconciles the workers that this block's commands changed, and then those of earlier blocks.
-func (o *Orchestrator) reconcileChangedWorkers() {
-	o.block.limit = o.store.Block.Cost + o.block.budget.workers + o.block.commandCount*o.block.budget.workersPerCommand
-	for _, index := range o.block.foregroundWorkers {
-		if o.hasBudget() && o.store.WorkerSets.Unreconciled.Has(index) {
-			o.reconcileWorker(o.store.EditWorker(index), o.store.Workers.Get(index).ReconcileCause)
+func (c *workerController) reconcileChangedWorkers() {
+	c.work.limit = c.store.Block.Cost + c.work.budget.workers + c.work.commandCount*c.work.budget.workersPerCommand
+	for _, index := range c.work.foregroundWorkers {
+		if c.work.hasBudget() && c.store.WorkerSets.Unreconciled.Has(index) {
+			c.reconcileWorker(c.store.EditWorker(index), c.store.Workers.Get(index).ReconcileCause)
 		}
 	}
-	for len(o.store.WorkerSets.Unreconciled) > 0 && o.hasBudget() {
-		w := o.store.EditWorker(o.store.WorkerSets.Unreconciled[0].First())
-		o.reconcileWorker(w, w.ReconcileCause)
+	for len(c.store.WorkerSets.Unreconciled) > 0 && c.work.hasBudget() {
+		w := c.store.EditWorker(c.store.WorkerSets.Unreconciled[0].First())
+		c.reconcileWorker(w, w.ReconcileCause)
 	}
 }
 
 // reconcileWorker brings the slots of a worker's tasks in line with its status. It depends only on that status,
 // so one reconciliation covers any number of changes.
-func (o *Orchestrator) reconcileWorker(w *store.Worker, cause *api.Cause) {
-	o.store.Block.Cost += store.SlotWriteCost + len(w.Tasks)*slotReadCost
-	o.reconcileGlobalSlots(w, cause)
+func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
+	c.store.Block.Cost += store.SlotWriteCost + len(w.Tasks)*slotReadCost
+	c.replicas.reconcileGlobalSlots(w, cause)
 	for _, t := range slices.Clone(w.Tasks) {
-		t = o.updateLostFlag(w, t)
-		switch s := o.store.FindService(t.Template.ServiceID); {
+		t = c.updateLostFlag(w, t)
+		switch s := c.store.FindService(t.Template.ServiceID); {
 		case t.IsStopping():
 			if w.IsEvictedOrInoperable() {
-				o.releaseAwaitingSlot(t)
+				c.tasks.releaseAwaitingSlot(t)
 			}
 		case !w.IsOperable() && !t.Started:
 			// cause may be a command, such as an activation, that only shares this reconciliation.
-			o.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
+			c.tasks.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.Template.Global:
 		case w.Relabeled && !s.Config.Placement.Admits(w.Terms):
-			o.reconcileExcludedTask(w, t, cause)
+			c.reconcileExcludedTask(w, t, cause)
 		default:
-			o.reconcileTask(w, t, cause)
+			c.reconcileTask(w, t, cause)
 		}
 	}
 	if w.Relabeled {
-		o.store.MatchWaitGroups(w)
+		c.store.MatchWaitGroups(w)
 	}
 	next := w.WorkerStatus
 	next.ReconcileCause, next.Relabeled = nil, false
 	if !w.IsDraining() {
 		next.DrainCause = nil
-	} else if w.DrainCause == nil && !o.store.IsLevel1() {
+	} else if w.DrainCause == nil && !c.store.IsLevel1() {
 		next.DrainCause = store.DeferCause(cause)
 	}
-	o.store.SetWorkerStatus(w, next)
-	o.store.MarkFreed(w)
+	c.store.SetWorkerStatus(w, next)
+	c.store.MarkFreed(w)
 }
 
 // updateLostFlag makes a task lost while its worker is down, and returns its current record.
-func (o *Orchestrator) updateLostFlag(w *store.Worker, t *store.Task) *store.Task {
-	if o.store.IsLevel1() {
+func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store.Task {
+	if c.store.IsLevel1() {
 		return t
 	}
-	t = o.store.FindTask(t.ID)
+	t = c.store.FindTask(t.ID)
 	if lost := w.Down || !w.IsOperable() && t.IsStopping(); t.Lost != lost {
-		t = o.setLostFlag(t, lost)
-		o.wakeRollout(o.store.EditServiceOf(t))
+		t = c.tasks.setLostFlag(t, lost)
+		c.revisions.wakeRollout(c.store.EditServiceOf(t))
 	}
-	if sl := o.store.FindService(t.Template.ServiceID).GetSlot(t.Slot); t.IsServing() && sl.Phase != store.PhaseSteady {
-		o.completeSlot(o.store.EditServiceOf(t), t)
+	if sl := c.store.FindService(t.Template.ServiceID).GetSlot(t.Slot); t.IsServing() && sl.Phase != store.PhaseSteady {
+		c.tasks.completeSlot(c.store.EditServiceOf(t), t)
 	}
 	return t
 }
 
-func (o *Orchestrator) setLostFlag(t *store.Task, lost bool) *store.Task {
-	next := *t
-	next.Lost = lost
-	o.store.WriteTask(t, &next)
-	return &next
-}
-
 // reconcileExcludedTask reconciles a task on a worker that the current constraints no longer admit. If those of the task's
 // own revision still do, replacing it is left to the rollout. Otherwise a serving task moves as in a drain.
-func (o *Orchestrator) reconcileExcludedTask(w *store.Worker, t *store.Task, cause *api.Cause) {
-	switch s := o.store.EditServiceOf(t); {
+func (c *workerController) reconcileExcludedTask(w *store.Worker, t *store.Task, cause *api.Cause) {
+	switch s := c.store.EditServiceOf(t); {
 	case s.Config.ResolveRevision(t.Revision).Placement.Admits(w.Terms):
-		o.revisitSlot(s, t.Slot, cause)
-		o.reconcileTask(w, t, cause)
-	case t.IsServing() && o.isExcluded(w, t):
-		o.reconcileTask(w, t, cause)
+		c.revisions.revisitSlot(s, t.Slot, cause)
+		c.reconcileTask(w, t, cause)
+	case t.IsServing() && c.tasks.isExcluded(w, t):
+		c.reconcileTask(w, t, cause)
 	default:
-		o.stopTaskImmediately(t, cause, api.EndReason_END_REASON_CONSTRAINT_VIOLATED)
+		c.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_CONSTRAINT_VIOLATED)
 	}
-}
-
-// isExcluded reports whether the replicated task t must move because neither the constraints of its own revision nor the
-// current ones admit its worker w.
-func (o *Orchestrator) isExcluded(w *store.Worker, t *store.Task) bool {
-	c := o.store.FindService(t.Template.ServiceID).Config
-	return !o.store.IsLevel1() && !t.Template.Global && !c.Placement.Admits(w.Terms) && !c.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
 }
 
 // reconcileTask reconciles an assigned task of a replicated service.
-func (o *Orchestrator) reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause) {
-	if o.store.IsLevel1() && t.Lost != w.Evicted {
-		o.setLostFlag(t, w.Evicted)
+func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause) {
+	if c.store.IsLevel1() && t.Lost != w.Evicted {
+		c.tasks.setLostFlag(t, w.Evicted)
 	}
-	s := o.store.FindService(t.Template.ServiceID)
+	s := c.store.FindService(t.Template.ServiceID)
 	current := s.GetSlot(t.Slot)
-	next, reinstates, mustMove := *current, false, w.IsDraining() || o.isExcluded(w, t)
+	next, reinstates, mustMove := *current, false, w.IsDraining() || c.tasks.isExcluded(w, t)
 	switch isCurrent := current.TaskID == t.ID; {
-	case isCurrent && (w.Evicted || mustMove) && (current.PredecessorID != 0 || o.canMoveAtOnce(s, w, t)):
+	case isCurrent && (w.Evicted || mustMove) && (current.PredecessorID != 0 || c.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
-		o.stopTask(t.ID, cause, reasonOfWorker)
+		c.tasks.stopTask(t.ID, cause, reasonOfWorker)
 		next = *current.Vacate(cause)
-		next.Exempt, reinstates = w.Evicted && !o.canReinstate(&next), !s.Rollout.WaitsFor(&next) && o.shouldReinstate(s, &next)
+		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.shouldReinstate(s, &next)
 	case isCurrent && w.Evicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.Demote(cause)
@@ -126,46 +125,32 @@ func (o *Orchestrator) reconcileTask(w *store.Worker, t *store.Task, cause *api.
 		next = *current.Settle()
 	case !isCurrent && w.Evicted && current.Phase == store.PhaseFinished:
 		next = *current.Vacate(cause)
-	case !isCurrent && w.Evicted && (current.Moving || current.Phase == store.PhaseVacant && !current.Exempt && !o.store.IsLevel1()):
+	case !isCurrent && w.Evicted && (current.Moving || current.Phase == store.PhaseVacant && !current.Exempt && !c.store.IsLevel1()):
 		next.Moving, next.Exempt = false, current.Phase == store.PhaseVacant
-	case !isCurrent && o.shouldReinstate(s, current):
+	case !isCurrent && c.shouldReinstate(s, current):
 		reinstates = true
 	default:
 		return
 	}
-	s = o.store.EditServiceOf(t)
+	s = c.store.EditServiceOf(t)
 	if reinstates {
-		next = *o.reinstate(&next)
+		next = *c.tasks.reinstate(&next)
 	}
-	o.store.WriteSlot(s, t.Slot, &next)
-	if reinstates && !o.store.IsLevel1() && o.isOutdated(s, next.TaskID) {
-		o.revisitSlot(s, t.Slot, cause)
+	c.store.WriteSlot(s, t.Slot, &next)
+	if reinstates && !c.store.IsLevel1() && c.tasks.isOutdated(s, next.TaskID) {
+		c.revisions.revisitSlot(s, t.Slot, cause)
 	}
-	o.scheduleService(s, cause)
+	c.work.scheduleService(s, cause)
 }
 
 // canMoveAtOnce reports whether t, on the draining worker w, is unready and has another worker to go to.
-func (o *Orchestrator) canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool {
-	return !o.store.IsLevel1() && !w.Down && !t.IsReady() && o.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
+func (c *workerController) canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool {
+	return !c.store.IsLevel1() && !w.Down && !t.IsReady() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
 }
 
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
 // ended. An outdated one does too if no replacement has been placed; a rollout then replaces it as the policy says.
-func (o *Orchestrator) shouldReinstate(s *store.Service, sl *store.Slot) bool {
-	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(sl)) && !s.Removed && !o.store.IsLevel1()
-	return o.canReinstate(sl) && (isUnplacedMove || !o.isOutdated(s, sl.PredecessorID))
-}
-
-// stopTaskImmediately stops an assigned task at once, without waiting for a replacement.
-func (o *Orchestrator) stopTaskImmediately(t *store.Task, cause *api.Cause, reason api.EndReason) {
-	s := o.store.EditServiceOf(t)
-	o.stopTask(t.ID, cause, reason)
-	if current := s.GetSlot(t.Slot); current.TaskID == t.ID {
-		next := current.Vacate(cause)
-		next.Exempt = !o.canReinstate(next)
-		o.store.WriteSlot(s, t.Slot, next)
-	} else {
-		o.dropPredecessor(s, t.Slot)
-	}
-	o.scheduleService(s, cause)
+func (c *workerController) shouldReinstate(s *store.Service, sl *store.Slot) bool {
+	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(sl)) && !s.Removed && !c.store.IsLevel1()
+	return c.tasks.canReinstate(sl) && (isUnplacedMove || !c.tasks.isOutdated(s, sl.PredecessorID))
 }

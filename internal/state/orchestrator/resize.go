@@ -10,15 +10,15 @@ import (
 
 // setReplicas sets the replica count, and reports whether it changed. Earlier commands keep the part of their
 // unfinished resize that still lies between the current number of slots and replicas.
-func (o *Orchestrator) setReplicas(s *store.Service, replicas uint32, cause *api.Cause) (changed bool) {
+func (c *revisionController) setReplicas(s *store.Service, replicas uint32, cause *api.Cause) (changed bool) {
 	if replicas == s.Replicas {
 		return false
 	}
-	if replicas == 0 && !o.store.IsLevel1() {
+	if replicas == 0 && !c.store.IsLevel1() {
 		// No task will be left to show that the revision works.
-		s.Proven = s.Proven || o.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+		s.Proven = s.Proven || c.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 	}
-	o.store.Totals.Replicas += int(replicas) - int(s.Replicas)
+	c.store.Totals.Replicas += int(replicas) - int(s.Replicas)
 	s.Replicas, s.Rollout.Replicas = replicas, min(s.Rollout.Replicas, replicas)
 	reached := uint32(s.Slots.Len())
 	direction := cmp.Compare(replicas, reached)

@@ -57,23 +57,12 @@ func computeBackoffMs(delayMs int64, earlierExits uint32) int64 {
 	return max(delayMs, min(max(delayMs, minBackoffMs)<<min(earlierExits, maxDoublings), maxBackoffMs))
 }
 
-// releaseDueRestarts makes the slots vacant whose restart timer has expired.
-func (o *Orchestrator) releaseDueRestarts(s *store.Service) {
-	for o.hasBudget() {
-		number, first := s.FindFirstSlot(store.PhaseDelayed)
-		if first == nil || first.Restart.DueClockMs > o.store.ClockMs {
-			return
-		}
-		o.store.WriteSlot(s, number, first.Vacate(first.Cause))
-	}
-}
-
 // emitFailureEvent reports the first of a slot's consecutive failures, the start of its crash loop, and its last failure.
 func (o *Orchestrator) emitFailureEvent(s *store.Service, exited *store.Slot, description string) {
 	emit := func(severity store.FailureSeverity, action, message string) {
 		if severity > s.FailureEvent.Severity || o.store.ClockMs >= s.FailureEvent.ExpiryClockMs {
 			s.FailureEvent = store.FailureEvent{ExpiryClockMs: o.store.ClockMs + failureEventIntervalMs, Severity: severity}
-			o.emitEvent(action, s.GetName(), message)
+			o.effects.emitEvent(action, s.GetName(), message)
 		}
 	}
 	switch restart := exited.Restart; {

@@ -1,12 +1,19 @@
 package orchestrator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
+
+// revisionController changes the desired state of a service, and begins rollouts. It starts and stops no task.
+type revisionController struct {
+	store *store.Store
+	work  *workQueue
+}
 
 // hasSlotsOf reports whether a slot, or a predecessor that a slot may reinstate, has a revision other than the oldest.
 func hasSlotsOf(s *store.Service, r *store.ParsedRevision) bool {
@@ -26,22 +33,22 @@ func listRetainedRevisions(s *store.Service) []*store.ParsedRevision {
 }
 
 // addRevision makes nextSpec the current spec. If that replaces tasks, the caller starts a rollout.
-func (o *Orchestrator) addRevision(s *store.Service, nextSpec *api.ServiceSpec, isRollback bool, cause *api.Cause) {
+func (c *revisionController) addRevision(s *store.Service, nextSpec *api.ServiceSpec, isRollback bool, cause *api.Cause) {
 	previous := s.Config
 	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}
 	}
-	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: o.store.TimeMs}
+	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: c.store.TimeMs}
 	kept := previous.Revisions[max(0, len(previous.Revisions)+1-maxRevisions):]
 	next := *previous
 	next.ParsedRevision, next.Revisions = store.ParseRevision(s.ID, added), append(slices.Clip(kept), added)
-	if o.store.IsLevel1() {
+	if c.store.IsLevel1() {
 		next.Fallback, s.LastFailure = selectLevel1Fallback(s, nextSpec, isRollback), ""
-		o.store.SetConfig(s, &next)
+		c.store.SetConfig(s, &next)
 		return
 	}
 	replaced := &api.Revision{
-		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: kept[len(kept)-1].GetCreatedAtMs(), Outcome: o.evaluateRevision(s),
+		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: kept[len(kept)-1].GetCreatedAtMs(), Outcome: c.evaluateRevision(s),
 	}
 	next.Revisions[len(kept)-1] = replaced
 	if store.ReplacesTasks(previous.Spec, nextSpec) {
@@ -54,17 +61,17 @@ func (o *Orchestrator) addRevision(s *store.Service, nextSpec *api.ServiceSpec, 
 		}
 		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(s), false, "", store.FailureEvent{}
 	}
-	o.store.SetConfig(s, &next)
+	c.store.SetConfig(s, &next)
 }
 
 // evaluateRevision returns the outcome of the current revision so far.
-func (o *Orchestrator) evaluateRevision(s *store.Service) api.RevisionOutcome {
+func (c *revisionController) evaluateRevision(s *store.Service) api.RevisionOutcome {
 	switch {
 	case s.Rollout.IsPaused() || s.Rollout.IsActive() && (s.LastFailure != "" || repeatsFailedRevision(s.Config)):
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	case s.Rollout.IsActive():
 		return api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN
-	case s.Proven || s.GetCompletedCount() > 0 || s.LastFailure == "" && s.GetUpdatedCount() > 0 || o.hasWorkingTask(s):
+	case s.Proven || s.GetCompletedCount() > 0 || s.LastFailure == "" && s.GetUpdatedCount() > 0 || c.hasWorkingTask(s):
 		return api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 	case s.LastFailure != "":
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
@@ -79,13 +86,13 @@ func repeatsFailedRevision(c *store.ServiceConfig) bool {
 }
 
 // hasWorkingTask samples the first slots for a ready task of the current spec that is not in a crash loop.
-func (o *Orchestrator) hasWorkingTask(s *store.Service) bool {
+func (c *revisionController) hasWorkingTask(s *store.Service) bool {
 	remaining := maxSampledSlots
 	for _, sl := range s.Slots.Ascend(0) {
 		// After a rollout in which most tasks failed, being ready is not enough.
 		isSuspect := s.Config.Fallback != nil || sl.Restart != nil && sl.Restart.ConsecutiveExits > 1
-		for _, t := range [...]*store.Task{o.store.FindTask(sl.TaskID), o.store.FindTask(sl.PredecessorID)} {
-			if t != nil && t.IsReady() && t.Template.RunsLike(s.Config.Template) && (!isSuspect || o.provesRevision(s, t)) {
+		for _, t := range [...]*store.Task{c.store.FindTask(sl.TaskID), c.store.FindTask(sl.PredecessorID)} {
+			if t != nil && t.IsReady() && t.Template.RunsLike(s.Config.Template) && (!isSuspect || c.provesRevision(s, t)) {
 				return true
 			}
 		}
@@ -97,7 +104,80 @@ func (o *Orchestrator) hasWorkingTask(s *store.Service) bool {
 }
 
 // provesRevision reports whether t has the current task spec, and has been ready for longer than in a crash loop.
-func (o *Orchestrator) provesRevision(s *store.Service, t *store.Task) bool {
+func (c *revisionController) provesRevision(s *store.Service, t *store.Task) bool {
 	return t.Template.RunsLike(s.Config.Template) && t.IsReady() &&
-		o.store.ClockMs-t.RunningClockMs >= max(backoffResetMs, spec.GetMonitorMs(s.Config.Spec.GetUpdate()))
+		c.store.ClockMs-t.RunningClockMs >= max(backoffResetMs, spec.GetMonitorMs(s.Config.Spec.GetUpdate()))
+}
+
+// incrementVersion follows every change of the spec or the replica count.
+func (c *revisionController) incrementVersion(s *store.Service) {
+	s.Version, s.UpdatedAtMs = s.Version+1, c.store.TimeMs
+	c.store.UpdateFootprint(s, false)
+}
+
+// startRollout supersedes any unfinished rollout by one from previous to the current spec.
+func (c *revisionController) startRollout(s *store.Service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
+	r, followsFailure := &s.Rollout, s.Rollout.IsPaused()
+	*r = store.Rollout{
+		Number: r.Number + 1, State: state, Stage: store.StageRepairing, Cause: cause, ProgressClockMs: c.store.ClockMs,
+		PlacementChanged: r.PlacementChanged || !store.RestrictsEqually(s.Config.Spec, previous),
+	}
+	if r.BatchRemaining = spec.GetBatchSize(s.GetRolloutPolicy()); c.store.IsLevel1() {
+		return
+	}
+	r.Replicas = s.Replicas
+	// A task that crashes soon after its start is ready for a moment, which must not let the update take further batches.
+	monitorMs, task, isNew := spec.GetMonitorMs(s.GetRolloutPolicy()), s.Config.Spec.GetTask(), store.ReplacesTasks(previous, s.Config.Spec)
+	switch {
+	case r.IsRollingBack():
+	case followsFailure:
+		if r.FirstBatchMonitorMs = monitorMs; !isNew {
+			r.BatchRemaining, r.ReplacedTasks = 0, true
+		}
+	case isNew && task.RunsCode():
+		r.FirstBatchMonitorMs = min(monitorMs, maxFirstBatchMonitorMs)
+	}
+}
+
+// revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
+func (c *revisionController) revisitSlot(s *store.Service, number uint32, cause *api.Cause) {
+	// The task may violate a placement that an earlier rollout introduced.
+	s.Rollout.PlacementChanged = true
+	switch r := &s.Rollout; {
+	case r.IsPaused():
+		return
+	case !r.IsActive():
+		c.startRollout(s, s.Config.Spec, api.RolloutState_ROLLOUT_STATE_UPDATING, store.DeferCause(cmp.Or(r.Cause, cause)))
+	case r.Stage != store.StageRepairing:
+		r.Stage, r.Cursor = store.StageScanning, min(r.Cursor, uint64(number-1))
+	}
+	c.store.Queues.Enqueue(s)
+}
+
+// wakeRollout queues a service in which the readiness of a slot has changed, if its rollout may be waiting for that, or
+// the revision of its pending replicas may depend on it.
+func (c *revisionController) wakeRollout(s *store.Service) {
+	if s.Rollout.IsPaused() && s.Blocked || s.Rollout.IsActive() && s.Rollout.BatchRemaining > 0 {
+		c.store.Queues.Enqueue(s)
+	}
+}
+
+// recordProgress notes that the task of sl has become ready or has exited, if sl is in the batch.
+func (c *revisionController) recordProgress(s *store.Service, sl *store.Slot, succeeded bool) {
+	if r := &s.Rollout; r.WaitsFor(sl) {
+		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded && !c.store.IsLevel1()
+	}
+}
+
+// rollBack makes target the current spec, and rolls it out under its rollback policy. It also undoes the change of the
+// replica count that came with an unfinished update, as far as the quota allows.
+func (c *revisionController) rollBack(s *store.Service, target *api.ServiceSpec, cause *api.Cause) {
+	previous := s.Config.Spec
+	c.addRevision(s, target, true, cause)
+	if replicas := s.FallbackReplicas; replicas != nil {
+		s.FallbackReplicas = nil
+		c.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, store.MaxTotalReplicas-c.store.CountReplicas()))), cause)
+	}
+	c.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
+	c.work.scheduleService(s, cause)
 }

@@ -29,8 +29,8 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 		return 0, err
 	}
 	s = o.store.EditService(s.GetIndex())
-	o.rollBack(s, next, o.acceptCommand(commandID))
-	o.incrementVersion(s)
+	o.revisions.rollBack(s, next, o.acceptCommand(commandID))
+	o.revisions.incrementVersion(s)
 	o.store.Trees.PublishService(s)
 	return s.Version, nil
 }
@@ -46,17 +46,4 @@ func preferWorkingSecrets(c *store.ServiceConfig, newest SecretResolver) SecretR
 		}
 		return newest(name)
 	}
-}
-
-// rollBack makes target the current spec, and rolls it out under its rollback policy. It also undoes the change of the
-// replica count that came with an unfinished update, as far as the quota allows.
-func (o *Orchestrator) rollBack(s *store.Service, target *api.ServiceSpec, cause *api.Cause) {
-	previous := s.Config.Spec
-	o.addRevision(s, target, true, cause)
-	if replicas := s.FallbackReplicas; replicas != nil {
-		s.FallbackReplicas = nil
-		o.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, store.MaxTotalReplicas-o.countReplicas()))), cause)
-	}
-	o.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
-	o.scheduleService(s, cause)
 }

@@ -8,10 +8,10 @@ import (
 
 // removeExcessSlots scales a service down. It removes, in order, the slots that serve nothing, those of a revision
 // that has failed, those that are being replaced, and those on the most crowded workers.
-func (o *Orchestrator) removeExcessSlots(s *store.Service) {
+func (c *replicaController) removeExcessSlots(s *store.Service) {
 	var crowded *scheduler.Selector
-	for s.Slots.Len() > int(s.Replicas) && o.hasBudget() {
-		number, canary := o.findUnavailableSlot(s)
+	for s.Slots.Len() > int(s.Replicas) && c.work.hasBudget() {
+		number, canary := c.findUnavailableSlot(s)
 		if canary != nil && number == 0 && s.Slots.Len() == int(s.Replicas)+1 {
 			// The batch must not take ready slots in place of the unready ones that were removed.
 			s.Rollout.BatchRemaining = 0
@@ -27,13 +27,13 @@ func (o *Orchestrator) removeExcessSlots(s *store.Service) {
 					s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), -1)
 					defer s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), 1)
 				}
-				crowded = o.scheduler.NewRemovalSelector(s)
+				crowded = c.scheduler.NewRemovalSelector(s)
 			}
 			workerIndex, _ := crowded.Peek()
 			crowded.Advance()
-			number = o.scheduler.SelectSlotOnWorker(s, o.store.Workers.Get(workerIndex), canary)
+			number = c.scheduler.SelectSlotOnWorker(s, c.store.Workers.Get(workerIndex), canary)
 		}
-		o.removeSlot(s, number, s.Resizes[0].Cause, getScaleDownReason(s))
+		c.tasks.removeSlot(s, number, s.Resizes[0].Cause, getScaleDownReason(s))
 		finishResizeStep(s)
 	}
 }
@@ -43,8 +43,8 @@ func (o *Orchestrator) removeExcessSlots(s *store.Service) {
 // It passes over the canary: the last slot of a batch whose revision has not had a ready task yet. Without that slot
 // the rollout would stop a ready task to try the same revision again. The canary stays, in addition to the replica
 // count, until its task is ready or has failed.
-func (o *Orchestrator) findUnavailableSlot(s *store.Service) (number uint32, canary *store.Slot) {
-	if o.store.IsLevel1() {
+func (c *replicaController) findUnavailableSlot(s *store.Service) (number uint32, canary *store.Slot) {
+	if c.store.IsLevel1() {
 		return 0, nil
 	}
 	r := &s.Rollout

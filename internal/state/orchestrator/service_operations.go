@@ -45,16 +45,16 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	s := o.store.EditService(existing.GetIndex())
 	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1()
-	revised, resized := o.updateSpec(s, next, cause), o.setReplicas(s, replicas, cause)
+	revised, resized := o.updateSpec(s, next, cause), o.revisions.setReplicas(s, replicas, cause)
 	if resized && beginsUpdate {
 		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
 	} else if resized {
 		s.FallbackReplicas = nil
 	}
 	if revised || resized {
-		o.incrementVersion(s)
+		o.revisions.incrementVersion(s)
 	}
-	o.scheduleService(s, cause)
+	o.work.scheduleService(s, cause)
 	// A later deploy in this block must see the ingress ports.
 	o.store.Trees.PublishService(s)
 	return s.Version, nil
@@ -100,19 +100,13 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs}
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
-	o.setReplicas(s, replicas, cause)
+	o.revisions.setReplicas(s, replicas, cause)
 	if s.IsGlobal() {
 		s.Scan = store.Scan{Cause: cause}
 	}
-	o.incrementVersion(s)
-	o.scheduleService(s, cause)
+	o.revisions.incrementVersion(s)
+	o.work.scheduleService(s, cause)
 	return s
-}
-
-// incrementVersion follows every change of the spec or the replica count.
-func (o *Orchestrator) incrementVersion(s *store.Service) {
-	s.Version, s.UpdatedAtMs = s.Version+1, o.store.TimeMs
-	o.store.UpdateFootprint(s, false)
 }
 
 // updateSpec makes next the current spec, and starts a rollout if tasks may be outdated. It reports whether the
@@ -120,10 +114,10 @@ func (o *Orchestrator) incrementVersion(s *store.Service) {
 func (o *Orchestrator) updateSpec(s *store.Service, next *api.ServiceSpec, cause *api.Cause) (changed bool) {
 	previous := s.Config.Spec
 	if changed = !next.EqualVT(previous); changed {
-		o.addRevision(s, next, false, cause)
+		o.revisions.addRevision(s, next, false, cause)
 	}
 	if r := &s.Rollout; store.ReplacesTasks(previous, next) || r.IsPaused() {
-		o.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
+		o.revisions.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
 	} else if !r.IsActive() {
 		r.State, r.Message = api.RolloutState_ROLLOUT_STATE_NONE, ""
 	}
@@ -143,9 +137,9 @@ func (o *Orchestrator) ScaleService(commandID certificate.Hash, operation *api.S
 		cause := o.acceptCommand(commandID)
 		s = o.store.EditService(s.GetIndex())
 		s.FallbackReplicas = nil
-		o.setReplicas(s, operation.GetReplicas(), cause)
-		o.incrementVersion(s)
-		o.scheduleService(s, cause)
+		o.revisions.setReplicas(s, operation.GetReplicas(), cause)
+		o.revisions.incrementVersion(s)
+		o.work.scheduleService(s, cause)
 	}
 	return s.Version, nil
 }
@@ -168,7 +162,7 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 	s = o.store.EditService(s.GetIndex())
 	o.store.IndexName(s, false)
 	o.store.SetBlocked(s, false)
-	o.setReplicas(s, 0, cause)
+	o.revisions.setReplicas(s, 0, cause)
 	if s.IsGlobal() {
 		s.Resizes = []store.Resize{{Cause: cause}}
 	}
@@ -178,7 +172,7 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 	}
 	o.store.IndexName(s, true)
 	o.store.UpdateFootprint(s, false)
-	o.scheduleService(s, cause)
+	o.work.scheduleService(s, cause)
 	return nil
 }
 
@@ -191,7 +185,7 @@ func (o *Orchestrator) RebalanceService(commandID certificate.Hash, operation *a
 	cause := store.DeferCause(o.acceptCommand(commandID))
 	s = o.store.EditService(s.GetIndex())
 	s.Scan = store.Scan{Cause: cause, RemainingPasses: rebalancePasses, ResumeClockMs: s.Scan.ResumeClockMs}
-	o.scheduleService(s, cause)
+	o.work.scheduleService(s, cause)
 	return nil
 }
 
@@ -213,8 +207,8 @@ func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, versi
 			cost += measureRevisionCost(next)
 			s := o.store.EditService(consumer.GetIndex())
 			o.updateSpec(s, next, cause)
-			o.incrementVersion(s)
-			o.scheduleService(s, cause)
+			o.revisions.incrementVersion(s)
+			o.work.scheduleService(s, cause)
 		}
 	}
 	return cost

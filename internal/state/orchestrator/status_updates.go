@@ -18,12 +18,12 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 	case t == nil:
 	case statusUpdate.GetExited() && t.IsStopping():
 		o.recordStoppedTask(t)
-		o.deleteStoppedTask(t.ID)
+		o.tasks.deleteStoppedTask(t.ID)
 	case statusUpdate.GetExited():
 		o.applyExit(t, statusUpdate)
 	case t.Held:
 		if statusUpdate.GetPrepared() {
-			o.block.preparedTasks = append(o.block.preparedTasks, t.ID)
+			o.rollouts.preparedTasks = append(o.rollouts.preparedTasks, t.ID)
 		}
 	case statusUpdate.GetStarted() && !t.Started || statusUpdate.GetHealthy() && !t.Healthy:
 		next := *t
@@ -34,41 +34,18 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		}
 		o.store.WriteTask(t, &next)
 		if becameReady && !t.IsStopping() {
-			o.completeSlot(o.store.EditServiceOf(t), &next)
+			o.tasks.completeSlot(o.store.EditServiceOf(t), &next)
 		}
 	}
-}
-
-// completeSlot stops the predecessor of a task that has become ready, and lets the next move or batch begin.
-func (o *Orchestrator) completeSlot(s *store.Service, t *store.Task) {
-	if !o.store.IsLevel1() {
-		if o.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
-			// The reconciliation that follows the worker's return calls completeSlot again.
-			return
-		}
-		o.wakeRollout(s)
-	}
-	next := *s.GetSlot(t.Slot)
-	if next.TaskID != t.ID || next.PredecessorID == 0 && next.Rollout == 0 {
-		return
-	}
-	o.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))
-	o.recordProgress(s, &next, true)
-	next.PredecessorID, next.Moving, next.Rollout = 0, false, 0
-	if next.Phase == store.PhaseStarting {
-		next.Phase = store.PhaseSteady
-	}
-	o.store.WriteSlot(s, t.Slot, &next)
-	o.store.Queues.Enqueue(s)
 }
 
 // applyExit handles the exit of a task that was not told to stop.
 func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) {
 	s := o.store.EditServiceOf(t)
-	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.Workers.Get(store.GetWorkerIndex(t.ID)).Spec.GetName()}
+	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.GetWorkerOf(t.ID).Spec.GetName()}
 	description := o.recordExit(s, t, statusUpdate)
 	o.store.WriteTask(t, nil)
-	o.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
+	o.effects.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
 	o.store.Queues.Enqueue(s)
 
 	// A task that is meant to run to completion has not failed by doing so.
@@ -76,7 +53,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	previous := *s.GetSlot(t.Slot)
 	if previous.PredecessorID == t.ID {
 		if !completed || !spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(&previous).Template.Spec) || o.store.IsLevel1() {
-			o.dropPredecessor(s, t.Slot)
+			o.tasks.dropPredecessor(s, t.Slot)
 			return
 		}
 		// The task has done its work during a move, so its replacement is the one that must stop.
@@ -87,18 +64,18 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	next.Restart, next.Phase = o.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
 	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
 	if !o.store.IsLevel1() {
-		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || o.store.Workers.Get(store.GetWorkerIndex(next.PredecessorID)).Evicted) {
-			o.stopTask(next.PredecessorID, cause, reasonOfWorker)
+		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
+			o.tasks.stopTask(next.PredecessorID, cause, reasonOfWorker)
 			next.PredecessorID = 0
 		}
-		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.provesRevision(s, t)
+		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
 		o.emitFailureEvent(s, next, description)
 	}
 	o.store.WriteSlot(s, t.Slot, next)
 
-	o.recordProgress(s, &previous, completed)
-	if !completed && o.isMonitored(s, t, &previous) {
-		o.countRolloutFailure(s, description)
+	o.revisions.recordProgress(s, &previous, completed)
+	if !completed && o.rollouts.isMonitored(s, t, &previous) {
+		o.rollouts.countRolloutFailure(s, description)
 	}
 	if next.PredecessorID != 0 && s.Rollout.IsPaused() && !o.store.IsLevel1() {
 		o.revertSlot(s, t.Slot, cause)
@@ -110,8 +87,8 @@ func (o *Orchestrator) revertSlot(s *store.Service, number uint32, cause *api.Ca
 	sl := s.GetSlot(number)
 	switch revision := o.store.FindTask(sl.PredecessorID).Revision; {
 	case s.Config.ResolveRevision(revision) == s.GetSlotRevision(sl):
-	case o.canReinstate(sl):
-		o.store.WriteSlot(s, number, o.reinstate(sl))
+	case o.tasks.canReinstate(sl):
+		o.store.WriteSlot(s, number, o.tasks.reinstate(sl))
 	default:
 		o.store.WriteSlot(s, number, store.Slot{PredecessorID: sl.PredecessorID, Revision: revision}.Vacate(cause))
 	}

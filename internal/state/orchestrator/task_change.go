@@ -1,9 +1,7 @@
 package orchestrator
 
 import (
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
@@ -51,7 +49,7 @@ func getReplacementReason(successor *store.Task) api.EndReason {
 }
 
 // inferEndReason returns why t cannot stay on its worker w.
-func (o *Orchestrator) inferEndReason(s *store.Service, t *store.Task, w *store.Worker, cause *api.Cause) api.EndReason {
+func (e *effectRecorder) inferEndReason(s *store.Service, t *store.Task, w *store.Worker, cause *api.Cause) api.EndReason {
 	switch {
 	// The worker may have returned since the move began. The drain of a down worker also sets evicted.
 	case cause.GetKind() == api.CauseKind_CAUSE_KIND_WORKER_DOWN && cause.GetWorker() == w.Spec.GetName(), w.Evicted && !w.IsDraining():
@@ -66,55 +64,41 @@ func (o *Orchestrator) inferEndReason(s *store.Service, t *store.Task, w *store.
 	return api.EndReason_END_REASON_MOVED
 }
 
-var changeBufferPool = sync.Pool{New: func() any { return new([]TaskChange) }}
-
-// takeTaskChanges returns a copy of the block's task changes, and returns their buffer to the pool.
-func (o *Orchestrator) takeTaskChanges() []TaskChange {
-	buffered := o.block.effects.TaskChanges
-	changes := slices.Clone(buffered)
-	if o.block.changeBuffer != nil {
-		clear(buffered)
-		*o.block.changeBuffer = buffered[:0]
-		changeBufferPool.Put(o.block.changeBuffer)
-	}
-	return changes
-}
-
-func (o *Orchestrator) recordChange(t *store.Task, cause *api.Cause) *TaskChange {
-	o.store.Block.Cost += taskChangeCost - store.SlotWriteCost
-	changes := &o.block.effects.TaskChanges
-	if o.block.changeBuffer == nil {
-		o.block.changeBuffer = changeBufferPool.Get().(*[]TaskChange)
-		*changes = *o.block.changeBuffer
+func (e *effectRecorder) recordChange(t *store.Task, cause *api.Cause) *TaskChange {
+	e.store.Block.Cost += taskChangeCost - store.SlotWriteCost
+	changes := &e.taskChanges
+	if e.changeBuffer == nil {
+		e.changeBuffer = changeBufferPool.Get().(*[]TaskChange)
+		*changes = *e.changeBuffer
 	}
 	*changes = append(*changes, TaskChange{
-		TaskID: t.ID, Service: t.Template.ServiceName, Worker: o.store.GetWorkerOf(t.ID).Spec.GetName(), Cause: cause, origin: cause, task: t,
+		TaskID: t.ID, Service: t.Template.ServiceName, Worker: e.store.GetWorkerOf(t.ID).Spec.GetName(), Cause: cause, origin: cause, task: t,
 	})
 	return &(*changes)[len(*changes)-1]
 }
 
 // recordStart records the start of t in the slot whose newest task was replaced.
-func (o *Orchestrator) recordStart(t *store.Task, replaced store.TaskLocation) {
-	change := o.recordChange(t, t.Cause)
+func (e *effectRecorder) recordStart(t *store.Task, replaced store.TaskLocation) {
+	change := e.recordChange(t, t.Cause)
 	change.Start = true
 	if replaced.ID == 0 {
 		return
 	}
 	// The end of a task that is still assigned will name its replacement.
-	if record := o.store.FindTask(replaced.ID); record == nil || record.IsStopping() {
+	if record := e.store.FindTask(replaced.ID); record == nil || record.IsStopping() {
 		change.linked = replaced
 	}
 }
 
 // recordEnd records that t leaves its assignment. The caller has not yet written the task's slot.
-func (o *Orchestrator) recordEnd(t *store.Task, cause *api.Cause, reason api.EndReason) *TaskChange {
-	change := o.recordChange(t, cause)
+func (e *effectRecorder) recordEnd(t *store.Task, cause *api.Cause, reason api.EndReason) *TaskChange {
+	change := e.recordChange(t, cause)
 	if change.reason = reason; reason == api.EndReason_END_REASON_SCALED_DOWN || reason == api.EndReason_END_REASON_SERVICE_REMOVED {
 		return change
 	}
-	s, w := o.store.FindService(t.Template.ServiceID), o.store.GetWorkerOf(t.ID)
+	s, w := e.store.FindService(t.Template.ServiceID), e.store.GetWorkerOf(t.ID)
 	if reason == reasonOfWorker {
-		change.reason = o.inferEndReason(s, t, w, cause)
+		change.reason = e.inferEndReason(s, t, w, cause)
 	}
 	switch {
 	case change.reason == api.EndReason_END_REASON_DRAINED && w.DrainCause != nil:
@@ -125,8 +109,8 @@ func (o *Orchestrator) recordEnd(t *store.Task, cause *api.Cause, reason api.End
 		change.origin = s.Rollout.Cause
 	}
 	if sl := s.GetSlot(t.Slot); sl != nil && sl.PredecessorID == t.ID {
-		if successor := o.store.FindTask(sl.TaskID); successor != nil && !successor.IsStopping() {
-			change.linked = o.store.LocateNewestTask(sl)
+		if successor := e.store.FindTask(sl.TaskID); successor != nil && !successor.IsStopping() {
+			change.linked = e.store.LocateNewestTask(sl)
 		}
 	}
 	return change

@@ -18,17 +18,17 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	next, name := w.ApplyCondition(condition), w.Spec.GetName()
 	if next.Spec != w.Spec {
 		next.Relabeled = true
-		o.emitEvent("worker.reconfigured", name, stable.Sprintf("cpu_millis %d, memory_mib %d, address %q",
+		o.effects.emitEvent("worker.reconfigured", name, stable.Sprintf("cpu_millis %d, memory_mib %d, address %q",
 			next.Spec.GetCpuMillis(), next.Spec.GetMemoryMib(), next.Spec.GetAddress()))
 	}
 	if next.LacksLease && !w.LacksLease {
-		o.emitEvent("worker.lease-lost", name, store.MissingLeaseMessage)
+		o.effects.emitEvent("worker.lease-lost", name, store.MissingLeaseMessage)
 	}
 	if next.LacksEngine && !w.LacksEngine {
-		o.emitEvent("worker.engine-lost", name, store.MissingEngineMessage)
+		o.effects.emitEvent("worker.engine-lost", name, store.MissingEngineMessage)
 	}
 	if next.HasDuplicateAgent && !w.HasDuplicateAgent {
-		o.emitEvent("worker.duplicate-agent", name, store.DuplicateAgentMessage)
+		o.effects.emitEvent("worker.duplicate-agent", name, store.DuplicateAgentMessage)
 	}
 	if next.ReconcileCause == nil {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: name}

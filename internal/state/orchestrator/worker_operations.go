@@ -32,7 +32,7 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	}
 	index = o.store.Workers.FindFreeIndex()
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
-	o.block.foregroundWorkers = append(o.block.foregroundWorkers, index)
+	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
 	return index, nil
 }
 
@@ -65,7 +65,7 @@ func (o *Orchestrator) UpdateWorker(commandID certificate.Hash, operation *api.U
 		next.ReconcileCause = cause
 	}
 	o.store.SetWorkerStatus(o.store.EditWorker(w.Index), next)
-	o.block.foregroundWorkers = append(o.block.foregroundWorkers, w.Index)
+	o.work.foregroundWorkers = append(o.work.foregroundWorkers, w.Index)
 	return nil
 }
 
@@ -108,13 +108,13 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	w = o.store.EditWorker(w.Index)
 	for _, t := range slices.Clone(w.Tasks) {
 		if !t.IsStopping() {
-			o.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
+			o.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
 		}
-		o.deleteStoppedTask(t.ID)
+		o.tasks.deleteStoppedTask(t.ID)
 	}
 	for serviceIndex := range o.store.GlobalServices.All() {
 		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
-			o.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
+			o.tasks.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
 		}
 	}
 	o.store.MarkAssignmentChanged(w)
@@ -137,9 +137,9 @@ func (o *Orchestrator) SetWorkerDown(index uint32) {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
 	}
 	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
-	o.emitEvent("worker.down", w.Spec.GetName(), "")
+	o.effects.emitEvent("worker.down", w.Spec.GetName(), "")
 	if !wasPaused && o.store.AreEvictionsPaused() {
-		o.emitEvent("evictions.paused", "", fmt.Sprintf("%d of %d workers are down", o.store.Totals.DownWorkers, o.store.Workers.Len()))
+		o.effects.emitEvent("evictions.paused", "", fmt.Sprintf("%d of %d workers are down", o.store.Totals.DownWorkers, o.store.Workers.Len()))
 	}
 }
 
@@ -149,12 +149,12 @@ func (o *Orchestrator) SetWorkerUp(index uint32) {
 	if w == nil || !w.Down {
 		return
 	}
-	o.recordReturn(w)
+	o.workers.recordReturn(w)
 	next := w.WorkerStatus
 	next.Down, next.Evicted, next.EvictionClockMs = false, false, 0
 	if next.ReconcileCause == nil {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}
 	}
 	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
-	o.emitEvent("worker.up", w.Spec.GetName(), "")
+	o.effects.emitEvent("worker.up", w.Spec.GetName(), "")
 }

@@ -82,7 +82,7 @@ func (q *Reader) describeEndpoint(t *store.Task) *api.Endpoint {
 	if t == nil || t.IsStopping() || !t.IsReady() || q.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
 		return nil
 	}
-	w := q.store.Workers.Get(store.GetWorkerIndex(t.ID))
+	w := q.store.GetWorkerOf(t.ID)
 	return &api.Endpoint{
 		Service: t.Template.ServiceName, TaskId: t.ID, Worker: w.Spec.GetName(), Region: w.Spec.GetRegion(),
 		Address: w.Spec.GetAddress(), Ports: t.Template.Spec.GetPorts(),

@@ -68,7 +68,8 @@ func (p *pageBuilder) build() error {
 	var removed *store.Service
 	if name := p.query.GetService(); name != "" || p.query.GetKind() == api.QueryKind_QUERY_KIND_SERVICE {
 		if !strings.HasPrefix(name, p.servicePrefix) {
-			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "service %s does not start with the reader's prefix %q", spec.Quote(name), p.servicePrefix)
+			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
+				"service %s does not start with the reader's prefix %q", spec.Quote(name), p.servicePrefix)
 		}
 		// The tasks of a removed service stay visible until they have exited.
 		if _, err := p.store.FindServiceByName(name); err != nil {
@@ -309,7 +310,7 @@ func (p *pageBuilder) addWorkers(selected *store.Worker) {
 // addStoppedTask omits a task whose worker is down or has been removed, because its log cannot be read.
 func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
 	id := s.Stopped.IDs[position]
-	if w := p.store.Workers.Get(store.GetWorkerIndex(id)); w != nil && !w.Down {
+	if w := p.store.GetWorkerOf(id); w != nil && !w.Down {
 		addItem(p, &p.result.Tasks, &api.TaskInfo{
 			Id: id, Service: s.GetName(), Slot: s.Stopped.Slots[position], Worker: w.Spec.GetName(), State: api.TaskState_TASK_STATE_SHUTDOWN,
 		})

@@ -20,7 +20,9 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 	if t == nil {
 		return TaskProgress{}, false
 	}
-	return TaskProgress{WorkerIndex: store.GetWorkerIndex(taskID), Held: t.Held && !t.IsStopping(), Started: t.Started, Healthy: t.Healthy, Stopping: t.IsStopping()}, true
+	return TaskProgress{
+		WorkerIndex: store.GetWorkerIndex(taskID), Held: t.Held && !t.IsStopping(), Started: t.Started, Healthy: t.Healthy, Stopping: t.IsStopping(),
+	}, true
 }
 
 // WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret.

@@ -115,5 +115,5 @@ func (sc *Scheduler) ExplainUnreadyTask(t *store.Task) string {
 	case t.Started:
 		state = "has not passed its health check"
 	}
-	return fmt.Sprintf("task %d on worker %s %s", t.ID, sc.store.Workers.Get(store.GetWorkerIndex(t.ID)).Spec.GetName(), state)
+	return fmt.Sprintf("task %d on worker %s %s", t.ID, sc.store.GetWorkerOf(t.ID).Spec.GetName(), state)
 }

@@ -86,7 +86,8 @@ func normalizePermission(permission string) (string, error) {
 		"bind:PATH, bind-read-only:PATH, external-volume:NAME or volume-driver:NAME", Quote(permission))
 }
 
-// ListMissingPermissions returns the sorted permissions that container needs and that the normalized granted does not cover.
+// ListMissingPermissions returns the sorted permissions that container needs and that the normalized granted does not
+// cover.
 //
 // A host path covers no path below it: a container that can write there could replace that path with a symbolic link.
 func ListMissingPermissions(container *api.ContainerSpec, granted []string) (missing []string) {

@@ -43,7 +43,8 @@ func updateMerkleNode(workers *table.Array[Worker], encoder *assignmentEncoder, 
 		return &merkleNode{hash: certificate.HashLeaf(encoder.encode(w))}
 	}
 	left, right := splitIndexes(indexes, height-1)
-	return joinMerkleNodes(updateMerkleNode(workers, encoder, node.getChild(0), height-1, left), updateMerkleNode(workers, encoder, node.getChild(1), height-1, right))
+	return joinMerkleNodes(updateMerkleNode(workers, encoder, node.getChild(0), height-1, left),
+		updateMerkleNode(workers, encoder, node.getChild(1), height-1, right))
 }
 
 // splitIndexes divides the sorted indexes of a node between its children, which have childHeight.

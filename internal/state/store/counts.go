@@ -92,3 +92,8 @@ func (s *Service) GetUpdatedCount() (count uint32) {
 	}
 	return count
 }
+
+// CountReplicas returns the sum of the replica counts, in which a global service counts once for each worker.
+func (st *Store) CountReplicas() int {
+	return st.Totals.Replicas + st.GlobalServices.Count()*st.Workers.Len()
+}

@@ -5,8 +5,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// Conversions between the state in memory and the records of internal/wire/statepb/fleet.proto. The fill functions overwrite all
-// fields of a record that the caller reuses.
+// Conversions between the state in memory and the records of internal/wire/statepb/fleet.proto. The fill functions
+// overwrite all fields of a record that the caller reuses.
 
 // MakeFleetRecord returns the scalars of the store, which every block hashes.
 func (st *Store) MakeFleetRecord() *statepb.FleetRecord {

@@ -15,7 +15,8 @@ type trees struct {
 	Directory *directory.Node
 }
 
-// AssignmentsRoot returns the root hash of the assignments tree, joined with the removed workers and the directory if there are any.
+// AssignmentsRoot returns the root hash of the assignments tree, joined with the removed workers and the directory if
+// there are any.
 func (tr *trees) AssignmentsRoot() certificate.Hash {
 	if side := tr.getSideHash(); !side.IsZero() {
 		return certificate.HashNode(tr.assignments.getHash(), side)

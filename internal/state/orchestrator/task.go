@@ -1,0 +1,199 @@
+package orchestrator
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// taskController starts and stops single tasks, and keeps their slots in step. Its callers choose the workers.
+type taskController struct {
+	store     *store.Store
+	effects   *effectRecorder
+	work      *workQueue
+	revisions *revisionController
+}
+
+// canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
+func (c *taskController) canReinstate(sl *store.Slot) bool {
+	if sl.TaskID != 0 || sl.PredecessorID == 0 || sl.Phase == store.PhaseAwaitingExit {
+		return false
+	}
+	w := c.store.GetWorkerOf(sl.PredecessorID)
+	return c.mayKeepTasks(w) && !c.isExcluded(w, c.store.FindTask(sl.PredecessorID))
+}
+
+// reinstate returns the slot with its predecessor as its task again.
+func (c *taskController) reinstate(sl *store.Slot) *store.Slot {
+	return store.Slot{TaskID: sl.PredecessorID, Revision: c.store.FindTask(sl.PredecessorID).Revision}.Settle()
+}
+
+// removeSlot stops the tasks of a slot and deletes it.
+func (c *taskController) removeSlot(s *store.Service, number uint32, cause *api.Cause, reason api.EndReason) {
+	sl := s.GetSlot(number)
+	c.stopTask(sl.TaskID, cause, reason)
+	c.stopTask(sl.PredecessorID, cause, reason)
+	c.store.WriteSlot(s, number, nil)
+}
+
+func (c *taskController) removeSlotAndSchedule(s *store.Service, number uint32, cause *api.Cause) {
+	c.removeSlot(s, number, cause, reasonOfWorker)
+	c.work.scheduleService(s, cause)
+}
+
+// deferSlots changes the direct causes of the slots in a phase, which have to wait, to continuations.
+func (c *taskController) deferSlots(s *store.Service, p store.Phase) {
+	for c.work.hasBudget() {
+		number, first := s.FindFirstSlot(p)
+		if first == nil || !store.IsDirect(first.Cause) {
+			return
+		}
+		next := *first
+		next.Cause = store.DeferCause(next.Cause)
+		c.store.WriteSlot(s, number, &next)
+	}
+}
+
+// releaseAwaitingSlot makes the slot vacant that waits for the exit of a stopping task, if there is one.
+func (c *taskController) releaseAwaitingSlot(t *store.Task) {
+	s, w := c.store.FindService(t.Template.ServiceID), c.store.GetWorkerOf(t.ID)
+	if s.PhaseCounts[store.PhaseAwaitingExit] == 0 {
+		return
+	}
+	sl := s.GetSlot(t.Slot)
+	if sl == nil || sl.Phase != store.PhaseAwaitingExit || sl.PredecessorID != t.ID {
+		return
+	}
+	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || w.IsEvictedOrInoperable()}.Vacate(sl.Cause)
+	// t may never have started, because an earlier task of the slot is still stopping.
+	for _, earlier := range w.Tasks {
+		if earlier.IsStopping() && earlier.Slot == t.Slot && earlier.Template.ServiceID == s.ID && !w.IsEvictedOrInoperable() && !c.store.IsLevel1() {
+			next.Phase, next.PredecessorID = store.PhaseAwaitingExit, earlier.ID
+		}
+	}
+	s = c.store.EditServiceOf(t)
+	c.store.WriteSlot(s, t.Slot, next)
+	c.store.Queues.Enqueue(s)
+}
+
+// dropPredecessor records that the predecessor of a slot has left its assignment.
+func (c *taskController) dropPredecessor(s *store.Service, number uint32) {
+	next := *s.GetSlot(number)
+	next.PredecessorID, next.Moving = 0, false
+	if next.Phase == store.PhaseStarting {
+		next = *next.Settle()
+	}
+	c.store.WriteSlot(s, number, &next)
+}
+
+// startTask assigns a task of the slot's revision to a worker, and makes it the task of next, which it stores.
+func (c *taskController) startTask(s *store.Service, number uint32, next store.Slot, workerIndex uint32) {
+	c.store.TaskSequence++
+	r := s.GetSlotRevision(&next)
+	t := &store.Task{
+		ID: c.store.TaskSequence<<store.WorkerIndexBits | uint64(workerIndex), Template: r.Template, Cause: next.Cause,
+		Revision: r.Number, UpdatedAtMs: c.store.TimeMs, Slot: number, Rollout: next.Rollout,
+		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
+		Held:    c.holdsSuccessor(s, next.PredecessorID, r),
+	}
+	c.store.WriteTask(nil, t)
+	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))
+	next.TaskID, next.Revision, next.Exempt = t.ID, r.Number, false
+	c.store.WriteSlot(s, number, next.Settle())
+	if r != s.Config.ParsedRevision {
+		c.revisions.revisitSlot(s, number, t.Cause)
+	}
+}
+
+// stopTask takes a task out of its assignment. It ignores ID 0 and a task that is already stopping.
+func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndReason) {
+	t := c.store.FindTask(id)
+	if t == nil || t.IsStopping() {
+		return
+	}
+	w := c.store.EditWorker(store.GetWorkerIndex(id))
+	c.store.MarkAssignmentChanged(w)
+	next := *t
+	next.RemovedAt, next.Cause, next.UpdatedAtMs = w.ChangeCounter, cause, c.store.TimeMs
+	next.Lost = t.Lost || !w.IsOperable()
+	c.store.WriteTask(t, &next)
+	c.effects.recordEnd(t, cause, reason)
+}
+
+// deleteStoppedTask deletes a stopping task, and releases the slot that waited for its exit.
+func (c *taskController) deleteStoppedTask(id uint64) {
+	t := c.store.FindTask(id)
+	c.store.WriteTask(t, nil)
+	c.releaseAwaitingSlot(t)
+}
+
+// mayKeepTasks reports whether the tasks on w need no replacement so far.
+func (c *taskController) mayKeepTasks(w *store.Worker) bool {
+	return w.KeepsTasks() || w.AwaitsEviction() && !w.IsDraining() && c.store.AwaitsRecovery(w)
+}
+
+// isExcluded reports whether the replicated task t must move because neither the constraints of its own revision nor the
+// current ones admit its worker w.
+func (c *taskController) isExcluded(w *store.Worker, t *store.Task) bool {
+	config := c.store.FindService(t.Template.ServiceID).Config
+	return !c.store.IsLevel1() && !t.Template.Global && !config.Placement.Admits(w.Terms) && !config.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
+}
+
+// isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
+func (c *taskController) isOutdated(s *store.Service, id uint64) bool {
+	w, limit := c.store.GetWorkerOf(id), s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
+	return !c.store.FindTask(id).Template.RunsLike(s.Config.Template) || !s.Config.Placement.Admits(w.Terms) ||
+		limit != 0 && w.CountAssignedTasks(s.ID) > limit
+}
+
+// holdsSuccessor reports whether a new task of r is held beside the task with PredecessorID, which may be 0.
+func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, r *store.ParsedRevision) bool {
+	if predecessorID == 0 || !r.Template.Spec.IsContainer() || s.GetRolloutPolicy().GetStartFirst() {
+		return false
+	}
+	predecessor := c.store.FindTask(predecessorID)
+	return !predecessor.IsStopping() && !predecessor.Template.RunsLike(r.Template)
+}
+
+// stopTaskImmediately stops an assigned task at once, without waiting for a replacement.
+func (c *taskController) stopTaskImmediately(t *store.Task, cause *api.Cause, reason api.EndReason) {
+	s := c.store.EditServiceOf(t)
+	c.stopTask(t.ID, cause, reason)
+	if current := s.GetSlot(t.Slot); current.TaskID == t.ID {
+		next := current.Vacate(cause)
+		next.Exempt = !c.canReinstate(next)
+		c.store.WriteSlot(s, t.Slot, next)
+	} else {
+		c.dropPredecessor(s, t.Slot)
+	}
+	c.work.scheduleService(s, cause)
+}
+
+// completeSlot stops the predecessor of a task that has become ready, and lets the next move or batch begin.
+func (c *taskController) completeSlot(s *store.Service, t *store.Task) {
+	if !c.store.IsLevel1() {
+		if c.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
+			// The reconciliation that follows the worker's return calls completeSlot again.
+			return
+		}
+		c.revisions.wakeRollout(s)
+	}
+	next := *s.GetSlot(t.Slot)
+	if next.TaskID != t.ID || next.PredecessorID == 0 && next.Rollout == 0 {
+		return
+	}
+	c.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))
+	c.revisions.recordProgress(s, &next, true)
+	next.PredecessorID, next.Moving, next.Rollout = 0, false, 0
+	if next.Phase == store.PhaseStarting {
+		next.Phase = store.PhaseSteady
+	}
+	c.store.WriteSlot(s, t.Slot, &next)
+	c.store.Queues.Enqueue(s)
+}
+
+func (c *taskController) setLostFlag(t *store.Task, lost bool) *store.Task {
+	next := *t
+	next.Lost = lost
+	c.store.WriteTask(t, &next)
+	return &next
+}

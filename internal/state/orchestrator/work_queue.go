@@ -1,0 +1,43 @@
+package orchestrator
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// workQueue holds the work that the commands of the current block have caused, and the budget for it.
+type workQueue struct {
+	store        *store.Store
+	budget       *budget
+	commandCount int
+	// limit is the cost of the block at which the current step must return.
+	limit int
+	// initialQueueSequence is the sequence number of the backlog at the start of the block.
+	initialQueueSequence uint64
+
+	foregroundServices []foregroundService
+	foregroundWorkers  []uint32
+}
+
+func (q *workQueue) hasBudget() bool { return q.store.Block.Cost < q.limit }
+
+// endTurn makes the remaining steps of a service wait for its next turn.
+func (q *workQueue) endTurn() { q.limit = q.store.Block.Cost }
+
+// scheduleService has a service reconciled: in the foreground if cause is a command, or else from the backlog.
+func (q *workQueue) scheduleService(s *store.Service, cause *api.Cause) {
+	if !store.IsDirect(cause) {
+		q.store.Queues.Enqueue(s)
+	} else if !s.Foreground {
+		s.Foreground = true
+		isBehind := s.QueuePosition != 0 && s.QueuePosition <= q.initialQueueSequence
+		q.foregroundServices = append(q.foregroundServices, foregroundService{s.GetIndex(), isBehind})
+	}
+}
+
+// foregroundService is a service that a command of this block changed.
+type foregroundService struct {
+	index uint32
+	// isBehind is set if an earlier block left the service in the backlog.
+	isBehind bool
+}
