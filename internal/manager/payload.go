@@ -88,7 +88,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 	var block state.Block
 	for index, signed := range payload.Reports {
 		if index > 0 && signed.Signer <= payload.Reports[index-1].Signer {
-			return state.Block{}, nil, fmt.Errorf("report %d of manager %d is not in rising order of signers", index, signed.Signer)
+			return state.Block{}, nil, fmt.Errorf("report %d of manager %d is not in ascending order of signers", index, signed.Signer)
 		}
 		body, err := m.reports.Verify(managers, signed)
 		if err != nil {

@@ -51,7 +51,7 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 			commands: []*api.SignedCommand{{Command: signed[1].Command, Signature: signed[2].Signature}},
 		},
 		{name: "replayed report", reports: []*statepb.SignedReport{signReport(1, 1, 1)}, expectedError: "expected more than 1"},
-		{name: "repeated report", reports: []*statepb.SignedReport{honestReport, honestReport}, expectedError: "rising order"},
+		{name: "repeated report", reports: []*statepb.SignedReport{honestReport, honestReport}, expectedError: "ascending order"},
 		{name: "forged report", reports: []*statepb.SignedReport{signReport(1, 2, 2)}, expectedError: "not signed by manager 1"},
 		{name: "signer out of range", reports: []*statepb.SignedReport{signReport(4, 2, 2)}, expectedError: "not signed by manager 4"},
 	} {

@@ -43,7 +43,7 @@ func estimateCost(response *workerpb.WorkerResponse, size int) int {
 }
 
 // countAssignmentUpdate reports whether manager index had a reason to send an assignment update: it changed the
-// assignment, or can be that manager's copy of such an assignment update.
+// assignment, or can be that manager's copy of such a change.
 func (a *Agent) countAssignmentUpdate(index int, isChange bool) (isExpected bool) {
 	if isChange {
 		for other := range a.peers {

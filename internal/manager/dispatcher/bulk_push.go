@@ -11,7 +11,7 @@ import (
 //
 // In a large fleet, a block that changes very many workers is part of a bulk change, and the next blocks change them
 // again. An assignment update for each block, with a status to all four managers, would exceed the packet rate of a
-// manager's link, and the losses stall consensus for seconds. Those assignment updates are therefore spread out, and
+// manager's link, and the losses stall consensus for seconds. Those updates are therefore spread out, and
 // carry several changes each.
 func (d *Dispatcher) QueueChangedWorkers(indexes []uint32, workerCount int) {
 	if len(indexes) >= minBulkBlockWorkers && workerCount >= minBulkFleetWorkers {

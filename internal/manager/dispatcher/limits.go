@@ -20,8 +20,8 @@ const (
 	// The stream of a removed worker lasts removedWorkerStreamDuration, and is read at this rate.
 	removedWorkerStreamDuration    = 30 * time.Second
 	removedWorkerMessagesPerSecond = 20
-	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker gives up after 5
-	// s.
+	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker's timeout is
+	// 5 s.
 	maxGreetingDelay = 4 * time.Second
 	// firstWorkerRequestTimeout bounds the wait for the request that identifies a stream's agent.
 	firstWorkerRequestTimeout = 30 * time.Second

@@ -15,7 +15,7 @@ import (
 // manager, blocks then queue in front of it, and every command waits in that queue. See journal/execution-at-scale.md.
 type Deferral struct {
 	mutex sync.Mutex
-	// executions holds the blocks with commands that may not have committed, in rising order of height.
+	// executions holds the blocks with commands that may not have committed, in ascending order of height.
 	executions []executionCost
 	// credit is how much longer status updates may wait. It falls while they do, and rises otherwise.
 	credit     time.Duration

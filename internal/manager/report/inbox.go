@@ -28,7 +28,7 @@ type Inbox struct {
 	ownIndex int
 	// proposedSequence is that of this manager's newest report that a valid block has held.
 	proposedSequence uint64
-	// recent is in rising order of sequence.
+	// recent is in ascending order of sequence.
 	recent [certificate.ManagerCount][]verifiedReport
 }
 

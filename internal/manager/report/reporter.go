@@ -25,7 +25,7 @@ type Reporter struct {
 	Witness  *witness.Witness
 	Inbox    *Inbox
 	Deferral *Deferral
-	// Signal is notified when a report may have something new to say.
+	// Signal is notified when new status updates may be waiting.
 	Signal wait.Signal
 	// Now is the wall clock that the reports carry.
 	Now func() time.Time

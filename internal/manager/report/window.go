@@ -8,7 +8,7 @@ import "slices"
 // for the proposal avoids that, but delays new status updates by up to a round trip to the leader. Only small reports
 // are superseded. See journal/operator-waits.md.
 type reportWindow struct {
-	// sequences holds those of the newest maxUnproposedReports reports, in rising order.
+	// sequences holds those of the newest maxUnproposedReports reports, in ascending order.
 	sequences []uint64
 	// lastStatusUpdateCount is that of the newest report.
 	lastStatusUpdateCount int

@@ -44,7 +44,7 @@ type Store struct {
 	latest atomic.Pointer[Committed]
 
 	mutex sync.Mutex
-	// recent is in rising order of height.
+	// recent is in ascending order of height.
 	recent []retainedState
 	pinned map[uint64]retainedState
 	// pinnedHistories holds the results of state.ReduceToHistory.

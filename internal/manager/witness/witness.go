@@ -57,7 +57,7 @@ type Witness struct {
 	observations map[certificate.PublicKey]*observation
 	// queue holds, in order of arrival, the workers that have queued status updates or are ahead of the committed state.
 	queue []*observation
-	// reports holds the uncommitted reports that carry status updates, in rising order of sequence.
+	// reports holds the uncommitted reports that carry status updates, in ascending order of sequence.
 	reports []sentReport
 
 	scannedAt, graceStartedAt time.Time

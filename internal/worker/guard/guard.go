@@ -1,5 +1,5 @@
-// Package guard decides which tasks a worker may run. It does no I/O, reads no clock, and trusts only package
-// certificate.
+// Package guard decides which tasks a worker may run. It does no I/O and reads no clock, and package certificate
+// does its cryptography.
 //
 // The guard keeps the newest assignment whose Merkle path leads to a checkpoint that three managers have signed. It
 // authorizes an action on that assignment only while all of these hold:

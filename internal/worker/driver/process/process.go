@@ -9,20 +9,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/secret/memlock"
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
@@ -59,28 +54,6 @@ type Driver struct {
 	ledger   *ledger
 	tasks    map[uint64]*task
 	report   func(driver.Status)
-}
-
-// task is a ledger entry and, until it exits, its process.
-type task struct {
-	entry
-	spec    *api.TaskSpec
-	process processGroup
-	// stopMonitoring ends the task's goroutines. It is nil if there are none.
-	stopMonitoring context.CancelFunc
-	// killTimer is set once the stop signal has been sent.
-	killTimer     *time.Timer
-	lockedSecrets memlock.Files
-	// exited is closed at the exit.
-	exited chan struct{}
-}
-
-// processGroup is a task's main process together with its descendants.
-type processGroup interface {
-	// signal does nothing after the main process has exited, so it never reaches a process that has reused the PID.
-	signal(syscall.Signal)
-	// release stops watching the process and leaves it running.
-	release()
 }
 
 // Open locks config.Directory and adopts the processes that an earlier Driver has left running.
@@ -230,127 +203,12 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	return t.getStatus()
 }
 
-// monitorTask marks t as started, and starts its health check.
-func (d *Driver) monitorTask(t *task) {
-	if t.SecretsPath != "" && memlock.CanSwap() {
-		var err error
-		if t.lockedSecrets, err = memlock.LockDirectory(t.SecretsPath); err != nil {
-			d.config.Logger.Warn("cannot lock the secrets of a task in memory, so they can reach swap", "task", t.ID, "error", err)
-		}
-	}
-	if t.Failure != "" {
-		// An earlier agent was stopping the task.
-		d.stopTask(t, t.Failure)
-	}
-	// A sleeping process is not the program that the health check was written for.
-	check := t.spec.HealthCheck
-	isProbed := t.RunsCommand && d.config.AllowCommands && check != nil && !check.Disabled && !check.ImageCommand
-	t.Started, t.Healthy = true, t.Healthy || !isProbed
-	if !t.RunsCommand {
-		return
-	}
-	var ctx context.Context
-	ctx, t.stopMonitoring = context.WithCancel(context.Background())
-	if !t.IsSupervised {
-		d.background.Go(func() { d.trimLogPeriodically(ctx, d.getLogPath(t.Service, t.ID)) })
-	}
-	if isProbed {
-		probed, environment := t.entry, d.createEnvironment(t, t.getProbeToken())
-		d.background.Go(func() {
-			err := runHealthCheck(ctx, probed, t.spec, environment, func() { d.markHealthy(t) })
-			if err != nil {
-				d.mutex.Lock()
-				defer d.mutex.Unlock()
-				d.stopTask(t, "unhealthy: "+err.Error())
-			}
-		})
-	}
-}
-
-func (d *Driver) markHealthy(t *task) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if t.process != nil {
-		t.Healthy = true
-		d.publishStatus(t)
-	}
-}
-
 // Stop implements driver.Driver.
 func (d *Driver) Stop(taskID uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t, found := d.tasks[taskID]; found {
 		d.stopTask(t, "")
-	}
-}
-
-func (d *Driver) stopTask(t *task, failure string) {
-	if t.process == nil || t.killTimer != nil {
-		return
-	}
-	// startProcess has validated the signal.
-	stopSignal, _ := getStopSignal(t.spec)
-	gracePeriod := driver.GetStopGracePeriod(t.spec)
-	process := t.process
-	if t.Failure = failure; failure != "" {
-		d.saveEntry(&t.entry)
-	}
-	process.signal(stopSignal)
-	t.killTimer = time.AfterFunc(gracePeriod, func() { process.signal(syscall.SIGKILL) })
-}
-
-// receiveExit is called when the process of t has exited with outcome.
-func (d *Driver) receiveExit(t *task, outcome exit) {
-	if t.IsSupervised {
-		// A supervisor that was killed has recorded nothing, and has left the descendants of the main process.
-		if recorded, found := d.findRecordedExit(t.Token); found {
-			outcome = recorded
-		} else if err := killProcessesWithTokens(map[string]bool{t.Token: true}); err != nil {
-			d.config.Logger.Error("cannot find the remaining processes of a task", "task", t.ID, "error", err)
-		}
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if !d.isClosed {
-		d.finishTask(t, outcome)
-	}
-}
-
-func (d *Driver) finishTask(t *task, outcome exit) {
-	t.releaseProcess()
-	if t.Failure != "" {
-		outcome = exit{code: cmp.Or(outcome.code, driver.ExitCodeUnknown), message: t.Failure}
-	}
-	if err := removeSecrets(t.SecretsPath); err != nil {
-		d.config.Logger.Error("cannot remove the secrets of a task", "task", t.ID, "error", err)
-	}
-	if t.RunsCommand && !t.IsSupervised {
-		d.trimLog(d.getLogPath(t.Service, t.ID))
-	}
-	t.Exited, t.ExitCode, t.Message, t.Spec = true, outcome.code, outcome.message, nil
-	d.publishStatus(t)
-	close(t.exited)
-}
-
-func (t *task) releaseProcess() {
-	t.lockedSecrets.Unlock()
-	if t.process != nil {
-		t.process.release()
-		t.process = nil
-	}
-	if t.stopMonitoring != nil {
-		t.stopMonitoring()
-	}
-	if t.killTimer != nil {
-		t.killTimer.Stop()
-	}
-}
-
-func (d *Driver) publishStatus(t *task) {
-	d.saveEntry(&t.entry)
-	if d.report != nil {
-		d.report(t.getStatus())
 	}
 }
 
@@ -371,59 +229,4 @@ func (d *Driver) Remove(taskID uint64) {
 		// The next Open removes a file that remains.
 		_ = os.Remove(d.getExitPath(t.Token))
 	}
-}
-
-// ListRunning returns the IDs of the tasks that have a process, in ascending order.
-func (d *Driver) ListRunning() []uint64 {
-	return d.forEachRunning(func(*task) {})
-}
-
-// CrashTasks sends SIGKILL to every running task, and returns their IDs.
-func (d *Driver) CrashTasks() []uint64 {
-	return d.forEachRunning(func(t *task) { t.process.signal(syscall.SIGKILL) })
-}
-
-// StopAll stops every task, as a failure, and waits for the exits. If ctx ends first, it kills the remaining tasks.
-// Call it after the agent has returned.
-func (d *Driver) StopAll(ctx context.Context) error {
-	var exits []chan struct{}
-	d.forEachRunning(func(t *task) {
-		d.stopTask(t, "stopped because the worker shut down")
-		exits = append(exits, t.exited)
-	})
-	if waitForExits(ctx, exits) {
-		return nil
-	}
-	d.CrashTasks()
-	killCtx, cancel := context.WithTimeout(context.Background(), killTimeout)
-	defer cancel()
-	if !waitForExits(killCtx, exits) {
-		return fmt.Errorf("%d tasks still run %v after SIGKILL", len(d.ListRunning()), killTimeout)
-	}
-	return nil
-}
-
-func waitForExits(ctx context.Context, exits []chan struct{}) bool {
-	for _, exited := range exits {
-		select {
-		case <-exited:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
-}
-
-func (d *Driver) forEachRunning(visit func(*task)) []uint64 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	var taskIDs []uint64
-	for taskID, t := range d.tasks {
-		if t.process != nil {
-			visit(t)
-			taskIDs = append(taskIDs, taskID)
-		}
-	}
-	slices.Sort(taskIDs)
-	return taskIDs
 }
