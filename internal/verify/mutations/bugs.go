@@ -105,7 +105,7 @@ var verificationBugs = []plantedBug{
 	{
 		name: "no lease", file: "internal/worker/guard/guard.go",
 		original:    "GetAge(instant, now) < streampb.LeaseDuration {",
-		replacement: "!instant.IsZero() {",
+		replacement: "GetAge(instant, now) < streampb.LeaseDuration || !instant.IsZero() {",
 		test:        "internal/worker TestCutOffWorkerKeepsItsTasksAndRefusesAssignmentUpdates",
 	},
 	{
