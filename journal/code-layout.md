@@ -31,9 +31,13 @@ charge against the block's budget and the order of writes reach the hash.
 | How to separate the parts | Packages, so that the compiler enforces the direction. The price is that the store's records have exported fields. | Embedded views in one package enforce nothing. |
 | What the rest of the state sees | The orchestrator. The manager gets only a `query.Reader`, so it cannot write. | A facade over all five. |
 | What the scheduler takes | The concrete store. | An interface would keep its inner loops from being inlined. This was not measured. |
-| Rollouts | They stay in the orchestrator. | A package of their own: they and `startTask` call each other. |
+| Rollouts | They stay in the orchestrator. | A package of their own: at the time of the split, they and `startTask` called each other. |
 | Feature level 1 | Its own algorithms are in `level1*.go`, and small differences stay branches. | A second orchestrator would duplicate the reconciliation. |
 | Operations | One table of typed definitions, searched in order with the scale first. It replaces six switches. | A map keyed by `reflect.Type`: the determinism check forbids `reflect`. |
+
+Inside the orchestrator, the steps belong to five controllers with one-way dependencies: workers, replicas, rollouts, tasks and revisions. Counted with
+cachegrind, the instructions changed by +0.07% for a block of scale commands, -0.2% for a deploy, -0.4% for a drain, -0.3% for a snapshot and +0.7% for a
+list of tasks. An empty block takes 3.4% more, for one more allocation of 160 bytes.
 
 ## The manager and the worker
 
