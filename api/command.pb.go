@@ -2153,7 +2153,7 @@ func (x *ReshareSecret) GetDigest() []byte {
 	return nil
 }
 
-// BeginReplacement lets learner copy the state, and asks the survivors for fresh keys.
+// BeginReplacement lets the learner, newcomer, copy the state, and asks the remaining managers for new keys.
 type BeginReplacement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`

@@ -34,8 +34,8 @@ type Client struct {
 	receiptMutex sync.Mutex
 	// preferredManager is the index of the manager that reads ask for large results.
 	preferredManager atomic.Int32
-	// dispatchSignal and lookupSignal wake runDispatcher and runLookups.
-	dispatchSignal, lookupSignal wait.Signal
+	// sendSignal and lookupSignal wake runSendLoop and runLookups.
+	sendSignal, lookupSignal wait.Signal
 
 	// mutex guards the fields below, and the mutable fields of every epoch, connection and Pending.
 	mutex sync.Mutex
@@ -57,17 +57,17 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		return nil, err
 	}
 	c := &Client{
-		settings:       settings,
-		key:            config.Key,
-		configPath:     config.Path,
-		dispatchSignal: wait.NewSignal(),
-		lookupSignal:   wait.NewSignal(),
-		changed:        make(chan struct{}),
-		outbox:         outbox{inFlight: map[certificate.Hash]*Pending{}},
+		settings:     settings,
+		key:          config.Key,
+		configPath:   config.Path,
+		sendSignal:   wait.NewSignal(),
+		lookupSignal: wait.NewSignal(),
+		changed:      make(chan struct{}),
+		outbox:       outbox{inFlight: map[certificate.Hash]*Pending{}},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.epoch = newEpoch(c.ctx, config.Trust)
-	c.goroutines.Go(c.runDispatcher)
+	c.goroutines.Go(c.runSendLoop)
 	c.goroutines.Go(c.runLookups)
 	c.goroutines.Go(func() {
 		link.Maintain(c.ctx, link.Config{
@@ -124,7 +124,7 @@ func (c *Client) enterEpoch(trust *certificate.Trust) error {
 func (c *Client) notifyChanged() {
 	close(c.changed)
 	c.changed = make(chan struct{})
-	c.wakeDispatcher()
+	c.wakeSendLoop()
 }
 
 // waitUntil evaluates condition under mutex after every change, until it holds, ctx ends or the client is closed.

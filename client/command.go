@@ -97,7 +97,7 @@ func (c *Client) Submit(operations ...*api.Operation) *Pending {
 		pending.resolve(newRefusedOutcome(fmt.Errorf("%w: %d commands wait to be sent", ErrOverloaded, maxQueuedCommands)))
 	default:
 		c.outbox.queue = append(c.outbox.queue, pending)
-		c.wakeDispatcher()
+		c.wakeSendLoop()
 	}
 	return pending
 }

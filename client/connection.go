@@ -59,7 +59,7 @@ func (r handshakeRecorder) Dial(ctx context.Context, address string, channel tra
 		r.client.epoch.authenticatedAt[index] = time.Now()
 		announcer, canAnnounce := stream.(transport.ReadinessAnnouncer)
 		r.client.epoch.hasAnnouncedReadiness[index] = canAnnounce && announcer.HasAnnouncedReadiness()
-		r.client.wakeDispatcher()
+		r.client.wakeSendLoop()
 	}
 	return stream, nil
 }

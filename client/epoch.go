@@ -70,14 +70,14 @@ func (e *epoch) getReadiness(index int, now time.Time) (*api.Readiness, error) {
 	}
 }
 
-// grant is what the ready managers say together.
+// grant is the clock and the credits that the client derives from those of the ready managers.
 type grant struct {
 	clockMs int64
 	credits int
 }
 
-// getGrant reports whether three managers are ready. Each value is the second highest of theirs, which lies between
-// two honest values: one faulty manager can neither raise nor lower it beyond them.
+// getGrant returns the second highest clock and credits of the ready managers, and reports whether three are ready.
+// Each value lies between two honest values: one faulty manager can neither raise nor lower it beyond them.
 func (e *epoch) getGrant(now time.Time) (grant, bool) {
 	clocks, credits := e.listReadyValues(now)
 	if len(clocks) < certificate.Quorum || e.ctx.Err() != nil {

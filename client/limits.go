@@ -45,8 +45,8 @@ const (
 	maxResendDelay = 4 * time.Second
 	// slowUploadBytesPerSecond extends that time, so that commands are not sent again while they are still in transit.
 	slowUploadBytesPerSecond = 256 << 10
-	// dispatchInterval is the resolution of the timeouts of queued and sent commands. No command waits for it.
-	dispatchInterval = 50 * time.Millisecond
+	// sendLoopInterval is the resolution of the timeouts of queued and sent commands. No command waits for it.
+	sendLoopInterval = 50 * time.Millisecond
 	// maxConcurrentLookups is the most reads of command results that run at once.
 	maxConcurrentLookups = 16
 )

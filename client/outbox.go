@@ -13,7 +13,7 @@ import (
 
 var errSessionUnfinished = errors.New("earlier commands of this client still have no result, and their session is too old for more")
 
-// outbox holds the commands that are not done. The methods in this file require Client.mutex, except runDispatcher.
+// outbox holds the commands that are not done. The methods in this file require Client.mutex, except runSendLoop.
 type outbox struct {
 	// queue holds the commands that have no sequence number, in the order of submission.
 	queue []*Pending
@@ -70,19 +70,19 @@ func (c *Client) broadcastCommands(commands []*api.SignedCommand) {
 	}
 }
 
-func (c *Client) wakeDispatcher() {
+func (c *Client) wakeSendLoop() {
 	if len(c.outbox.queue) > 0 {
-		c.dispatchSignal.Notify()
+		c.sendSignal.Notify()
 	}
 }
 
-// runDispatcher is the only goroutine that gives commands sequence numbers, so they leave in order. A batch is
+// runSendLoop is the only goroutine that gives commands sequence numbers, so they leave in order. A batch is
 // whatever was submitted while it signed the previous one.
-func (c *Client) runDispatcher() {
-	timer := time.NewTimer(dispatchInterval)
+func (c *Client) runSendLoop() {
+	timer := time.NewTimer(sendLoopInterval)
 	for {
 		select {
-		case <-c.dispatchSignal:
+		case <-c.sendSignal:
 		case <-timer.C:
 		case <-c.ctx.Done():
 			return
@@ -93,7 +93,7 @@ func (c *Client) runDispatcher() {
 		batch, commands := c.takeBatch(now)
 		scope := certificate.CommandScope(c.epoch.trust.ClusterID())
 		if len(c.outbox.queue)+len(c.outbox.window) > 0 {
-			timer.Reset(dispatchInterval)
+			timer.Reset(sendLoopInterval)
 		}
 		c.mutex.Unlock()
 		if len(batch) == 0 {
@@ -111,14 +111,14 @@ func (c *Client) runDispatcher() {
 			}
 		}
 		c.broadcastCommands(commands)
-		c.wakeDispatcher()
+		c.wakeSendLoop()
 		pause := c.outbox.computeBatchingPause(len(batch), now)
 		c.mutex.Unlock()
 		time.Sleep(pause)
 	}
 }
 
-// computeBatchingPause returns how long the dispatcher collects commands after a batch of batchSize. A manager
+// computeBatchingPause returns how long runSendLoop collects commands after a batch of batchSize. A manager
 // verifies the signatures of one message together, at about half the cost. Only a client with many commands in flight
 // pauses, and for a small part of their latency.
 func (o *outbox) computeBatchingPause(batchSize int, now time.Time) time.Duration {
@@ -179,6 +179,7 @@ func (c *Client) prepareSession(clockMs int64) bool {
 	return true
 }
 
+// sequenceCommand gives pending the next sequence number of the session, and returns its command, not yet signed.
 func (c *Client) sequenceCommand(pending *Pending, clockMs int64, now time.Time) *api.SignedCommand {
 	o := &c.outbox
 	if len(o.window) == 0 {
@@ -258,7 +259,7 @@ func (c *Client) resolveSent(pending *Pending, outcome Outcome) {
 		o.acknowledgedSequence++
 		o.progressAt, o.resendDelay = outcome.ResolvedAt, minResendDelay
 	}
-	c.wakeDispatcher()
+	c.wakeSendLoop()
 }
 
 // abandonSession ends the session, and its unresolved commands as unknown.

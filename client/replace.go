@@ -22,7 +22,7 @@ import (
 type ReplaceOptions struct {
 	// OldName names the manager to retire. It takes no part, so it may be down or faulty.
 	OldName string
-	// Learner is the identity of the new manager, obtained from its machine. The manager must be running.
+	// Newcomer is the identity of the learner, obtained from its machine. The learner must be running.
 	Newcomer *api.Manager
 	// RecoveryKey is required if the cluster has secrets. It never leaves the process.
 	RecoveryKey hpke.PrivateKey

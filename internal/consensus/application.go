@@ -60,8 +60,9 @@ type Application[State, Effects any] interface {
 	AllowsPipelining(parent State) bool
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
-	// EnterEpoch returns the state, with the same hashes, from which the epoch of managers starts.
-	EnterEpoch(reconfiguration State, managers *certificate.Managers) State
+	// EnterEpoch returns the state from which the epoch of managers starts. It has the same hashes as final, which is
+	// the last state of the previous epoch.
+	EnterEpoch(final State, managers *certificate.Managers) State
 	// Commit receives final blocks in order, once each, also during replay and catch-up. It must return quickly.
 	// The proof of the last block has no ancestors. The descendants of a block that ends the epoch repeat its height.
 	Commit(blocks []Committed[State, Effects])

@@ -43,6 +43,7 @@ func (c *Core) findVoteCandidate(current *round) *slot {
 	return nil
 }
 
+// castBlockVote signs the checkpoint of target. The vote is sent once its record in the signing journal is synced.
 func (c *Core) castBlockVotes() {
 	for _, current := range c.listRecentRounds() {
 		for next := c.findVoteCandidate(current); next != nil && c.blocks[next.hash].isValid() && next.hash != c.root.hash; next = c.findVoteCandidate(current) {

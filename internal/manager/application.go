@@ -52,8 +52,8 @@ func (a application) GetGenesisState() (*blockState, error) {
 	return &blockState{state: genesis}, nil
 }
 
-func (a application) EnterEpoch(reconfiguration *blockState, managers *certificate.Managers) *blockState {
-	return &blockState{state: reconfiguration.state.EnterEpoch(managers.Set())}
+func (a application) EnterEpoch(final *blockState, managers *certificate.Managers) *blockState {
+	return &blockState{state: final.state.EnterEpoch(managers.Set())}
 }
 
 func (a application) WriteSnapshot(committed *blockState, writer io.Writer) error {
@@ -103,7 +103,7 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 
 func (a application) AllowsPipelining(parent *blockState) bool { return !parent.state.IsLevel1() }
 
-func (a application) IsObserver(key certificate.PublicKey) bool {
+func (a application) IsLearner(key certificate.PublicKey) bool {
 	committed := a.states.GetLatest()
 	return committed != nil && bytes.Equal(committed.State.Replacement().GetNewcomer().GetSigningKey(), key[:])
 }

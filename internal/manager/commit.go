@@ -49,6 +49,8 @@ func (a application) Install(root *blockState, commit *api.CommitCertificate, ch
 	a.dispatcher.PushToAllWorkers(installed)
 }
 
+// Commit publishes the state after blocks, and queues the workers whose assignments they changed. It runs on the
+// replica's goroutine, and leaves the receipts to runReceiptLoop.
 func (a application) Commit(blocks []committedBlock) {
 	now := time.Now()
 	for _, block := range blocks {
@@ -83,7 +85,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 				mustRecheckStreams = true
 				continue
 			}
-			m.finishBlock(commit)
+			m.finishCommit(commit)
 			mustRecheckStreams = mustRecheckStreams || commit.effects.effects.AccessRevoked
 		}
 		if mustRecheckStreams {
@@ -96,7 +98,8 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 	}
 }
 
-func (m *Manager) finishBlock(commit queuedCommit) {
+// finishCommit passes a committed block to the pool, which sends its receipts, and then to the metrics and OnCommit.
+func (m *Manager) finishCommit(commit queuedCommit) {
 	effects := commit.effects.effects
 	m.pool.Commit(pool.Block{State: commit.state, Commands: commit.effects.block.Commands, Effects: effects, Proof: commit.block.Proof}, time.Now())
 	m.metrics.recordBlock(effects)

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
+// BuildPayload selects the reports and the pooled commands for a child of head.
 func (a application) BuildPayload(head *blockState) []byte {
 	parent := head.state
 	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
@@ -23,6 +24,7 @@ func (a application) BuildPayload(head *blockState) []byte {
 	return api.Encode(payload)
 }
 
+// Execute validates payload, and runs it on the state of head. It runs before the vote, so the block may never commit.
 func (a application) Execute(head *blockState, managers *certificate.Managers, height uint64, payload []byte) (blockExecution, error) {
 	start := time.Now()
 	parent := head.state

@@ -48,9 +48,9 @@ func (a *testApplication) ReceiveGossip(from int, gossip []byte) {
 	a.gossip.Store(new(fmt.Sprintf("%d: %s", from, gossip)))
 }
 
-func (a *testApplication) IsObserver(key certificate.PublicKey) bool {
-	observer := a.cluster.observer.Load()
-	return observer != nil && *observer == key
+func (a *testApplication) IsLearner(key certificate.PublicKey) bool {
+	learnerKey := a.cluster.learnerKey.Load()
+	return learnerKey != nil && *learnerKey == key
 }
 
 func (*testApplication) StatusChanged() {}
@@ -73,13 +73,13 @@ type testManager struct {
 
 // testCluster runs real replicas on loopback. Addresses are names, which each start maps to a fresh port.
 type testCluster struct {
-	t         *testing.T
-	trust     *certificate.Trust
-	managers  []*testManager
-	tuning    node.Tuning
-	addresses sync.Map
-	observer  atomic.Pointer[certificate.PublicKey]
-	submitted uint64
+	t          *testing.T
+	trust      *certificate.Trust
+	managers   []*testManager
+	tuning     node.Tuning
+	addresses  sync.Map
+	learnerKey atomic.Pointer[certificate.PublicKey]
+	submitted  uint64
 
 	snapshotBytes int
 }

@@ -70,7 +70,7 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		switch {
 		case (kind == trafficSync) != (source.channel == transport.ChannelSync):
 			return fmt.Errorf("a %s message arrived on the %s channel", trafficNames[kind], source.channel)
-		case source.peer == node.ObserverSlot && !replica.hooks.IsObserver(stream.PeerKey()):
+		case source.peer == node.LearnerPeerIndex && !replica.hooks.IsLearner(stream.PeerKey()):
 			return errors.New("the replacement of this learner has ended")
 		}
 		if err := errors.Join(source.inbox.messages.Wait(ctx), source.inbox.bytes.WaitN(ctx, int(next.size))); err != nil {

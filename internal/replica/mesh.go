@@ -24,7 +24,7 @@ type mesh struct {
 	status Status
 	ctx    context.Context
 	close  context.CancelFunc
-	routes [node.ObserverSlot + 1]struct{ peer, sync *route }
+	routes [node.LearnerPeerIndex + 1]struct{ peer, sync *route }
 }
 
 // route is one channel to one peer.
@@ -67,7 +67,7 @@ func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 		routes := &opened.routes[peer]
 		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox()}
 		routes.sync = &route{peer: peer, channel: transport.ChannelSync, inbox: newInbox()}
-		if isRetired || peer == status.Index || peer == node.ObserverSlot {
+		if isRetired || peer == status.Index || peer == node.LearnerPeerIndex {
 			continue
 		}
 		loop.goroutines.Go(func() { opened.maintainStream(routes.sync) })
@@ -123,8 +123,8 @@ func (m *mesh) findRoute(channel transport.Channel, key certificate.PublicKey) (
 		return m.routes[peer].peer, nil
 	case isManager && peer != m.status.Index && channel == transport.ChannelSync:
 		return m.routes[peer].sync, nil
-	case !isManager && channel == transport.ChannelSync && m.loop.replica.hooks.IsObserver(key):
-		return m.routes[node.ObserverSlot].sync, nil
+	case !isManager && channel == transport.ChannelSync && m.loop.replica.hooks.IsLearner(key):
+		return m.routes[node.LearnerPeerIndex].sync, nil
 	}
 	return nil, fmt.Errorf("key %s is neither a peer's nor that of the learner of a replacement", key)
 }

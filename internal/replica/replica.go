@@ -35,8 +35,8 @@ type Application[State, Effects any] interface {
 type Hooks interface {
 	// ReceiveGossip is called on the receive goroutine of peer from.
 	ReceiveGossip(from int, gossip []byte)
-	// IsObserver reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
-	IsObserver(key certificate.PublicKey) bool
+	// IsLearner reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
+	IsLearner(key certificate.PublicKey) bool
 	// StatusChanged is called after the result of GetStatus has changed. It must not block.
 	StatusChanged()
 }

@@ -156,7 +156,7 @@ func TestReconfigurationToLearnerErasesOldKeys(t *testing.T) {
 	cluster.commitCommands(5, 0, 1, 2, 3)
 	learner := cluster.addManager()
 	require.NoError(t, learner.keys.SaveTrust(cluster.trust))
-	cluster.observer.Store(new(learner.keys.GetOldestKeys().Signing.Public()))
+	cluster.learnerKey.Store(new(learner.keys.GetOldestKeys().Signing.Public()))
 	cluster.startManagers(4)
 	cluster.waitUntilApplied(4)
 

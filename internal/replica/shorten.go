@@ -21,7 +21,7 @@ type PayloadShortener interface {
 // shortenBlock returns message, or a copy whose block lacks the commands that peer holds.
 func (m *mesh) shortenBlock(peer int, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 	shortener, isSupported := m.loop.replica.hooks.(PayloadShortener)
-	if message.Block == nil || !isSupported || peer == node.ObserverSlot {
+	if message.Block == nil || !isSupported || peer == node.LearnerPeerIndex {
 		return message
 	}
 	shortened, omitted := shortener.ShortenPayload(peer, message.Block.Payload)
@@ -47,7 +47,7 @@ func copyShallow[Message proto.Message](source Message) Message {
 // missing it leaves the block without a payload, which makes consensus fetch it.
 func (m *mesh) restoreBlock(peer int, message *peerpb.PeerMessage) (addedBytes int, err error) {
 	shortener, isSupported := m.loop.replica.hooks.(PayloadShortener)
-	if message.Block == nil || len(message.OmittedCommands) == 0 || !isSupported || peer == node.ObserverSlot {
+	if message.Block == nil || len(message.OmittedCommands) == 0 || !isSupported || peer == node.LearnerPeerIndex {
 		return 0, nil
 	}
 	payload, err := shortener.RestorePayload(peer, message.Block.Payload, message.OmittedCommands)

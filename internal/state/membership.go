@@ -15,7 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// A replacement takes three commands. Begin admits the learner as an observer. Stage fixes the next set from the
+// A replacement takes three commands. Begin lets the learner copy the state. Stage fixes the next set from the
 // remaining managers' signed offers, after which the administrator reshares every secret. Complete ends the epoch.
 
 func (s *State) setReplacement(replacement *api.Replacement) {

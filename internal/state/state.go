@@ -1,5 +1,5 @@
 // Package state is the replicated state machine: sessions, operators, join tokens, secrets, the manager set,
-// witness reports and the event trail, around the fleet of services, tasks and workers.
+// witness reports, the event history, and the fleet, which is all services, tasks and workers.
 //
 // Execute (execute.go) runs a block, and operation_table.go defines each operation of a command. The fleet has five
 // packages: store holds its records, scheduler chooses workers, orchestrator starts and stops tasks, query reads, and

@@ -148,9 +148,9 @@ func TestUnresponsiveWorkerNeedsThreeRenewedClaims(t *testing.T) {
 	expectDown("after three renewals", true)
 
 	c.executeReports(responsiveClaim, 3, 3)
-	expectDown("after one manager hears it", true)
+	expectDown("after one manager reports it responsive", true)
 	c.executeReports(responsiveClaim, 2)
-	expectDown("after two managers hear it", false)
+	expectDown("after two managers report it responsive", false)
 }
 
 func TestUnresponsiveClaimExpiresUnlessRenewed(t *testing.T) {

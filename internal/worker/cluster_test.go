@@ -169,7 +169,7 @@ func TestLogsPassFaultyRelayAndAgentRestart(t *testing.T) {
 		}
 	}
 	if tamperedCount.Load() == 0 {
-		t.Error("the lying manager relayed nothing")
+		t.Error("the faulty manager relayed nothing")
 	}
 
 	// The follower sees the tail, what is written while the agent is down, and then a new task.

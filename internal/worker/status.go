@@ -12,7 +12,7 @@ import (
 // statusBatch holds what the managers have not been told yet.
 type statusBatch struct {
 	statusUpdates []*statepb.TaskStatusUpdate
-	// oldestAt is when the first of status updates was added.
+	// oldestAt is when the first of statusUpdates was added.
 	oldestAt time.Time
 	// changeCounter is that of the assignment that the agent has acted on. It is 0 until the first read completes.
 	changeCounter, sentChangeCounter uint64

@@ -1,5 +1,4 @@
-// Package endtoend tests the quorate executable with real containers.
-package endtoend
+package containers
 
 import (
 	"context"

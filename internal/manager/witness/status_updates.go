@@ -10,7 +10,7 @@ import (
 
 // A block holds only a manager's newest report, so the next report repeats a status update
 // unless a block has proposed the first. If that block does not commit, every report repeats the status update until
-// the committed state has it. A lying leader can therefore delay a status update only once.
+// the committed state has it. A faulty leader can therefore delay a status update only once.
 
 // sentReport lists the status updates of a report that has not committed.
 type sentReport struct {

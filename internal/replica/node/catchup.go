@@ -92,7 +92,7 @@ func (n *Node) buildSyncRequest(peer int) *peerpb.SyncRequest {
 		return source.download.requestChunk()
 	}
 	height := n.getFetchedHeight()
-	// An observer gets no pings, so it polls.
+	// A learner gets no pings, so it polls.
 	if n.signer.Index >= 0 && source.claimedHeight <= height {
 		return nil
 	}

@@ -65,7 +65,7 @@ const (
 	// retainedLogSnapshots is the number of newest snapshots since the oldest of which the log is kept.
 	retainedLogSnapshots = 4
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each requester.
-	maxOffers = retainedSnapshots + peerSlots
+	maxOffers = retainedSnapshots + peerIndexCount
 	// maxOfferAncestors is the longest proof of an offer. A longer one is left out.
 	maxOfferAncestors = 4096
 	// pinDuration is how long after its last request a peer keeps a snapshot and the log after it from removal.

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// ObserverSlot is the peer index of the learner of a replacement, which sends only sync requests.
-	ObserverSlot = certificate.ManagerCount
-	peerSlots    = ObserverSlot + 1
+	// LearnerPeerIndex is the peer index of the learner of a replacement, which sends only sync requests.
+	LearnerPeerIndex = certificate.ManagerCount
+	peerIndexCount   = LearnerPeerIndex + 1
 )
 
 // KeyDirectory is the part of a manager's key directory that a Node uses.
@@ -99,7 +99,7 @@ type Node struct {
 	snapshots snapshotStore
 	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
 	installingHeight uint64
-	peers            [peerSlots]peerState
+	peers            [peerIndexCount]peerState
 	pingAt           time.Time
 	evidence         []*api.Evidence
 }
@@ -146,7 +146,7 @@ func (n *Node) Receive(arrivedAt time.Time, peer int, message *peerpb.PeerMessag
 			Height: request.Height, NeedsSnapshot: request.NeedsSnapshot, SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex,
 		}
 	}
-	if peer == ObserverSlot {
+	if peer == LearnerPeerIndex {
 		return
 	}
 	if message.SyncResponse != nil {

@@ -204,7 +204,7 @@ func (a *adversary) observeSent(sender *process, peer int, message *peerpb.PeerM
 		return 0
 	}
 	if peer == a.signer.Index {
-		a.respondToRequest(sender.getSlot(), message)
+		a.respondToRequest(sender.getPeerIndex(), message)
 	}
 	if offers := message.SyncResponse.GetOffers(); len(offers) > 0 {
 		a.offers = offers

@@ -50,10 +50,10 @@ type stream struct {
 	lastArrivals [2]time.Duration
 }
 
-// getSlot returns the peer index under which others know p.
-func (p *process) getSlot() int {
+// getPeerIndex returns the peer index under which others know p.
+func (p *process) getPeerIndex() int {
 	if p.status.Index < 0 {
-		return node.ObserverSlot
+		return node.LearnerPeerIndex
 	}
 	return p.status.Index
 }
@@ -110,7 +110,7 @@ func (sim *simulator) connectPeer(from, to *machine) {
 	for _, ends := range [...][2]*process{{from.running, to.running}, {to.running, from.running}} {
 		sender, receiver := ends[0], ends[1]
 		opened := &stream{
-			sender: sender, receiver: receiver, trust: sender.status.Trust, slot: receiver.getSlot(),
+			sender: sender, receiver: receiver, trust: sender.status.Trust, slot: receiver.getPeerIndex(),
 			isSyncOnly: sender.status.Index < 0 || receiver.status.Index < 0,
 		}
 		sim.network.links[sender.machine.id][receiver.machine.id].stream = opened
@@ -174,10 +174,10 @@ func (sim *simulator) deliverMessage(sender, receiver *process, message *peerpb.
 		sim.printTrace("%s -> %s: %s", sender.machine, receiver.machine, describeMessage(message))
 	}
 	if !receiver.machine.isHonest() {
-		sim.byzantine.observeReceived(receiver, sender.getSlot(), message)
+		sim.byzantine.observeReceived(receiver, sender.getPeerIndex(), message)
 	}
 	invalidCount, before := receiver.machine.statistics.InvalidMessages, sim.getUsage()
-	receiver.node.Receive(sim.GetTime(), sender.getSlot(), message)
+	receiver.node.Receive(sim.GetTime(), sender.getPeerIndex(), message)
 	sim.checkCall(receiver.machine, before, message.SizeVT())
 	if sender.machine.isHonest() && receiver.machine.statistics.InvalidMessages != invalidCount {
 		sim.reportViolation("%s finds a message of honest %s invalid: %s", receiver.machine, sender.machine, describeMessage(message))

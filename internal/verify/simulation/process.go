@@ -26,7 +26,7 @@ type process struct {
 	// lastSent is checked once, although it goes to several peers.
 	lastSent      *peerpb.PeerMessage
 	lastSentBytes int
-	sentBuckets   [node.ObserverSlot + 1]struct {
+	sentBuckets   [node.LearnerPeerIndex + 1]struct {
 		level     int
 		drainedAt time.Duration
 	}

@@ -6,7 +6,7 @@ const (
 	MaxSelectedNames = 256
 	// MaxSelectedEndpoints is the largest number of endpoints of one service that a worker receives.
 	MaxSelectedEndpoints = 64
-	// MaxQueries is the largest number of queries in an workerpb.DirectoryRequest.
+	// MaxQueries is the largest number of queries in a workerpb.DirectoryRequest.
 	MaxQueries = 4096
 
 	digestLength = 16

@@ -37,7 +37,7 @@ type epochStream struct {
 	closeTimer *time.Timer
 }
 
-// epochEndDecoder decodes an streampb.EpochEnd into received, and anything else into Message, unless isEnding is set.
+// epochEndDecoder decodes a streampb.EpochEnd into received, and anything else into Message, unless isEnding is set.
 type epochEndDecoder struct {
 	api.Message
 	isEnding *atomic.Bool

@@ -1,2 +1,3 @@
-// Package peerpb holds the protobuf messages that managers send each other for consensus and catch-up, and the records of their journal and log.
+// Package peerpb holds the protobuf messages that managers send each other for consensus and catch-up, and the
+// records of their journal and log.
 package peerpb

@@ -145,7 +145,7 @@ type Report struct {
 	StatusUpdates []*TaskStatusUpdate    `protobuf:"bytes,3,rep,name=status_updates,json=statusUpdates,proto3" json:"status_updates,omitempty"`
 	// Indexes of all workers that the manager finds unresponsive and the state has up. Omitting one retracts the claim.
 	UnresponsiveWorkers []uint32 `protobuf:"varint,4,rep,packed,name=unresponsive_workers,json=unresponsiveWorkers,proto3" json:"unresponsive_workers,omitempty"`
-	// Indexes of all workers that the manager hears and the state has down.
+	// Indexes of all workers that the manager finds responsive and the state has down.
 	ResponsiveWorkers []uint32 `protobuf:"varint,5,rep,packed,name=responsive_workers,json=responsiveWorkers,proto3" json:"responsive_workers,omitempty"`
 	// The highest feature level that the manager's release supports.
 	FeatureLevel uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`

@@ -165,8 +165,8 @@ func decodeNextManagers(current *certificate.Managers, encoded []byte) *api.Mana
 }
 
 // EnterEpoch implements consensus.Application.
-func (*Ledger) EnterEpoch(reconfiguration *State, _ *certificate.Managers) *State {
-	return reconfiguration
+func (*Ledger) EnterEpoch(final *State, _ *certificate.Managers) *State {
+	return final
 }
 
 // Commit implements consensus.Application.

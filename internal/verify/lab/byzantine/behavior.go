@@ -66,11 +66,11 @@ var strategyConstructors = map[string]func(omissionFault) strategy{
 		(*flooder).replayAssignments, (*flooder).replayReceipts),
 	CustomStrategy: newCustomStrategy,
 	// buildConsensusStrategy, Controller.Now and stream.Send implement the others.
-	Slow: keepObstructor, SlowUnsuspected: keepObstructor, Equivocate: keepObstructor, FramePeers: keepObstructor,
-	WithholdBlock: keepObstructor, SkewClock: keepObstructor, Silent: keepObstructor,
+	Slow: keepOmissionFault, SlowUnsuspected: keepOmissionFault, Equivocate: keepOmissionFault, FramePeers: keepOmissionFault,
+	WithholdBlock: keepOmissionFault, SkewClock: keepOmissionFault, Silent: keepOmissionFault,
 }
 
-func keepObstructor(base omissionFault) strategy { return base }
+func keepOmissionFault(base omissionFault) strategy { return base }
 
 // ListBehaviors returns the names of all behaviors but Honest and CustomStrategy, sorted.
 func ListBehaviors() []string {

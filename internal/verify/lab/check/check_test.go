@@ -196,7 +196,7 @@ func TestMissingResponseOrEffectIsInfiniteUnlessCutOff(t *testing.T) {
 	*f.commands[2] = history.Command{Request: history.Request{Event: 2, Latency: 20_000, Status: history.StatusUnknown}, Order: 2, ID: f.commands[2].ID}
 	f.addFault(trace.ActionPartition, "region:a", 30_000, 1000)
 	if report := f.check(t); !report.HasPassed() || report.AckMs.Max != infiniteMs || report.Commands.Unknown != 1 {
-		t.Errorf("with an unanswered command:\n%s", report.FormatSummary())
+		t.Errorf("with a command that has no response:\n%s", report.FormatSummary())
 	}
 }
 

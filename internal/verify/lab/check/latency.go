@@ -108,7 +108,7 @@ func (c *checker) measureLatencies() {
 	bySecond := make([][]float64, c.Workload.Duration()/time.Second+1)
 	othersBySecond := make([][]float64, len(bySecond))
 	for _, sent := range c.commands {
-		answeredAt := c.getResponseTime(&sent.request, &sent.Request)
+		respondedAt := c.getResponseTime(&sent.request, &sent.Request)
 		if sent.event.Phase == trace.PhaseSetup {
 			report.SetupCommands.add(sent.Status)
 			continue
@@ -118,8 +118,8 @@ func (c *checker) measureLatencies() {
 			report.LeftOut.CutOffCommands++
 			continue
 		}
-		effect := getLatencyMs(sent.dueAt, max(answeredAt, lastEffects[sent]))
-		acks, effects = append(acks, getLatencyMs(sent.dueAt, answeredAt)), append(effects, effect)
+		effect := getLatencyMs(sent.dueAt, max(respondedAt, lastEffects[sent]))
+		acks, effects = append(acks, getLatencyMs(sent.dueAt, respondedAt)), append(effects, effect)
 		byType[sent.event.Type] = append(byType[sent.event.Type], effect)
 		byRegion[sent.region] = append(byRegion[sent.region], effect)
 		byOperator[sent.operator] = append(byOperator[sent.operator], effect)
@@ -130,7 +130,7 @@ func (c *checker) measureLatencies() {
 		}
 	}
 	for _, sent := range c.reads {
-		answeredAt := c.getResponseTime(&sent.request, &sent.Request)
+		respondedAt := c.getResponseTime(&sent.request, &sent.Request)
 		if sent.event.Phase == trace.PhaseSetup {
 			continue
 		}
@@ -138,7 +138,7 @@ func (c *checker) measureLatencies() {
 		if c.isClientCutOff(&sent.request) {
 			report.LeftOut.CutOffReads++
 		} else {
-			reads = append(reads, getLatencyMs(sent.dueAt, answeredAt))
+			reads = append(reads, getLatencyMs(sent.dueAt, respondedAt))
 		}
 	}
 	report.AckMs, report.EffectMs, report.ReadMs = summarizeLatency(acks), summarizeLatency(effects), summarizeLatency(reads)

@@ -46,8 +46,8 @@ func (m *managerComponent) attachFaulty(config *manager.Config) (err error) {
 	return nil
 }
 
-// listLies returns how often the faulty manager has taken each of its actions.
-func (m *managerComponent) listLies() []history.Counter {
+// listActionCounters returns how often the faulty manager has taken each of its actions.
+func (m *managerComponent) listActionCounters() []history.Counter {
 	if m.faulty == nil {
 		return nil
 	}

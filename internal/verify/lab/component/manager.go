@@ -191,7 +191,7 @@ func (m *managerComponent) gatherCounters() []history.Counter {
 	if err != nil {
 		m.Logger.Warn("gathering metrics failed", "error", err)
 	}
-	counters := append(m.listLies(), history.Counter{Name: history.SentBytesCounter, Value: float64(m.consensusBytes.Load() + m.otherBytes.Load())})
+	counters := append(m.listActionCounters(), history.Counter{Name: history.SentBytesCounter, Value: float64(m.consensusBytes.Load() + m.otherBytes.Load())})
 	for _, family := range families {
 		for _, metric := range family.Metric {
 			name := family.GetName()

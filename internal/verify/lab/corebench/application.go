@@ -173,6 +173,6 @@ func (a *application) ReceiveGossip(from int, gossip []byte) {
 func (*application) EnterEpoch(reconfiguration state, _ *certificate.Managers) state {
 	return reconfiguration
 }
-func (*application) GetGenesisState() (state, error)       { return state{}, nil }
-func (*application) IsObserver(certificate.PublicKey) bool { return false }
-func (*application) StatusChanged()                        {}
+func (*application) GetGenesisState() (state, error)      { return state{}, nil }
+func (*application) IsLearner(certificate.PublicKey) bool { return false }
+func (*application) StatusChanged()                       {}
