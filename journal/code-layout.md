@@ -93,3 +93,22 @@ kept their old words: the trace's `victim`, the strategy's `fact_count`, the beh
 The manual cited commits, and showed figures of older code beside current ones. Those moved to [release-0.1.0-figures.md](release-0.1.0-figures.md) and
 [retired-measurements.md](retired-measurements.md). Tests now run the tutorial, resolve every link, and check the functions that the contributor's guide
 names, because such pages otherwise go stale with the next rename.
+
+## A first reading
+
+The result was checked by a reading that used only the repository. The README's commands and the tutorial ran as written. The example of the
+contributor's guide, a new spec field, took one line in each of five source files, besides the schema. Its tests passed at the first attempt, and
+the field reached a running container from the flag, from `service update` and from a stack file. These were the obstacles:
+
+| obstacle | change |
+| --- | --- |
+| The guide ended at unit tests, and the tutorial's cluster runs stand-ins, in which a container's field has no effect. | The guide shows the field in a container. |
+| A search for callers ends at each queue between goroutines, and the guide's steps did not name the loops. | A second table names them. |
+| One concept had two names: the learner was an observer in the replica, and the manual's read wait was the code's read barrier. | `IsObserver` became `IsLearner`. The manual defines the barrier. |
+| One name had two meanings on the path of a command: the client had a dispatcher, and the manager and the state both had `finishBlock`. | They became `runSendLoop` and `finishCommit`. |
+| The glossary lacked words that the code uses everywhere, such as fleet, revision, mark and guard, and the old words that formats keep. | It has both. |
+| The mechanical rename had changed comments about fields that kept their names, such as `Newcomer`, and left articles such as "an workerpb". | Repaired. A comparison of each doc comment with its declaration found the first kind, and a search for "a" and "an" the second. |
+| That rename also left one line of `level2.txt` out of order, so `scripts/generate` changed a clean checkout. | Regenerated. The set of fields is the same. |
+
+Two overloaded words remain. A `slot` is a replica of a service in the state and a height of a view in consensus, but those packages cannot import each
+other. `grant` is a service's permission, a permission to read logs, and privately in the client its clock and credits.
