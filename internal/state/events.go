@@ -95,6 +95,16 @@ func (s *State) checkEventBudget(request *request, stream api.EventStream) error
 	return nil
 }
 
+// revokesKey reports whether operation suspends or removes an operator, or revokes a join token, which no event budget
+// delays. Its event is still charged, and it can apply again only after an operation that needs a budget.
+func (s *State) revokesKey(operation *api.Operation) bool {
+	if suspend := operation.GetSuspendOperator(); suspend != nil {
+		operator, _ := s.operators.byName.Get(suspend.Name)
+		return !operator.GetSuspended()
+	}
+	return operation.GetRemoveOperator() != nil || operation.GetRevokeJoinToken() != nil
+}
+
 // recordCommandEvents appends one event for each operation of an applied command, or one for a rejected command.
 func (s *State) recordCommandEvents(request *request, result *api.Result) {
 	events, signer := request.events, request.command.Signer

@@ -105,6 +105,29 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	c.expectResult("thief", codeApplied, "", buildScale(name, 1))
 }
 
+func TestExhaustedBudgetDelaysNoRevocation(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("alice", roleDeployer, ""), buildAddOperator("bob", roleScaler, ""), c.buildCreateToken("rack", 1))
+	updates := slices.Repeat([]*api.Operation{buildUpdateOperator(&api.UpdateOperator{Name: "bob", Bounds: &api.OperatorBounds{}})}, MaxOperations)
+	for result := (&api.Result{Code: codeApplied}); result.Code == codeApplied; {
+		// The byte budget would stop the updates sooner.
+		c.state.byteUsages = table.Table[string, *statepb.ByteUsage]{}
+		result = c.executeBlock(nil, c.openSession("root").buildCommand(updates...)).Results[0]
+	}
+	const exhausted = "exhausted its budget in the event stream access"
+	revokeToken := &api.Operation{Kind: &api.Operation_RevokeJoinToken{RevokeJoinToken: &api.RevokeJoinToken{Name: "rack"}}}
+	c.applyOperations(buildSuspend("alice"))
+	c.applyOperations(buildRemoveOperator("bob"), revokeToken)
+	require.Equal(t, 1, len(c.listEvents("root", &api.Query{Action: "operator.suspend"})), "events of the suspension")
+	// Whatever would allow another revocation has to wait, so the exemption cannot fill the stream.
+	for _, operation := range []*api.Operation{
+		buildSuspend("alice"), buildUpdateOperator(&api.UpdateOperator{Name: "alice", Resume: true}),
+		buildAddOperator("bob", roleScaler, ""), c.buildCreateToken("rack", 1),
+	} {
+		c.expectResult("root", codeQuota, exhausted, operation)
+	}
+}
+
 func TestRejectionsBeyondTheBudgetLeaveOneEventAMinute(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddOperator("thief", api.Role_ROLE_SCALER, "team-"), buildDeploy("team-web", 1))

@@ -134,7 +134,7 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	definition := findDefinition(operation)
 	target, eventIndex := definition.getTarget(operation), len(request.events)
 	event := &api.Event{Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: definition.action, Target: target}
-	if err := s.checkEventBudget(request, selectStream(definition.class, event)); err != nil {
+	if err := s.checkEventBudget(request, selectStream(definition.class, event)); err != nil && !s.revokesKey(operation) {
 		return err
 	}
 	if err := s.admitOperation(request, definition, operation); err != nil {
