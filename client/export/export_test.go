@@ -196,6 +196,8 @@ func TestEveryEditOfAnExportFailsVerification(t *testing.T) {
 		"changed signer":      replaceFirst(`"signer":"admin"`, `"signer":"alice"`),
 		"changed value":       replaceFirst(`"new_value":"0"`, `"new_value":"9"`),
 		"added member":        replaceFirst(`"action":`, `"note":1,"action":`),
+		"repeated member":     replaceFirst(`"signer":`, `"signer":"alice","signer":`),
+		"repeated record":     replaceFirst(`"event":`, `"event":{"action":"operator.remove","signer":"alice"},"event":`),
 		"changed time":        replaceFirst(`"time_ms":\d+,"writes_hash"`, `"time_ms":1,"writes_hash"`),
 		"changed signature":   replaceFirst(`"signature":"\w{8}`, `"signature":"00000000`),
 		"removed stream":      strings.Replace(regexp.MustCompile(`(?m)^\{"event".*\n`).ReplaceAllString(content, ""), `"commands",`, "", 1),

@@ -58,18 +58,21 @@ func TestWriteAgreesWithEncodingJSON(t *testing.T) {
 
 func TestDecodeNamesThePathOfAnError(t *testing.T) {
 	for document, expected := range map[string]string{
-		``:                                    "invalid JSON",
-		`{} {}`:                               "text follows",
-		`[]`:                                  "$: expected an object",
-		`{"replica": 1}`:                      `unknown member "replica"`,
-		`{"replicas": -1}`:                    `$.replicas: got "-1"`,
-		`{"replicas": 1.5}`:                   `$.replicas: got "1.5"`,
-		`{"replicas": 4294967296}`:            "uint32",
-		`{"replicas": "1"}`:                   "type integer",
-		`{"labels": {"a": "b"}}`:              "$.labels: expected an array",
-		`{"task": {"env": ["A", null]}}`:      "$.task.env[1]",
-		`{"restart": {"condition": "never"}}`: "one of any, on_failure, none",
-		strings.Repeat("[", 20000):            "invalid JSON",
+		``:                                     "invalid JSON",
+		`{} {}`:                                "text follows",
+		`[]`:                                   "$: expected an object",
+		`{"replica": 1}`:                       `unknown member "replica"`,
+		`{"name": "a", "n\u0061me": "b"}`:      "repeats a member",
+		`{"labels": [{"key": "", "key": ""}]}`: "repeats a member",
+		`{"name": "\":\\", "replica": 1}`:      `unknown member "replica"`,
+		`{"replicas": -1}`:                     `$.replicas: got "-1"`,
+		`{"replicas": 1.5}`:                    `$.replicas: got "1.5"`,
+		`{"replicas": 4294967296}`:             "uint32",
+		`{"replicas": "1"}`:                    "type integer",
+		`{"labels": {"a": "b"}}`:               "$.labels: expected an array",
+		`{"task": {"env": ["A", null]}}`:       "$.task.env[1]",
+		`{"restart": {"condition": "never"}}`:  "one of any, on_failure, none",
+		strings.Repeat("[", 20000):             "invalid JSON",
 	} {
 		if err := Decode([]byte(document), &api.ServiceSpec{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.40s gives %v, expected %q", document, err, expected)

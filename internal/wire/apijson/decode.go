@@ -27,7 +27,8 @@ func Decode(document []byte, message proto.Message) error {
 	return decodeMessage("$", value, message.ProtoReflect())
 }
 
-// Parse returns the only JSON value in document, with numbers as json.Number. It skips a byte order mark.
+// Parse returns the only JSON value in document, with numbers as json.Number. It skips a byte order mark, and refuses
+// a repeated member, because readers disagree about which of its values counts.
 func Parse(document []byte) (any, error) {
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(document, []byte("\ufeff"))))
 	decoder.UseNumber()
@@ -38,7 +39,41 @@ func Parse(document []byte) (any, error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("invalid JSON: text follows the document")
 	}
+	if countMembers(value) != countNameSeparators(document) {
+		return nil, errors.New("invalid JSON: an object repeats a member")
+	}
 	return value, nil
+}
+
+// countMembers returns the number of members of all objects in value.
+func countMembers(value any) (count int) {
+	switch typed := value.(type) {
+	case Object:
+		for _, member := range typed {
+			count += 1 + countMembers(member)
+		}
+	case []any:
+		for _, item := range typed {
+			count += countMembers(item)
+		}
+	}
+	return count
+}
+
+// countNameSeparators returns the number of colons outside the strings of a valid document.
+func countNameSeparators(document []byte) (count int) {
+	isInString := false
+	for index := 0; index < len(document); index++ {
+		switch character := document[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case character == ':' && !isInString:
+			count++
+		}
+	}
+	return count
 }
 
 func decodeMessage(path string, value any, message protoreflect.Message) error {
