@@ -90,8 +90,11 @@ func (b *Backfiller) Run(ctx context.Context) {
 }
 
 // copySegments asks all peers at once, each for the next segment that none has been asked for. What a peer does not
-// deliver is then offered to every peer, so that a faulty one can only delay it by requestgroup.Timeout.
+// deliver is then offered to every peer, so that a faulty one can only delay it by requestgroup.Timeout. The last peer
+// gets lastPeerTimeout, so that a faulty one cannot postpone the next attempt with peers that have failed.
 func (b *Backfiller) copySegments(ctx context.Context, missing []*statepb.SegmentRecord) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	status := b.config.Replica.GetStatus()
 	queue := make(chan *statepb.SegmentRecord, len(missing))
 	for _, record := range missing {
@@ -99,11 +102,17 @@ func (b *Backfiller) copySegments(ctx context.Context, missing []*statepb.Segmen
 	}
 	close(queue)
 	var peers sync.WaitGroup
+	var finishedCount atomic.Int32
 	for index, peer := range status.Trust.Current().Set().Managers {
 		if index == status.Index || status.Index < 0 {
 			continue
 		}
 		peers.Go(func() {
+			defer func() {
+				if finishedCount.Add(1) == peerCount-1 {
+					time.AfterFunc(lastPeerTimeout, cancel)
+				}
+			}()
 			stream, err := link.Dial(ctx, b.config.Network, transport.ChannelArchive, status.Keys.Signing, status.Trust, peer)
 			if err != nil {
 				b.config.Logger.Debug("dialing a peer's event archive failed", "peer", index, "error", err)
