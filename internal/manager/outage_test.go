@@ -47,10 +47,14 @@ func TestManagerOutagesMarkNoWorkerDownAndMoveNoTask(t *testing.T) {
 	for _, testCase := range []struct {
 		name          string
 		hung, stopped []int
+		// These workers reconnect after the managers have returned, when their last heartbeat is long past.
+		stoppedWorkerCount int
 	}{
 		{name: "one hangs, so that each of its views is skipped", hung: []int{1}},
-		{name: "all hang", hung: []int{0, 1, 2, 3}},
-		{name: "all restart", stopped: []int{0, 1, 2, 3}},
+		{name: "all hang", hung: []int{0, 1, 2, 3}, stoppedWorkerCount: 1},
+		// Late replies to running workers extend the heartbeat timeout, so only this case depends on the grace period.
+		{name: "all hang while no worker runs", hung: []int{0, 1, 2, 3}, stoppedWorkerCount: 4},
+		{name: "all restart", stopped: []int{0, 1, 2, 3}, stoppedWorkerCount: 1},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
@@ -63,9 +67,8 @@ func TestManagerOutagesMarkNoWorkerDownAndMoveNoTask(t *testing.T) {
 				cluster.WaitForService("web", 12)
 				before := listRunningTasks(cluster)
 
-				if len(testCase.hung)+len(testCase.stopped) == certificate.ManagerCount {
-					// This worker reconnects after the managers have returned, when its last heartbeat is long past.
-					cluster.Workers[0].Stop()
+				for _, worker := range cluster.Workers[:testCase.stoppedWorkerCount] {
+					worker.Stop()
 				}
 				for _, index := range testCase.hung {
 					isHung[index].Store(true)
@@ -81,7 +84,9 @@ func TestManagerOutagesMarkNoWorkerDownAndMoveNoTask(t *testing.T) {
 					cluster.Managers[index].Start()
 				}
 				waitForClusterTime(cluster, time.Now().Add(reconnectionDelay))
-				cluster.Workers[0].Start()
+				for _, worker := range cluster.Workers[:max(1, testCase.stoppedWorkerCount)] {
+					worker.Start()
+				}
 				for _, manager := range cluster.Managers {
 					manager.WaitUntilReady()
 				}

@@ -120,12 +120,21 @@ func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
 	c.deployProbe(c.oldBinary)
 	c.stopProcess(name, syscall.SIGKILL)
 	arguments := append([]string{"manager"}, c.nodes.ListDirectoryFlags(name)...)
-	// The log is written lazily, so after SIGKILL it may hold no new record. The mark then causes the first refusal too.
-	const markRefusal = "high-water mark has format version 2"
-	for _, expected := range []string{"unknown kind|" + markRefusal, markRefusal} {
-		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !regexp.MustCompile(expected).Match(output) {
-			t.Fatalf("the previous release ended with %v, expected %q: %s", err, expected, output)
+	expectRefusal := func(pattern string) {
+		t.Helper()
+		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !regexp.MustCompile(pattern).Match(output) {
+			t.Fatalf("the previous release ended with %v, expected %q: %s", err, pattern, output)
 		}
+	}
+	const logRefusal, markRefusal = "unknown kind", "high-water mark has format version 2"
+	// The log is written lazily, so after SIGKILL it may hold no new record. SIGTERM flushes it.
+	expectRefusal(logRefusal + "|" + markRefusal)
+	require.NoError(t, c.nodes.StartProgram(name, c.newBinary, arguments...))
+	c.waitUntilAllVote()
+	c.deployProbe(c.oldBinary)
+	c.stopProcess(name, syscall.SIGTERM)
+	for _, pattern := range []string{logRefusal, markRefusal} {
+		expectRefusal(pattern)
 		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data", "replica")))
 	}
 	for _, file := range []string{"mark", "journal.0", "journal.1"} {
