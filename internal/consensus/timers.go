@@ -60,7 +60,7 @@ func (c *Core) measureLocalDelay() {
 
 // chargeLeader counts the work that a leader is free to add, namely more blocks and its own part of each, as a delay of
 // target and its descendants. Otherwise it could meet every deadline while the followers' execution falls behind, and
-// even widen their margins. No other manager or client can add to that work.
+// even widen their margins. No other manager can add to that work, and a worker only with changes of its own tasks.
 func (c *Core) chargeLeader(target, parent *block) {
 	c.executingLeaderCost = target.execution.AuthorCosts[peerpb.GetLeader(target.View)]
 	target.chargedUntil = target.arrivedAt

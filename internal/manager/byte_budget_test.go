@@ -1,9 +1,12 @@
 package manager
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -59,6 +62,31 @@ func TestOneKeyGetsOnlyItsByteBudgetFromAnyLeader(t *testing.T) {
 		advanceClock(chain, time.Second)
 		requireBlock(1)
 		requireBlock(0)
+	}
+}
+
+func TestEveryCommandOfCompetingSessionsGetsIntoAValidBlock(t *testing.T) {
+	const signerCount, sessionCount, sequenceCount = 2, 4, 5
+	for seed := range uint64(3) {
+		chain, random := managertest.NewChain(t), rand.New(rand.NewPCG(seed, 0))
+		leader, pendingCount := newDetachedManager(chain), 0
+		for index := range signerCount * sessionCount * sequenceCount {
+			signer, session := index%signerCount, index/signerCount%sessionCount
+			byteCount := []int{10, state.FreeCommandBytes, 100_000, 2_000_000}[random.IntN(4)]
+			body := signPaddedCommand(chain, signer, uint64(index/signerCount/sessionCount+1), byteCount).Body
+			body.SessionId[0] = byte(session)
+			command, err := state.DecodeCommand(chain.Trust.ClusterID(), certificate.SignCommand(chain.Keys[signer], body))
+			require.NoError(t, err)
+			require.True(t, leader.pool.Add([]*state.Command{command}, nil, time.Now().Add(-time.Minute)))
+			pendingCount++
+		}
+		// The budgets cover all commands within sessionCount * sequenceCount * 2 s.
+		for startMs := chain.State.TimeMs(); pendingCount > 0; advanceClock(chain, time.Duration(1+random.IntN(1000))*time.Millisecond) {
+			require.Less(t, chain.State.TimeMs()-startMs, int64(sessionCount*sequenceCount*2000), "seed %d: %d commands still wait", seed, pendingCount)
+			block := checkOwnPayload(t, chain, leader)
+			require.Len(t, chain.Execute(block).Results, len(block.Commands))
+			pendingCount -= len(block.Commands)
+		}
 	}
 }
 
