@@ -12,6 +12,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [code-layout](code-layout.md): the layout of the packages, the split of the largest types, and the shared test harnesses.
 - [design-review](design-review.md): a review for duplicated logic and for pages that lagged the code.
 - [protocol-and-security-review](protocol-and-security-review.md): a review of the protocol and of security, and its findings.
+- [guards-review](guards-review.md): a review of operator bounds, approvals, the event history, the byte budget and four changed fault tests.
 - [wrong-results-review](wrong-results-review.md): a review of the remaining wrong results, and of the docker driver.
 
 ## Consensus and leaders
