@@ -124,6 +124,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [feature-timings](feature-timings.md): the features whose time grew faster than their job.
 - [peer-comparison](peer-comparison.md): comparing fairly with SwarmKit, CometBFT and etcd.
 - [release-0.1.0-figures](release-0.1.0-figures.md): the figures of release 0.1.0 on separate machines, on lossy links and for each feature.
+- [measurements-of-pipelined-release](measurements-of-pipelined-release.md): every run of the targets, beside release 0.1.0.
 - [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
 
 ## Old terms and paths
