@@ -69,3 +69,10 @@ have skipped three. The migration therefore writes a mark that 0.1.0 refuses, an
   rejoin. The first guess was the leader's limit on shortened terms, and was wrong. The manager now asks with another nonce.
 - A manager reported the end of its rejoin before the record was durable.
 - A new journal restarted its sequence at 0, so an older backup of the data made it look stale. It now starts at the clock.
+
+## A restart at the end of a rejoin
+
+One of a million schedules (seed 478437) left a manager starting for good. Its nonce had committed through a block of the next view, so its floor was
+the current view, and it crashed before that view ended. Only a manager in the phase `rejoining` sent the further nonce that makes a leader end
+its view, and that phase depended on a field in memory. On real managers, reports would have ended the term within 9 s. The phase now follows
+the floor in the journal.

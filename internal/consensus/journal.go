@@ -195,9 +195,12 @@ func (c *Core) History() *peerpb.SigningHistory { return c.journal.history }
 func (c *Core) SetFloor() { c.journal.history.Floor = c.root.View }
 
 // IsRecovering reports whether the manager cannot sign in the current view because it does not know what it has signed.
-func (c *Core) IsRecovering() bool {
+func (c *Core) IsRecovering() bool { return !c.root.Reaches(c.journal.requiredCommit) || c.IsAtFloor() }
+
+// IsAtFloor reports whether the manager has reached the commits of its journal, and waits for the view of its floor to end.
+func (c *Core) IsAtFloor() bool {
 	floor := c.journal.history.Floor
-	return !c.root.Reaches(c.journal.requiredCommit) || floor != 0 && c.view <= floor
+	return c.root.Reaches(c.journal.requiredCommit) && floor != 0 && c.view <= floor
 }
 
 // GetReadBarrier returns the position of the manager's highest block vote. A read waits for a commit that reaches it.

@@ -55,3 +55,10 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		}
 	}
 }
+
+// In this schedule, a manager restarts while the view of its floor goes on, and no work would end that view.
+func TestRejoinEndsAfterARestartAtItsFloor(t *testing.T) {
+	if _, err := Run(478437, getOptions()); err != nil {
+		t.Error(err)
+	}
+}
