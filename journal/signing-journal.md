@@ -74,5 +74,5 @@ have skipped three. The migration therefore writes a mark that 0.1.0 refuses, an
 
 One of a million schedules (seed 478437) left a manager starting for good. Its nonce had committed through a block of the next view, so its floor was
 the current view, and it crashed before that view ended. Only a manager in the phase `rejoining` sent the further nonce that makes a leader end
-its view, and that phase depended on a field in memory. On real managers, reports would have ended the term within 9 s. The phase now follows
-the floor in the journal.
+its view, and that phase depended on a field in memory. On real managers, reports would have ended the term within 9 s. A starting manager now
+sends the nonce too. My first fix reported the phase `rejoining` instead, and the checker rightly failed three other schedules for a rejoin without a lost journal.

@@ -51,7 +51,8 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
 	}
 	// If the nonce has committed through a block in the middle of a view, the next nonce makes the leader end that view.
-	if phase == PhaseRejoining && (n.mustRejoin() || n.core.IsRecovering()) {
+	// That also applies after a restart in that view.
+	if phase == PhaseRejoining && (n.mustRejoin() || n.core.IsRecovering()) || phase == PhaseStarting && n.maySign() && n.core.IsAtFloor() {
 		nonce := n.recovery.nonce
 		ping.RejoinNonce = nonce[:]
 	}

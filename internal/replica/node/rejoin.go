@@ -38,9 +38,8 @@ type startupCheck struct {
 func (n *Node) mustRejoin() bool { return n.journal.rejoinEpoch >= n.trust.Current().Epoch() }
 
 // isFinishingRejoin reports whether the floor of a rejoin is set, but is not durable or not behind the current view.
-// The floor may be from before a restart.
 func (n *Node) isFinishingRejoin() bool {
-	return n.journal.syncedSequence < n.recovery.floorSequence || n.maySign() && n.core.IsAtFloor()
+	return n.recovery.floorSequence != 0 && (n.journal.syncedSequence < n.recovery.floorSequence || n.core.IsRecovering())
 }
 
 func (n *Node) receiveStartupReply(peer int, reply *peerpb.StartupReply) {
