@@ -42,3 +42,12 @@ so a burst that the engine could not deliver in 3 s was never read.
 
 The copy now continues in the background, and the worker replies after 1 s that the output is pending. The client repeats its request for up to a minute.
 Returning the part that has been copied was rejected: `--tail` would show lines from the middle. The test pauses the engine with `SIGSTOP`.
+
+## Four tests that failed in one run with a slow disk
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestStolenManagerFailsAtEachItemOfP6` | The stolen manager sent a second block before its view ended. That named the true parent, so the peers held evidence for good and never executed its next forgery. Ten copies on three cores hung in 7 of 10 runs. | It forges one block in a view and hides the rest: 0 of 10. The lab's `invalid-block` does the same. |
+| `TestEveryAttackIsTriedAndFails` | Inferred: the attack `slow` got the faulty manager excluded just after the next attack had found it leading, so it never had its turn. | An attack that needs the leader always restarts the managers first. |
+| `TestFocusStaysDuringRollout` | The rollout ended between two updates of the page. | The first rollout waits until the page has shown it. |
+| `TestLargeSecretsDoNotTravelBetweenManagers` | Not reproduced in ten runs on four cores. Its managers took 1.5 s each to start, and a stalled manager fetches whole blocks. | It no longer runs beside the package's other tests. Its limit is unchanged. |

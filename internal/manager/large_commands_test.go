@@ -15,9 +15,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// Sent in blocks, the secrets would occupy the leader's link for 15 s.
+// Sent in blocks, the secrets would occupy the leader's link for 15 s. A manager that stalls for seconds rightly gets
+// whole blocks, so this test does not share the disk with the package's parallel tests.
 func TestLargeSecretsDoNotTravelBetweenManagers(t *testing.T) {
-	t.Parallel()
 	const secretCount, linkBytesPerSecond = 12, 10_000_000 / 8
 	var uplinks [certificate.ManagerCount]netem.Uplink
 	var peerBytes atomic.Int64

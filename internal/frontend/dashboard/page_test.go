@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -246,7 +247,7 @@ func TestResolvedFailureIsNoProblem(t *testing.T) {
 func TestFocusStaysDuringRollout(t *testing.T) {
 	t.Parallel()
 	spec := newSpec("web", "nginx:1", 3)
-	spec.Update = &api.UpdatePolicy{DelayMs: 1500, MonitorMs: new(uint32(0))}
+	spec.Update = &api.UpdatePolicy{MonitorMs: new(uint32(0))}
 	cluster, page := openCluster(t, newSpec("api", "api:1", 1), spec)
 	tabTo := func(selector string) {
 		t.Helper()
@@ -265,23 +266,24 @@ func TestFocusStaysDuringRollout(t *testing.T) {
 			t.Fatalf("the focus has moved to %.200s", evaluateExpression[string](page, "document.activeElement.outerHTML"))
 		}
 	}
-	startRollout := func(image string) {
-		spec.Task.Image = image
+	startRollout := func(image string, delay time.Duration) {
+		spec.Task.Image, spec.Update.DelayMs = image, uint32(delay.Milliseconds())
 		require.NoError(t, cluster.Client.DeployService(t.Context(), spec).Err)
 	}
 
 	// The row moves to the top while its service is updated, and then back.
 	tabTo(`#services [data-key=web] a`)
-	startRollout("nginx:2")
+	startRollout("nginx:paused", time.Hour)
 	page.waitForText("#services tbody tr", "updating")
 	requireFocus()
+	startRollout("nginx:2", 0)
 	page.waitForText("#services tbody tr", "api:1")
 	requireFocus()
 
 	// The row's task is replaced.
 	page.run(chromedp.KeyEvent(kb.Enter))
 	tabTo(`#tasks tbody a`)
-	startRollout("nginx:3")
+	startRollout("nginx:3", 1500*time.Millisecond)
 	page.waitUntil(`[...document.querySelectorAll("#tasks tbody tr:not(.outdated) .tag")].map(tag => tag.textContent).join("") === ":3:3:3"`)
 	page.waitForText("#tasks .outdated", "nginx:2")
 	requireFocus()

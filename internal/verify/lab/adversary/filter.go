@@ -138,7 +138,10 @@ func (f *Filter) voteAgainstViews(currentView uint64) {
 
 func (f *Filter) filterVote(vote *peerpb.Vote) {
 	if len(vote.Checkpoint) == 0 {
-		f.addTransmission(KindClosingVote, &peerpb.PeerMessage{Vote: vote})
+		added := f.addTransmission(KindClosingVote, &peerpb.PeerMessage{Vote: vote})
+		if header, err := certificate.DecodeHeader(vote.Header.GetHeader()); err == nil && f.getFailure(&header) == InvalidBlock {
+			added.Delay = Never
+		}
 		return
 	}
 	sent, isFalse := vote, f.strategy.Peers[f.to].GetsFalseVotes && !f.isHonest(f.now)

@@ -65,8 +65,9 @@ func (f *Filter) forkBlock(genuine *peerpb.Block, header certificate.Header) *pe
 // addLeaderTransmission adds the own block with header, or the own vote for it.
 func (f *Filter) addLeaderTransmission(kind Kind, message *peerpb.PeerMessage, header *certificate.Header) *Transmission {
 	added, leader := f.addTransmission(kind, message), &f.strategy.Leader
-	// After an invalid block, the vote would show the valid header, and so be evidence of two proposals.
-	if failure := f.getFailure(header); failure == Stall || failure == Resign || failure == InvalidBlock && kind == KindLeaderVote {
+	// After an invalid block, the vote or a later block would show the valid header, and so be evidence of two proposals.
+	showsValidHeader := kind == KindLeaderVote || header.Height > f.failureHeight
+	if failure := f.getFailure(header); failure == Stall || failure == Resign || failure == InvalidBlock && showsValidHeader {
 		added.Delay = Never
 	}
 	if added.Delay < 0 || f.isHonest(f.now) {

@@ -121,7 +121,7 @@ const (
 	Resign Failure = "resign"
 	// Fork sends different valid blocks to different peers.
 	Fork Failure = "fork"
-	// InvalidBlock replaces each payload by an invalid one.
+	// InvalidBlock replaces one payload by an invalid one, and hides the rest of the view.
 	InvalidBlock Failure = "invalid-block"
 )
 

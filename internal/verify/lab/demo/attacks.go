@@ -64,7 +64,9 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 			return err
 		}
 		isLeader := peerpb.GetLeader(d.Managers[faultyIndex].GetStatus().View) == faultyIndex
-		if len(d.collectAccusations().suspectingManagers) == 0 && (isLeader || !byzantine.NeedsLeadership(current.behavior)) {
+		// Without a restart, the previous attack may still get the faulty manager deposed and excluded.
+		canLead := isLeader && restartCount > 0
+		if len(d.collectAccusations().suspectingManagers) == 0 && (canLead || !byzantine.NeedsLeadership(current.behavior)) {
 			return nil
 		}
 		if restartCount == 0 {
