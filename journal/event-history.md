@@ -106,3 +106,16 @@ to 432 ms with the machine's load, and says nothing.
   decoding events only to encode them again, which serving the stored bytes would avoid. That is not built.
 - **The audit assumed that event numbers have no gaps.** They are global, so a query for some streams skips numbers. `sequence` is gapless.
 - A backup used to hold the last 8,192 events of each class, and now holds between none and 1 MiB of each stream. Restoring an archive is not built.
+
+## The hour
+
+`scripts/check-history` ran at `7766b12` on a machine that compilers kept busy, with manager 2 serving stale reads and manager 1 wiped after 20 minutes. After the hour, one
+command named the signer of the scale to zero and its 17 replicas in 149 ms, among 189,193 scale commands of that service. Another named the drain that had moved a task in 160 ms.
+
+| minutes | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| largest honest manager, MiB | 374 | 378 | 402 | 407 | 415 | 412 |
+| manager 0, MiB | 373 | 378 | 378 | 380 | 385 | 380 |
+
+The largest is the wiped manager from minute 30 on, and it exceeds the target of 400 MiB. **The checker's verdict on this run is void:** a build cache filled the disk after 53 minutes, so the
+lab's histories end there, and it reported the last commands as missing from them. One manager stopped voting on the full disk and recovered by itself.

@@ -283,3 +283,19 @@ Ordering unsigned 200-byte payloads, with fsync. The peak is the best 5 s closed
 - At 400/s, etcd acknowledged sooner than the core in every run. It runs without TLS. The core's clients are in its own processes, which favors the core.
 - The vCPUs waited for the host 1 to 4% of the time, averaged over each run of all five systems. Quorate's p99 was lowest in the run
   with the least wait. In two runs of `rate=400` with almost none (commit `064f7fc`, 10 s), its effect p99 was 10.8 and 9.0 ms.
+
+## After the reorganization
+
+Commit `5ff5776`, 60 s, seeds 1311 to 1313, with at most 6 s of vCPU steal. At `ba684e9`, T1 was 131, 128 and 138 ms, and T2 70.5, 67.8 and 67.5 ms.
+
+| scenario | effect p99 | slowest | commit gap | read p99 | cores | honest MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `manager-1-large-blocks.json` | 119.8, 130.8, 129.3 | 486, 231, 231 | 360, 78, 104 | 105, 90, 93 | 1.19, 1.28, 1.22 | 390, 437, 430 |
+| `peak` | 68.3, 68.0, 70.8 | 100, 98, 108 | 33, 49, 45 | 88, 87, 87 | 1.31, 1.34, 1.35 | 353, 362, 357 |
+| `packets` | 69.2, 76.2, 71.2 | 103, 96, 103 | 34, 50, 38 | 102, 103, 103 | 1.10, 1.17, 1.11 | 365, 371, 368 |
+
+The gap of 360 ms in the first run is unexplained. `peak` delays bytes inside each manager's process and `packets` outside it, which accounts for about 0.2 core.
+A profile of `peak` is flat: system calls 21%, the Go scheduler 13%, execution 12%, signature checks 8%, the journal 4% and snapshots 3%.
+
+The fault matrix passed 129 of 129 cases at peak load and on the lossy network at `db25bbf`. A million schedules found [one fault](signing-journal.md#a-restart-at-the-end-of-a-rejoin)
+there, and passed at `fe60adf`.

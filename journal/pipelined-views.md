@@ -60,6 +60,43 @@ The first runs on real processes, one each, before any tuning, against the publi
 | commit gap when the leader is killed | 229 ms | 92 ms |
 | cores of a manager at peak | 0.61 | 1.30 |
 
+### Each change by itself
+
+A build that keeps one block in each view, but has the signing journal, separates the two changes. It ran in turns with the pipelined build on a
+quiet machine, at `ba684e9`, for 25 s on seeds 1301 to 1303. The first column is from other runs, of 60 s.
+
+| effect or ack, ms | 741d9ee | one sync, sequential views | one sync, pipelined |
+| --- | ---: | ---: | ---: |
+| effect p99, reference network | 118 to 121 | 117 to 121 | 69 to 75 |
+| effect p99, no delay | 11.0 to 11.2 | 10.1 to 11.1 | 5.9 to 6.7 |
+| ack p50, no delay | 4.8 | 3.7 to 4.0 | 2.6 to 2.8 |
+
+So the single sync gains about 1 ms, and pipelining, with its choice of near leaders, 47 ms across regions and 4 ms of the p99 without delay.
+The [leader policy](leader-policy.md) and the [limits on expensive blocks](expensive-blocks.md) have their own entries.
+
+### Each millisecond of a command
+
+The same pipelined runs had a timestamp at each stage. Each command was followed along its critical path: through the leader, the third voter, and
+the manager whose receipt arrived first. The table has the mean of each stage in the middle run, without the network's nominal delay.
+
+| stage, ms | reference network | no delay |
+| --- | ---: | ---: |
+| The client signs and sends, and the leader decodes | 0.35 | 0.23 |
+| The leader verifies the signature | 0.07 | 0.07 |
+| The command waits for the next block, which is built and signed | 1.03 | 0.18 |
+| The block travels | 0.42 | 0.29 |
+| The follower verifies the header, and the block waits for the event loop | 0.12 | 0.14 |
+| Execution | 0.37 | 0.21 |
+| The vote is signed and synced | 0.76 | 0.85 |
+| The vote travels and is verified, and the block commits | 0.47 | 0.16 |
+| The receipt is built | 0.12 | 0.05 |
+| The receipt travels and is verified | 0.45 | 0.43 |
+| **Sum** | **4.2** | **2.6** |
+
+The gap to the network's floor has thus fallen from 14 ms to 4 ms in the mean. Without delay, the one remaining sync is a third of the latency, and the four
+hops are over 40%. etcd's 2 ms has the same sync but neither TLS nor signatures. Halving the blocks a second saved 0.15 of 1.55 cores in one pair of runs
+on a busy machine. It was not kept, because a faulty leader may add the longer block interval to its delay.
+
 ## Wrong guesses
 
 - I expected to need a mode switch for the upgrade. Choosing the encodings so that the old messages are special cases removed it.
