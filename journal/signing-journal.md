@@ -76,3 +76,5 @@ One of a million schedules (seed 478437) left a manager starting for good. Its n
 the current view, and it crashed before that view ended. Only a manager in the phase `rejoining` sent the further nonce that makes a leader end
 its view, and that phase depended on a field in memory. On real managers, reports would have ended the term within 9 s. A starting manager now
 sends the nonce too. My first fix reported the phase `rejoining` instead, and the checker rightly failed three other schedules for a rejoin without a lost journal.
+A review then found that such a nonce stayed in use after it had committed, so a later rejoin would have sent one that the peers ignore. Every
+committed nonce is now replaced. No schedule has shown that case.

@@ -105,10 +105,14 @@ func (n *Node) renewNonce() error {
 // finishRejoin ends a rejoin if the blocks just committed hold its nonce. The commit is then newer than the lost
 // journal, so the core's floor bounds the views of the lost signatures.
 func (n *Node) finishRejoin(committedNonces []certificate.Hash) {
-	if n.isCoreCurrent() && n.journal.rejoinEpoch == n.trust.Current().Epoch() && slices.Contains(committedNonces, n.recovery.nonce) {
+	if !slices.Contains(committedNonces, n.recovery.nonce) {
+		return
+	}
+	// The peers ignore a nonce that has committed, and one that was sent at the floor commits without a rejoin.
+	n.stopOnError(n.renewNonce())
+	if n.isCoreCurrent() && n.journal.rejoinEpoch == n.trust.Current().Epoch() {
 		n.core.SetFloor()
 		n.journal.rejoinEpoch, n.recovery.isChecked, n.recovery.floorSequence = 0, true, n.journal.sequence+1
 		n.appendSummary()
-		n.stopOnError(n.renewNonce())
 	}
 }
