@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/manager/dispatcher"
 	"github.com/quorate/quorate/internal/state"
 )
@@ -46,6 +47,9 @@ func newMetrics(manager *Manager) *metrics {
 	m.validationSeconds = m.addHistogram("block_validation_seconds", "Time to decode and verify a payload.")
 	m.executionSeconds = m.addHistogram("block_execution_seconds", "Time to execute a block.")
 
+	m.collectors = append(m.collectors, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: metricPrefix + "stream_panics_total", Help: "Panics that ended one stream or request."},
+		func() float64 { return float64(panics.GetCount()) }))
 	m.addGauge("ready", "1 if the manager has caught up and is connected to two peers.", func() float64 {
 		if manager.CheckReady() != nil {
 			return 0

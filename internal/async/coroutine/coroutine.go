@@ -10,6 +10,8 @@ import (
 	"iter"
 	"sync"
 	"time"
+
+	"github.com/quorate/quorate/internal/async/panics"
 )
 
 // poolSize is far above the number of processors, because a job may wait for a mutex.
@@ -19,6 +21,15 @@ type coroutine struct {
 	job    func()
 	resume func() (struct{}, bool)
 	stop   func()
+	// jobPanic is the panic of the last job, or nil.
+	jobPanic error
+}
+
+// runJob keeps a panic from ending the coroutine, which would shrink the pool.
+func (c *coroutine) runJob() {
+	c.jobPanic = nil
+	defer panics.Recover(&c.jobPanic)
+	c.job()
 }
 
 var (
@@ -32,8 +43,8 @@ func StartPool() (stopPool func()) {
 	for range poolSize {
 		created := &coroutine{}
 		created.resume, created.stop = iter.Pull(func(yield func(struct{}) bool) {
-			for created.job(); yield(struct{}{}); {
-				created.job()
+			for created.runJob(); yield(struct{}{}); {
+				created.runJob()
 			}
 		})
 		releaseCoroutine(created)
@@ -50,7 +61,7 @@ func StartPool() (stopPool func()) {
 }
 
 // RunJob calls job on an idle coroutine, or directly if there is none. The switch bypasses the scheduler. To allocate
-// nothing, the caller must reuse job.
+// nothing, the caller must reuse job. A panic of job continues in the caller.
 func RunJob(job func()) {
 	runner := acquireCoroutine()
 	if runner == nil {
@@ -60,7 +71,11 @@ func RunJob(job func()) {
 	runner.job = job
 	runner.resume()
 	runner.job = nil
+	jobPanic := runner.jobPanic
 	releaseCoroutine(runner)
+	if jobPanic != nil {
+		panic(jobPanic)
+	}
 }
 
 func acquireCoroutine() (runner *coroutine) {

@@ -4,6 +4,8 @@ package requestgroup
 import (
 	"context"
 	"time"
+
+	"github.com/quorate/quorate/internal/async/panics"
 )
 
 // Timeout bounds the wait for a read barrier, a height or a relayed response.
@@ -31,6 +33,8 @@ func (g Group) TryStart(serve func(ctx context.Context)) bool {
 		defer func() { <-g.slots }()
 		ctx, cancel := context.WithTimeout(g.ctx, Timeout)
 		defer cancel()
+		// The requester gets no response from this manager, and times out.
+		defer panics.Recover(nil)
 		serve(ctx)
 	}()
 	return true

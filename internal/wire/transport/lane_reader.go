@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 )
 
 // laneReader is the receiving end of a set of lanes.
@@ -124,13 +125,7 @@ func (r *laneReader) serveLane(lane *wire) {
 	lane.socket.idleTimeout = laneIdleTimeout
 	_, err := lane.connection.Write(make([]byte, frameHeaderSize))
 	for err == nil {
-		var message *buffer
-		if message, err = lane.readMessage(shardHeaderSize + maxShardBytes); err == nil {
-			if err = r.addShard(message.data); err != nil {
-				r.cancel(err)
-			}
-			message.release()
-		}
+		err = r.readShard(lane)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -138,6 +133,21 @@ func (r *laneReader) serveLane(lane *wire) {
 	if r.failedCount++; r.failedCount == r.joinedCount {
 		r.cancel(err)
 	}
+}
+
+// readShard adds the next shard of lane. An invalid shard fails the whole reader.
+func (r *laneReader) readShard(lane *wire) (err error) {
+	defer panics.Recover(&err)
+	message, err := lane.readMessage(shardHeaderSize + maxShardBytes)
+	if err != nil {
+		return err
+	}
+	defer message.release()
+	err = r.addShard(message.data)
+	if err != nil {
+		r.cancel(err)
+	}
+	return err
 }
 
 // laneToken is a random value with which a dialer names one set of lanes.
@@ -179,7 +189,8 @@ func (s *server) acceptLane(lane *wire, peerKey certificate.PublicKey, releaseSl
 
 // applyControl handles the body of a control frame. It requires w.readMutex.
 func (w *wire) applyControl(body []byte) error {
-	switch isOnLanes := w.source != w.connection; {
+	isOnLanes := w.laneReader != nil && w.source == w.laneReader
+	switch {
 	case len(body) == len(laneToken{}) && w.expectLanes != nil && !isOnLanes:
 		if w.laneReader != nil {
 			w.laneReader.cancel(ErrClosed)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 )
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive}
@@ -184,8 +185,13 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)
 	defer context.AfterFunc(ctx, accepted.Close)()
-	s.handler(ctx, channel, accepted)
+	s.callHandler(ctx, channel, accepted)
 	accepted.Close()
 	<-accepted.done
 	opened.releaseReceivedBytes()
+}
+
+func (s *server) callHandler(ctx context.Context, channel Channel, accepted Stream) {
+	defer panics.Recover(nil)
+	s.handler(ctx, channel, accepted)
 }

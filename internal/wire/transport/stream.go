@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 )
 
 // Errors of Stream.Receive.
@@ -176,6 +177,15 @@ func (s *stream) takeWriteLocked() (*buffer, int) {
 }
 
 func (s *stream) Receive(message api.Message) error {
+	err := s.receiveMessage(message)
+	if err != nil {
+		return s.fail(err, 0)
+	}
+	return nil
+}
+
+func (s *stream) receiveMessage(message api.Message) (err error) {
+	defer panics.Recover(&err)
 	maxBytes := api.MaxMessageBytes
 	if s.onFirstMessage != nil {
 		maxBytes = maxFirstMessageBytes
@@ -186,7 +196,7 @@ func (s *stream) Receive(message api.Message) error {
 		}
 		encoded, err := s.wire.readMessage(maxBytes)
 		if err != nil {
-			return s.fail(err, 0)
+			return err
 		}
 		if bytes.Equal(encoded.data, keepaliveMessage) {
 			encoded.release()
@@ -200,7 +210,7 @@ func (s *stream) Receive(message api.Message) error {
 		err = message.UnmarshalVT(encoded.data)
 		encoded.release()
 		if err != nil {
-			return s.fail(fmt.Errorf("decode %T: %w", message, err), 0)
+			return fmt.Errorf("decode %T: %w", message, err)
 		}
 		return nil
 	}

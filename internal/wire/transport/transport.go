@@ -50,7 +50,7 @@ type Stream interface {
 
 // Handler serves one accepted stream, which is closed when Handler returns or ctx ends. ctx also ends when the
 // stream is closed or Receive fails. The first message is limited to 4 KiB and must be received within 10 s, so
-// Handler authorizes the peer before its second Receive.
+// Handler authorizes the peer before its second Receive. A panic of Handler ends only its stream.
 type Handler func(ctx context.Context, channel Channel, stream Stream)
 
 // Network opens and accepts streams.
