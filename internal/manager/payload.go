@@ -96,8 +96,8 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		if err != nil {
 			return state.Block{}, nil, err
 		}
-		if parent.IsLevel1() && state.GetReportLevel(signed.Report) > 1 {
-			return state.Block{}, nil, fmt.Errorf("report of manager %d has a field that is unknown at feature level 1", signed.Signer)
+		if level := parent.ActiveFeatureLevel(); level < state.FeatureLevel && state.GetReportLevel(signed.Report) > level {
+			return state.Block{}, nil, fmt.Errorf("report of manager %d has a field that is unknown at feature level %d", signed.Signer, level)
 		}
 		if applied := parent.GetReportSequence(int(signed.Signer)); body.Sequence <= applied {
 			return state.Block{}, nil, fmt.Errorf("report of manager %d has sequence %d, expected more than %d", signed.Signer, body.Sequence, applied)

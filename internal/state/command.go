@@ -7,7 +7,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/schema"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -32,39 +31,45 @@ type Command struct {
 	// FieldCount is the number of fields in Body, nested ones included.
 	FieldCount int
 	// fieldError is set if a field is unknown or malformed at FeatureLevel. Execution rejects such a command.
-	fieldError   error
-	level1Fields schema.Summary
+	fieldError error
+	// schemaLevel is the feature level from which every level up to FeatureLevel decodes the command alike.
+	schemaLevel uint32
 }
 
-var (
-	commandType = schema.LoadMessage(FeatureLevel, "Command")
-	reportType  = schema.LoadMessage(FeatureLevel, "Report")
+var errMalformedField = fmt.Errorf("the command has a malformed field or more than %d fields", api.MaxMessageFields)
 
-	errMalformedField = fmt.Errorf("the command has a malformed field or more than %d fields", api.MaxMessageFields)
-)
-
-// decodeBody sets Body and the summaries of its fields. Whether it fails depends only on the fields of level 1, so
-// a command that a manager holds stays decodable when the level rises.
-func (c *Command) decodeBody(encoded []byte) (err error) {
-	if c.level1Fields, err = level1Command.Summarize(encoded, api.MaxMessageFields); err != nil {
+// decodeBody sets Body and the summary of its fields as level defines them. Whether it fails depends only on the
+// fields of level 1, so a command that a manager holds stays decodable when the level rises.
+func (c *Command) decodeBody(encoded []byte, level uint32) error {
+	level1Fields, err := commandTypes[1].Summarize(encoded, api.MaxMessageFields)
+	if err != nil {
 		return err
 	}
-	c.Body, c.FieldCount = &api.Command{}, c.level1Fields.FieldCount
-	if c.level1Fields.UnknownFieldError == nil {
-		return c.Body.UnmarshalVT(encoded)
+	fields := level1Fields
+	c.schemaLevel = 1
+	for err == nil && fields.UnknownFieldError != nil && c.schemaLevel < level {
+		c.schemaLevel++
+		fields, err = commandTypes[c.schemaLevel].Summarize(encoded, api.MaxMessageFields)
 	}
-	if fields, err := commandType.Summarize(encoded, api.MaxMessageFields); err == nil && c.Body.UnmarshalVT(encoded) == nil {
-		c.FieldCount, c.fieldError = fields.FieldCount, fields.UnknownFieldError
-		return nil
+	if err == nil {
+		known := encoded
+		if fields.UnknownFieldError != nil {
+			known = commandTypes[c.schemaLevel].RemoveUnknownFields(encoded)
+		}
+		c.Body, c.FieldCount, c.fieldError = &api.Command{}, fields.FieldCount, fields.UnknownFieldError
+		err = c.Body.UnmarshalVT(known)
 	}
-	c.Body, c.fieldError = &api.Command{}, errMalformedField
-	return c.Body.UnmarshalVT(level1Command.RemoveUnknownFields(encoded))
+	if err == nil || c.schemaLevel == 1 {
+		return err
+	}
+	c.Body, c.FieldCount, c.fieldError = &api.Command{}, level1Fields.FieldCount, errMalformedField
+	return c.Body.UnmarshalVT(commandTypes[1].RemoveUnknownFields(encoded))
 }
 
 // DecodeReport decodes a report of at most maxFields fields. It refuses an unknown field, on which a later release
 // would act when it replays the log. See also GetReportLevel.
 func DecodeReport(encoded []byte, maxFields int) (*statepb.Report, error) {
-	fields, err := reportType.Summarize(encoded, maxFields)
+	fields, err := reportTypes[FeatureLevel].Summarize(encoded, maxFields)
 	if err := cmp.Or(err, fields.UnknownFieldError); err != nil {
 		return nil, err
 	}
@@ -81,7 +86,7 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 	}
 	// The copy drops unknown fields, with which a relay could make an honest leader's payload exceed its limits.
 	command := &Command{Signed: &api.SignedCommand{Command: encoded, Signature: signed.GetSignature()}}
-	if err := command.decodeBody(encoded); err != nil {
+	if err := command.decodeBody(encoded, FeatureLevel); err != nil {
 		return nil, fmt.Errorf("command: %w", err)
 	}
 	body := command.Body

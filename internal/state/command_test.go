@@ -45,15 +45,15 @@ func TestCommandWithAnUnknownFieldIsRejectedInSequence(t *testing.T) {
 	}
 }
 
-// listLaterFields returns, for each field within message that level 1 lacks, the path of fields that leads to it.
-func listLaterFields(message protoreflect.MessageDescriptor) (paths [][]protoreflect.FieldDescriptor) {
-	level1Type := schema.LoadMessage(1, string(message.Name()))
+// listLaterFields returns, for each field within message that level lacks, the path of fields that leads to it.
+func listLaterFields(message protoreflect.MessageDescriptor, level uint32) (paths [][]protoreflect.FieldDescriptor) {
+	pinnedType := schema.LoadMessage(level, string(message.Name()))
 	for index := range message.Fields().Len() {
 		field := message.Fields().Get(index)
-		if !level1Type.Defines(int32(field.Number())) {
+		if !pinnedType.Defines(int32(field.Number())) {
 			paths = append(paths, []protoreflect.FieldDescriptor{field})
 		} else if field.Message() != nil {
-			for _, path := range listLaterFields(field.Message()) {
+			for _, path := range listLaterFields(field.Message(), level) {
 				paths = append(paths, slices.Insert(path, 0, field))
 			}
 		}
@@ -73,22 +73,25 @@ func encodeAtPath(path []protoreflect.FieldDescriptor) (encodings [][]byte) {
 	return encodings
 }
 
-func TestLevel1TreatsEveryLaterFieldAsUnknown(t *testing.T) {
-	c, paths := newClusterAtLevel(t, 1), listLaterFields((&api.Command{}).ProtoReflect().Descriptor())
-	require.True(t, len(paths) > 0, "commands have later fields")
-	for _, path := range paths {
-		field := path[len(path)-1]
-		for _, suffix := range encodeAtPath(path) {
-			encoded := slices.Concat(c.openSession("root").buildCommand().Signed.Command, suffix)
-			command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: encoded})
-			require.NoError(t, err)
-			expected := fmt.Sprintf("field %d of %s is unknown at feature level 1", field.Number(), field.ContainingMessage().Name())
-			require.Equal(t, expected, c.executeBlock(nil, command).Results[0].Message, "message")
+func TestEachLevelTreatsEveryLaterFieldAsUnknown(t *testing.T) {
+	commandDescriptor := (&api.Command{}).ProtoReflect().Descriptor()
+	require.NotEmpty(t, listLaterFields(commandDescriptor, 1), "later fields of commands")
+	for level := uint32(1); level < FeatureLevel; level++ {
+		c := newClusterAtLevel(t, level)
+		for _, path := range listLaterFields(commandDescriptor, level) {
+			field := path[len(path)-1]
+			for _, suffix := range encodeAtPath(path) {
+				encoded := slices.Concat(c.openSession("root").buildCommand().Signed.Command, suffix)
+				command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: encoded})
+				require.NoError(t, err)
+				expected := fmt.Sprintf("field %d of %s is unknown at feature level %d", field.Number(), field.ContainingMessage().Name(), level)
+				require.Equal(t, expected, c.executeBlock(nil, command).Results[0].Message, "message")
+			}
 		}
-	}
-	for _, path := range listLaterFields((&statepb.Report{}).ProtoReflect().Descriptor()) {
-		for _, encoded := range encodeAtPath(path) {
-			require.Equal(t, uint32(2), GetReportLevel(encoded), fmt.Sprintf("level of the report %x", encoded))
+		for _, path := range listLaterFields((&statepb.Report{}).ProtoReflect().Descriptor(), level) {
+			for _, encoded := range encodeAtPath(path) {
+				require.Greater(t, GetReportLevel(encoded), level, "level of the report %x", encoded)
+			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func FuzzDecodeCommand(f *testing.F) {
 			}
 			_, effects := c.state.Execute(block)
 			if len(effects.Results) > 0 && effects.Results[0].Code == codeApplied &&
-				(command.fieldError != nil || c.state.IsLevel1() && command.level1Fields.UnknownFieldError != nil) {
+				(command.fieldError != nil || command.schemaLevel > c.state.ActiveFeatureLevel()) {
 				t.Fatalf("level %d applied %v, which has a field that it does not define", c.state.ActiveFeatureLevel(), command.Body)
 			}
 		}

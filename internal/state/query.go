@@ -24,9 +24,7 @@ func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.Query
 // QueryArchive returns one page of query for the key reader. The response depends only on s, reader and query. If archive
 // lacks a segment that it needs, there is no response, and the error matches history.ErrUnavailable.
 func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
-	if s.IsLevel1() {
-		query = restrictToLevel1(query, level1Query)
-	}
+	query = restrictToLevel(query, &queryTypes, s.getSchemaLevel())
 	if ReadsArchive(query) {
 		s = s.ReduceToHistory()
 	}
@@ -36,10 +34,8 @@ func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicK
 		return nil, err
 	case err != nil:
 		return newQueryRejection(err), nil
-	case s.IsLevel1():
-		return restrictToLevel1(result, level1QueryResult), nil
 	}
-	return result, nil
+	return restrictToLevel(result, &queryResultTypes, s.getSchemaLevel()), nil
 }
 
 // ReadsArchive reports whether query may read sealed segments, and so take much longer than others.
@@ -73,7 +69,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	case (kind == api.QueryKind_QUERY_KIND_OPERATORS || kind == api.QueryKind_QUERY_KIND_JOIN_TOKENS) && !isAdministrator(operator):
 		return nil, rejection.New(denied, "listing operators and join tokens needs the role admin, and operator %q has the role %s",
 			operator.Name, api.FormatRole(operator))
-	case s.IsLevel1() && !level1QueryKind.Defines(int32(kind)):
+	case !queryKindTypes[s.getSchemaLevel()].Defines(int32(kind)):
 		return nil, fmt.Errorf("query kind %d is unknown", kind)
 	}
 	result := &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED}

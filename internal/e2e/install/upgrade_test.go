@@ -61,14 +61,14 @@ func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 }
 
 func (c *processCluster) raiseFeatureLevel() {
-	const advice = "quorate feature-level 2"
+	const advice = "quorate feature-level 3"
 	if output := c.runProgram(c.newBinary, "status"); !strings.Contains(output, advice) {
 		c.t.Errorf("the status of an upgraded cluster lacks %q:\n%s", advice, output)
 	}
 	// The command is rejected until a report of each upgraded manager has committed.
-	testcluster.WaitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", "2").Run() })
+	testcluster.WaitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", "3").Run() })
 	if output := c.runProgram(c.newBinary, "status"); strings.Contains(output, advice) {
-		c.t.Errorf("the status at level 2 has %q:\n%s", advice, output)
+		c.t.Errorf("the status at level 3 has %q:\n%s", advice, output)
 	}
 }
 

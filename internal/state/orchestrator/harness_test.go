@@ -44,7 +44,7 @@ type simulation struct {
 
 var regions = []string{"north", "east", "south", "west"}
 
-const newestFeatureLevel = 2
+const newestFeatureLevel = 3
 
 // level1Reporter makes the simulations that it is passed to start at feature level 1.
 type level1Reporter struct{ reporter }

@@ -18,15 +18,17 @@ import (
 )
 
 // NewestReleasedLevel is the highest level whose schema and golden hashes are final. A release raises it.
-const NewestReleasedLevel = 1
+const NewestReleasedLevel = 2
 
 var (
 	//go:embed level1.txt
 	level1Additions string
 	//go:embed level2.txt
 	level2Additions string
+	//go:embed level3.txt
+	level3Additions string
 
-	additionsByLevel = []string{1: level1Additions, 2: level2Additions}
+	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions}
 )
 
 // Message is a message type at one feature level.

@@ -241,10 +241,10 @@ var verificationBugs = []plantedBug{
 
 	// Feature levels and sessions.
 	{
-		name: "level 1 knows later fields", file: "internal/state/level1.go",
-		original:    "c.level1Fields.UnknownFieldError == nil",
+		name: "level 1 knows later fields", file: "internal/state/level_schema.go",
+		original:    "level >= c.schemaLevel",
 		replacement: "c.Body != nil",
-		test:        "internal/state TestLevel1TreatsEveryLaterFieldAsUnknown",
+		test:        "internal/state TestEachLevelTreatsEveryLaterFieldAsUnknown",
 	},
 	{
 		name: "level 2 evicts no result", file: "internal/state/execute.go",
