@@ -22,6 +22,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/backfill"
@@ -74,6 +75,8 @@ type Manager struct {
 	lock      *flock.Flock
 	replica   *replica.Replica
 	metrics   *metrics
+	// throttling names the keys that exceed their shares.
+	throttling *fairshare.Monitor
 
 	// The inputs of blocks: commands, and reports of what the workers say.
 	pool                 *pool.Pool
@@ -127,6 +130,7 @@ func New(config Config) (*Manager, error) {
 		clusterID:     trust.ClusterID(),
 		keys:          keys,
 		lock:          lock,
+		throttling:    fairshare.NewMonitor(config.Logger),
 		pool:          pool.New(),
 		peerLimits:    newGossipLimits(),
 		witness:       witness.New(),
@@ -146,6 +150,7 @@ func New(config Config) (*Manager, error) {
 		Network:       config.Network,
 		Logger:        config.Logger,
 		Metrics:       config.Metrics,
+		Throttling:    m.throttling,
 	}, application{m})
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())

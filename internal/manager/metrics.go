@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/manager/dispatcher"
 	"github.com/quorate/quorate/internal/state"
@@ -50,6 +51,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.collectors = append(m.collectors, prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: metricPrefix + "stream_panics_total", Help: "Panics that ended one stream or request."},
 		func() float64 { return float64(panics.GetCount()) }))
+	m.collectors = append(m.collectors, throttlingCollector{manager.throttling})
 	m.addGauge("ready", "1 if the manager has caught up and is connected to two peers.", func() float64 {
 		if manager.CheckReady() != nil {
 			return 0
@@ -114,5 +116,23 @@ func (m *metrics) recordBlock(effects *state.Effects) {
 	}
 	for code, count := range resultCounts {
 		m.commands.WithLabelValues(strings.ToLower(strings.TrimPrefix(code.String(), "RESULT_CODE_"))).Add(float64(count))
+	}
+}
+
+// throttlingCollector exports one series for each key that has recently been throttled on a resource.
+type throttlingCollector struct{ monitor *fairshare.Monitor }
+
+var throttlingDescription = prometheus.NewDesc(
+	metricPrefix+"throttled_total", "Times that a key was delayed or refused because it exceeded its share of a resource.",
+	[]string{"resource", "key"}, nil)
+
+func (throttlingCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- throttlingDescription
+}
+
+func (c throttlingCollector) Collect(series chan<- prometheus.Metric) {
+	for _, entry := range c.monitor.ListThrottling() {
+		series <- prometheus.MustNewConstMetric(
+			throttlingDescription, prometheus.CounterValue, float64(entry.Count), entry.Resource, entry.Key)
 	}
 }

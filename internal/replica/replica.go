@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
@@ -49,6 +50,8 @@ type Config struct {
 	Logger        *slog.Logger
 	// Metrics is optional.
 	Metrics prometheus.Registerer
+	// Throttling is optional. It names the peers that exceed their shares.
+	Throttling *fairshare.Monitor
 	// FS is optional. It must be the file system of Keys.
 	FS vfs.FS
 	// Tuning is optional, and replaces node.DefaultTuning.
