@@ -56,8 +56,6 @@ type Application[State, Effects any] interface {
 	// yet, or nil. oldest is when the leader was sent the oldest work that parent still lacks, and zero for work that
 	// parent itself holds. The leader is timed from then, so a client cannot frame it by withholding a command.
 	ForwardWork(parent State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool)
-	// AllowsPipelining reports whether all managers understand views of several blocks after parent.
-	AllowsPipelining(parent State) bool
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
 	// EnterEpoch returns the state from which the epoch of managers starts. It has the same hashes as final, which is

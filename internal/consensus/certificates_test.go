@@ -14,21 +14,21 @@ import (
 
 // In these tests manager 1, the leader of view 1, is the faulty manager unless they say otherwise.
 
-// runInBothModes runs test with views of one block, and with pipelined views.
+// runInBothModes runs test with a faulty leader whose first block ends its view, and with one whose first block is open.
 func runInBothModes(t *testing.T, test func(t *testing.T, c *cluster)) {
-	t.Run("sequential", func(t *testing.T) { test(t, newSequentialCluster(t)) })
-	t.Run("pipelined", func(t *testing.T) { test(t, newCluster(t)) })
+	t.Run("sole header", func(t *testing.T) { test(t, newSoleBlockCluster(t)) })
+	t.Run("open header", func(t *testing.T) { test(t, newCluster(t)) })
 }
 
 func TestBlockCommitsInTwoMessageDelays(t *testing.T) {
-	c := newSequentialCluster(t)
+	c := newCluster(t)
 	for range 8 {
 		c.requireCommit(2*latency+tick, 0, 1, 2, 3)
 	}
-	view := c.members[0].View()
+	committed := c.members[0].GetCommitted()
 	c.runUntil("two seconds have passed", time.Minute, func() bool { return c.Elapsed >= 2*time.Second })
-	if idle := c.members[0].View(); idle != view || view != 9 {
-		t.Fatalf("eight commands led to view %d, and an idle second to view %d; expected 9", view, idle)
+	if idle := c.members[0].GetCommitted(); idle != committed || committed.Height != 8 {
+		t.Fatalf("eight commands led to %v, and an idle second to %v; expected height 8", committed, idle)
 	}
 }
 
@@ -58,7 +58,7 @@ func TestWhichVotesEndAView(t *testing.T) {
 		{"three different blocks with the leader's do not", []vote{{1, 'X'}, {2, 'Y'}, {3, 'Z'}}, false, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			c := newSequentialCluster(t)
+			c := newSoleBlockCluster(t)
 			observer := c.members[0]
 			observer.SetVoting(false)
 			blocks := map[byte]proposal{'X': c.proposeFirst(0), 'Y': c.proposeFirst(1), 'Z': c.proposeFirst(2)}
@@ -115,7 +115,7 @@ func TestJustificationsThatFallShortAreRefused(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newSequentialCluster(t)
+			c := newSoleBlockCluster(t)
 			c.members[0].SetVoting(false)
 			x := c.proposeFirst(0)
 			lock, skip := build(c, x, c.proposeFirst(1), c.proposeFirst(2))
@@ -157,7 +157,7 @@ func TestVotesOfAnotherClusterOrEpochNeitherCountNorBlock(t *testing.T) {
 }
 
 func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
-	c := newSequentialCluster(t)
+	c := newSoleBlockCluster(t)
 	x := c.proposeFirst(0)
 	c.deliverNow(2, 0, &peerpb.PeerMessage{Block: x.Block, Vote: c.signVote(2, x)})
 	header, _ := certificate.DecodeHeader(x.Header.Header)
@@ -169,7 +169,7 @@ func TestProposalWithoutSkipCertificateGetsNoVote(t *testing.T) {
 }
 
 func TestManagerThatLeavesOnALockStillVotes(t *testing.T) {
-	c := newSequentialCluster(t)
+	c := newSoleBlockCluster(t)
 	x := c.proposeFirst(0)
 	c.members[0].Receive(c.GetTime(), 2, &peerpb.PeerMessage{Epoch: 1, Vote: c.signVote(2, x)})
 	c.deliverNow(3, 0, &peerpb.PeerMessage{Vote: c.signVote(3, x), Block: x.Block})
@@ -184,7 +184,7 @@ func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
 			c.sendMessage(1, &peerpb.PeerMessage{Block: c.proposeFirst(uint32(variant)).Block}, 0, to)
 		}
 		limit := 4*latency + 2*tick
-		if c.isPipelined {
+		if !c.proposesSoleBlocks {
 			// A vote for an open header closes no view, so complaints and closing votes follow it.
 			limit += 2 * latency
 		}
@@ -203,7 +203,7 @@ func TestEquivocationLeavesEvidenceAndCommitsContinue(t *testing.T) {
 
 func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 	t.Run("skip", func(t *testing.T) {
-		c := newSequentialCluster(t)
+		c := newSoleBlockCluster(t)
 		c.dropFaultyMessages()
 		c.members[3].SetVoting(false)
 		c.submitCommand()
@@ -216,7 +216,7 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 		c.requireCommit(4*latency, 0, 2, 3)
 	})
 	t.Run("lock", func(t *testing.T) {
-		c := newSequentialCluster(t)
+		c := newSoleBlockCluster(t)
 		x := c.proposeFirst(0)
 		c.members[2].SetVoting(false)
 		c.members[3].isDown = true
@@ -225,7 +225,7 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 		c.runUntil("manager 2 has learned the lock from manager 0", 2*latency+2*tick, func() bool { return c.members[2].View() == 2 })
 	})
 	t.Run("commit", func(t *testing.T) {
-		c := newSequentialCluster(t)
+		c := newSoleBlockCluster(t)
 		x := c.proposeFirst(0)
 		c.sendMessage(1, &peerpb.PeerMessage{Block: x.Block}, 0, 0, 3)
 		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signVote(1, x)}, 0, 3)

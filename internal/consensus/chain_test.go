@@ -147,7 +147,7 @@ func TestVoteForAHeaderOfAnotherViewIsInvalid(t *testing.T) {
 }
 
 func TestRestartedLeaderDoesNotRepeatItsFirstProposal(t *testing.T) {
-	c := newSequentialCluster(t)
+	c := newCluster(t)
 	c.proposeFirst(0)
 	// The power fails between the proposal and the vote.
 	c.members[1].syncedCount = 1
@@ -344,7 +344,7 @@ func TestVoteWithAFalseOutcomeCountsForNothingAndIsAccused(t *testing.T) {
 }
 
 func TestAttachedLocksAreBounded(t *testing.T) {
-	c := newSequentialCluster(t)
+	c := newSoleBlockCluster(t)
 	requested, skipVotes := c.proposeFirst(0), []*peerpb.Vote{c.signSkip(0, 1), c.signSkip(2, 1)}
 	c.deliverNow(faulty, 0, &peerpb.PeerMessage{Vote: c.signVote(faulty, requested)})
 	for variant := range uint32(5000) {

@@ -2,7 +2,6 @@ package consensus_test
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -50,32 +49,33 @@ type member struct {
 // cluster is four cores on a network with a fixed latency, with journals in memory.
 type cluster struct {
 	consensustest.Scheduler
-	t           *testing.T
-	members     [certificate.ManagerCount]*member
-	submitted   uint64
-	isPipelined bool
+	t         *testing.T
+	members   [certificate.ManagerCount]*member
+	submitted uint64
+	// proposesSoleBlocks makes each block of proposeFirst the only one of its view.
+	proposesSoleBlocks bool
 	// intercept is optional. It sees each message, and reports whether to deliver it.
 	intercept func(from, to int, message *peerpb.PeerMessage) bool
 }
 
-func newCluster(t *testing.T) *cluster { return startCluster(t, true) }
-
-func newSequentialCluster(t *testing.T) *cluster { return startCluster(t, false) }
-
-func startCluster(t *testing.T, isPipelined bool) *cluster {
-	c := &cluster{t: t, isPipelined: isPipelined}
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{t: t}
 	scheme := &consensustest.HashScheme{}
 	for index := range c.members {
 		c.members[index] = &member{signer: consensustest.NewGenesisSigner(scheme, index), ledger: &ledger.Ledger{}}
-		if !isPipelined {
-			c.members[index].ledger.SequentialCommands = math.MaxUint64
-		}
 		c.members[index].application = consensus.EraseTypes(c.members[index].ledger)
 		c.members[index].ledger.Install(&ledger.State{}, nil, certificate.Checkpoint{})
 		c.restartMember(index)
 	}
 	c.exchangePings()
 	c.exchangePings()
+	return c
+}
+
+// newSoleBlockCluster returns a cluster in which the faulty leader ends view 1 with its first block.
+func newSoleBlockCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.proposesSoleBlocks = true
 	return c
 }
 
@@ -242,6 +242,7 @@ func (c *cluster) proposeFirst(variant uint32) proposal {
 	}
 	header, err := certificate.DecodeHeader(c.members[1].journal[0].Blocks[0].Header.Header)
 	require.NoError(c.t, err)
+	header.IsOpen = !c.proposesSoleBlocks
 	payload := binary.BigEndian.AppendUint32([]byte{12: 4}, variant)
 	block := c.members[1].signer.SignProposal(header, payload, &peerpb.Justification{View: 1})
 	execution, err := (&ledger.Ledger{}).Execute(&ledger.State{}, nil, 1, payload)

@@ -38,7 +38,7 @@ func (c *Core) complainEarly() {
 		c.selectSuccessor()
 	}
 	// A leader that has had a term does not succeed itself, whichever views it has caused to be skipped.
-	isRepeated := c.view == c.root.View+certificate.ManagerCount && c.root.View > 0 && !c.isSequential(c.root)
+	isRepeated := c.view == c.root.View+certificate.ManagerCount && c.root.View > 0
 	if isRepeated && !c.policy.IsExcluded(c.now, peerpb.GetLeader(c.view+1)) {
 		c.skipEarly(c.view)
 	}

@@ -116,13 +116,13 @@ func New(config Config) *Core {
 // JumpTo makes root, which comes from a snapshot of the Core's epoch, the last committed block.
 func (c *Core) JumpTo(root Root) {
 	next := newRootBlock(c.managers, root)
-	next.isLast = next.isLast || c.isSequential(next)
 	if next.commit != nil {
 		c.acceptCommit(0, next.commit, &next.checkpoint)
 	}
 	c.discardBlock(c.blocks[next.hash])
 	c.blocks[next.hash] = next
 	c.replaceRoot([]*block{next})
+	c.markLevel1Root()
 }
 
 // SetVoting allows or forbids signing.

@@ -99,7 +99,7 @@ func (c *Core) collectChain(target reference, holders PeerSet, isFinal bool) []*
 // isInWindow reports whether candidate, which ends a chain of uncommittedBytes, is close enough to the root. An empty
 // first block always is, so every view can commit.
 func (c *Core) isInWindow(candidate *block, uncommittedBytes int) bool {
-	return candidate.header.IsFirst() && len(candidate.payload) == 0 || c.isInSequentialWindow(candidate) ||
+	return candidate.header.IsFirst() && len(candidate.payload) == 0 || c.isInLevel1Window(candidate) ||
 		candidate.Height <= c.root.Height+WindowBlocks && uncommittedBytes <= windowBytes
 }
 
@@ -141,8 +141,6 @@ func (c *Core) validateBlock(target, parent *block) (OpaqueExecution, error) {
 		return OpaqueExecution{}, fmt.Errorf("it has height %d, expected %d", target.Height, expectedHeight)
 	case !target.header.IsFirst() && !acceptsChildInView(parent):
 		return OpaqueExecution{}, errors.New("its parent is the last block of the view")
-	case !target.header.IsSole() && c.isSequential(parent):
-		return OpaqueExecution{}, errors.New("the feature level allows only one block in a view")
 	case !parent.endsEpoch():
 		return c.application.Execute(parent.execution.State, c.managers, target.Height, target.payload)
 	case len(target.payload) != 0:

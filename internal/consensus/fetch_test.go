@@ -64,39 +64,35 @@ func TestFetchedAncestorsOfUnusableLocksAreBoundedAndExpire(t *testing.T) {
 }
 
 func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.T) {
-	for name, isPipelined := range map[string]bool{"pipelined": true, "sequential": false} {
-		t.Run(name, func(t *testing.T) {
-			const returning, minDepth = 3, consensus.WindowBlocks + 32
-			c := startCluster(t, isPipelined)
-			c.runLoad(100 * time.Millisecond)
-			// Its pings continue, so the timeouts stay capped and each view lengthens the chain. No checkpoint gets three
-			// votes, because the faulty manager casts only skip votes.
-			c.members[faulty].SetVoting(false)
-			c.intercept = func(from, to int, _ *peerpb.PeerMessage) bool {
-				return from != faulty && from != returning && to != returning
-			}
-			observer := c.members[0]
-			for start := c.GetTime(); observer.GetReadBarrier().Height < observer.GetCommitted().Height+minDepth; {
-				if c.GetTime().Sub(start) > time.Hour {
-					t.Fatalf("the chain ends at %v above the commit %v, expected %d blocks", observer.GetReadBarrier(), observer.GetCommitted(), minDepth)
-				}
-				c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signSkip(faulty, observer.View())}, 0, 0, 2)
-				c.runLoad(50 * tick)
-				c.Elapsed += 450 * tick
-				c.exchangePings()
-			}
-			c.dropFaultyMessages()
-			c.restartMember(returning)
-			c.members[returning].sent = nil
-			c.exchangePings()
-			tip := observer.GetReadBarrier()
-			c.runUntil("the manager has executed the chain", 700*time.Millisecond, func() bool { return c.members[returning].View() >= tip.View })
-			c.requireCommit(9*time.Second, honest...)
-			requests := slices.DeleteFunc(c.members[returning].sent, func(sent *peerpb.PeerMessage) bool { return sent.BlockRequest == nil })
-			if len(requests) == 0 || len(requests) > 10 {
-				t.Errorf("the manager sent %d requests for %d blocks, expected 1 to 10", len(requests), minDepth)
-			}
-		})
+	const returning, minDepth = 3, consensus.WindowBlocks + 32
+	c := newCluster(t)
+	c.runLoad(100 * time.Millisecond)
+	// Its pings continue, so the timeouts stay capped and each view lengthens the chain. No checkpoint gets three
+	// votes, because the faulty manager casts only skip votes.
+	c.members[faulty].SetVoting(false)
+	c.intercept = func(from, to int, _ *peerpb.PeerMessage) bool {
+		return from != faulty && from != returning && to != returning
+	}
+	observer := c.members[0]
+	for start := c.GetTime(); observer.GetReadBarrier().Height < observer.GetCommitted().Height+minDepth; {
+		if c.GetTime().Sub(start) > time.Hour {
+			t.Fatalf("the chain ends at %v above the commit %v, expected %d blocks", observer.GetReadBarrier(), observer.GetCommitted(), minDepth)
+		}
+		c.sendMessage(faulty, &peerpb.PeerMessage{Vote: c.signSkip(faulty, observer.View())}, 0, 0, 2)
+		c.runLoad(50 * tick)
+		c.Elapsed += 450 * tick
+		c.exchangePings()
+	}
+	c.dropFaultyMessages()
+	c.restartMember(returning)
+	c.members[returning].sent = nil
+	c.exchangePings()
+	tip := observer.GetReadBarrier()
+	c.runUntil("the manager has executed the chain", 700*time.Millisecond, func() bool { return c.members[returning].View() >= tip.View })
+	c.requireCommit(9*time.Second, honest...)
+	requests := slices.DeleteFunc(c.members[returning].sent, func(sent *peerpb.PeerMessage) bool { return sent.BlockRequest == nil })
+	if len(requests) == 0 || len(requests) > 10 {
+		t.Errorf("the manager sent %d requests for %d blocks, expected 1 to 10", len(requests), minDepth)
 	}
 }
 

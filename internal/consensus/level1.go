@@ -1,60 +1,24 @@
 package consensus
 
-import (
-	"bytes"
-	"time"
+// Release 0.1.0 had one block in each view. This file holds what a Core needs to continue from its data directories.
 
-	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wire/peerpb"
-)
+// level1WindowBlocks is the length of the uncommitted chain up to which that release proposed payloads of any size.
+const level1WindowBlocks = 8
 
-// At feature level 1, some managers may run a release that knows only views of one block. That is a special case of
-// the protocol, and this file holds all that the Core does differently for it.
-
-const (
-	// sequentialWindowBlocks is the length of the uncommitted chain up to which that release proposes payloads of any size.
-	sequentialWindowBlocks = 8
-	// settlementDelay is how long a leader without work waits for the commit of its base. Proposing at once would
-	// chain empty blocks without end.
-	settlementDelay = 60 * time.Millisecond
-)
-
-// isSequential reports whether a child of parent must be the only block of its view.
-func (c *Core) isSequential(parent *block) bool {
-	return !c.application.AllowsPipelining(parent.execution.State)
+// hasLevel1Vote reports whether that release cast the manager's last block vote. It recorded no height.
+func (c *Core) hasLevel1Vote() bool {
+	return c.journal.history.LastBlockVoteView != 0 && c.journal.history.LastBlockVoteHeight == 0
 }
 
-func (c *Core) isInSequentialWindow(candidate *block) bool {
-	return candidate.header.IsSole() && candidate.Height <= c.root.Height+sequentialWindowBlocks && c.isSequential(c.root)
+// markLevel1Root notes that a root from that release ends its view. A snapshot has no header that would say so, and
+// the migrated journal lacks the votes of committed views.
+func (c *Core) markLevel1Root() {
+	if c.hasLevel1Vote() && c.root.View <= c.journal.history.LastBlockVoteView {
+		c.root.isLast = true
+	}
 }
 
-// getSettlementTime returns when the leader of a sequential view must propose a block although the application has no
-// work: for a locked block, for the read wait of a manager that has voted, for a rejoin, or as the first of an epoch.
-func (c *Core) getSettlementTime() (at time.Time, isUnsettled bool) {
-	isUnsettled = c.root.commit == nil || c.base != c.root || !c.selectRejoinNonce().IsZero()
-	for index := range c.newestSigned {
-		isUnsettled = isUnsettled || !c.root.Reaches(c.newestSigned[index].blockVotePosition)
-	}
-	delay := settlementDelay
-	// While an honest manager is down, the faulty one's skip votes lock each block without a timeout. The leader therefore
-	// slows the growth of the uncommitted chain, within the timeout of its followers.
-	if c.getLeader() == c.self && c.base.Height > c.root.Height+sequentialWindowBlocks {
-		delay = max(delay, c.GetTimeout()/2)
-	}
-	return c.timers.enteredAt.Add(delay), isUnsettled
-}
-
-// isUnknownToLevel1 reports whether that release would refuse three closing votes as a certificate. It accepts three
-// skip votes, or votes for three different blocks. In any other case, two of the votes lock a sole header.
-func isUnknownToLevel1(votes []*peerpb.Vote) bool {
-	hasSoleHeader, areAllDifferent := false, true
-	for index, vote := range votes {
-		header, err := certificate.DecodeHeader(vote.Header.GetHeader())
-		if err == nil && !header.IsSole() {
-			return false
-		}
-		hasSoleHeader = hasSoleHeader || err == nil
-		areAllDifferent = areAllDifferent && err == nil && !bytes.Equal(vote.Header.Header, votes[(index+1)%len(votes)].Header.GetHeader())
-	}
-	return hasSoleHeader && !areAllDifferent
+// isInLevel1Window reports whether that release may have locked candidate, although it is beyond windowBytes.
+func (c *Core) isInLevel1Window(candidate *block) bool {
+	return c.hasLevel1Vote() && candidate.header.IsSole() && candidate.Height <= c.root.Height+level1WindowBlocks
 }

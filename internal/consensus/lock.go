@@ -58,7 +58,7 @@ func (c *Core) formCertificates(current *round) {
 		}
 		votes := []*peerpb.Vote{three[0].vote, three[1].vote, three[2].vote}
 		switch base, isDecided := selectBase([certificate.Quorum]*closingVote(three)); {
-		case !isDecided || isUnknownToLevel1(votes):
+		case !isDecided:
 		case !base.hash.IsZero():
 			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, holders: listHolders(three, base)})
 		case current.skipCertificate == nil:

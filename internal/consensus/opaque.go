@@ -42,10 +42,6 @@ func (a erasedApplication[State, _]) ForwardWork(parent OpaqueState, view uint64
 	return a.typed.ForwardWork(parent.(State), view, now)
 }
 
-func (a erasedApplication[State, _]) AllowsPipelining(parent OpaqueState) bool {
-	return a.typed.AllowsPipelining(parent.(State))
-}
-
 func (a erasedApplication[State, _]) Execute(parent OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (OpaqueExecution, error) {
 	return eraseExecution(a.typed.Execute(parent.(State), managers, height, payload))
 }

@@ -24,7 +24,7 @@ func (c *Core) proposeBlock() bool {
 	}
 	header := certificate.Header{
 		View: c.view, Height: getChildHeight(parent), ParentView: parent.View, ParentHash: parent.hash,
-		IsOpen: !c.isSequential(parent) && !c.isTermOver(),
+		IsOpen: !c.isTermOver(),
 	}
 	if !header.IsOpen {
 		header.RejoinNonce = c.selectRejoinNonce()
@@ -104,9 +104,6 @@ func (c *Core) isProposalDue(parent *block) bool {
 // getFirstBlockTime returns from when the leader must propose the first block of the current view, even without work. Its
 // commit settles all earlier votes, for which reads wait.
 func (c *Core) getFirstBlockTime() (at time.Time, isExpected bool) {
-	if c.isSequential(c.base) {
-		return c.getSettlementTime()
-	}
 	return c.timers.enteredAt, true
 }
 

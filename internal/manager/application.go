@@ -101,8 +101,6 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 	return gossip, oldest, !oldest.IsZero() || parent.state.HasWork()
 }
 
-func (a application) AllowsPipelining(parent *blockState) bool { return !parent.state.IsLevel1() }
-
 func (a application) IsLearner(key certificate.PublicKey) bool {
 	committed := a.states.GetLatest()
 	return committed != nil && bytes.Equal(committed.State.Replacement().GetNewcomer().GetSigningKey(), key[:])

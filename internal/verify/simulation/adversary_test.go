@@ -1,37 +1,34 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
 
-// runAtBothLevels runs each strategy with sequential and with pipelined views. A nil strategy varies.
-func runAtBothLevels(t *testing.T, strategies map[string]*strategy, run func(*scenario)) {
+// runStrategies runs each strategy in a scenario of its own. A nil strategy varies.
+func runStrategies(t *testing.T, strategies map[string]*strategy, run func(*scenario)) {
 	for name, fixed := range strategies {
-		for _, level := range []int{1, 2} {
-			t.Run(fmt.Sprintf("%s at level %d", name, level), func(t *testing.T) {
-				t.Parallel()
-				s := newScenario(t, 0)
-				if s.checksResources = true; level == 1 {
-					s.useSequentialViews()
-				}
-				if added := s.addAdversary(managerZ); fixed == nil {
-					added.varyStrategy(20 * time.Second)
-				} else {
-					added.strategy, added.isStrategyFixed = *fixed, true
-				}
-				run(s)
-				s.requireNoViolation()
-				t.Logf("ended after %v in view %d at height %d, with peaks %v", s.Elapsed, s.checker.highest.View, s.checker.highest.Height, s.peaks)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, 0)
+			s.checksResources = true
+			added := s.addAdversary(managerZ)
+			if fixed == nil {
+				added.varyStrategy(20 * time.Second)
+			} else {
+				added.strategy, added.isStrategyFixed = *fixed, true
+			}
+			run(s)
+			s.requireNoViolation()
+			highest := s.checker.highest
+			t.Logf("ended after %v in view %d at height %d, with peaks %v", s.Elapsed, highest.View, highest.Height, s.peaks)
+		})
 	}
 }
 
 func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
 	t.Parallel()
-	runAtBothLevels(t, map[string]*strategy{
+	runStrategies(t, map[string]*strategy{
 		"varying strategies":            nil,
 		"views end without a commit":    {complain: 1, skipsAll: true, hidesCommits: true},
 		"a second manager seems absent": {complain: 1, close: 1, fork: 1, hidesCommits: true, claimsNotVoting: true},
@@ -43,7 +40,7 @@ func TestCommitsResumeAfterAnHourLongOutageBesideTheAdversary(t *testing.T) {
 
 func TestFloodOfEveryMessageKindStaysWithinTheResourceBounds(t *testing.T) {
 	t.Parallel()
-	runAtBothLevels(t, map[string]*strategy{
+	runStrategies(t, map[string]*strategy{
 		"flood": {complain: 1, close: 1, certify: 1, fork: 1, serve: 1, corrupt: 0.05, probeInterval: 500 * time.Microsecond},
 	}, func(s *scenario) {
 		s.startAllProcesses()

@@ -108,7 +108,7 @@ func (c *checker) checkCommitted(p *process, block *consensus.OpaqueCommitted, v
 	}
 	c.recordFinal(checkpoint)
 	if c.simulator.checksResources {
-		c.simulator.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors+int(c.simulator.Elapsed/sequentialBlockInterval))
+		c.simulator.checkBound(p.machine, "ancestors in a proof", len(block.Proof.Ancestors), maxProofAncestors)
 	}
 	if ancestors := block.Proof.Ancestors; len(ancestors) > 0 && len(verified.GetAncestors()) == len(ancestors)+1 &&
 		&ancestors[0] == &verified.Ancestors[1] && block.Proof.Certificate == verified.Certificate && bytes.Equal(ancestors[0], checkpoint.Encode()) {

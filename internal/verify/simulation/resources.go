@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"reflect"
-	"time"
 
 	"github.com/samber/lo"
 
@@ -19,11 +18,8 @@ const (
 	// A manager may send each peer sentBurstBytes at once, and sentBytesPerSecond after that.
 	sentBurstBytes     = 8 << 20
 	sentBytesPerSecond = 1 << 20
-	// At feature level 1, the adversary can add a block to the uncommitted chain in each sequentialBlockInterval of an
-	// outage. Each raises maxProofAncestors by one, and the bounds on memory and disk by sequentialBlockBytes.
-	maxProofAncestors       = 1024
-	sequentialBlockInterval = 2 * time.Second
-	sequentialBlockBytes    = 12 << 10
+	// maxProofAncestors does not grow with the length of an outage.
+	maxProofAncestors = 1024
 	// These bound one Step, or the handling of one message. A message pays for one more signature with each
 	// messageBytesPerSignature of its size.
 	maxExecutionsPerCall     = 1
@@ -79,12 +75,8 @@ func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Ma
 func (sim *simulator) checkStoredBytes() {
 	for _, m := range sim.machines {
 		if m.isHonest() && m.running != nil {
-			chainBytes := 0
-			if state := m.running.committedState; state != nil && !m.running.AllowsPipelining(state) {
-				chainBytes = sequentialBlockBytes * int(sim.Elapsed/sequentialBlockInterval)
-			}
-			sim.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes+chainBytes)
-			sim.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+chainBytes+diskBytesPerBlock*int(sim.checker.highest.Height))
+			sim.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes)
+			sim.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+diskBytesPerBlock*int(sim.checker.highest.Height))
 		}
 	}
 }

@@ -173,7 +173,7 @@ func TestFaultyManagerCannotTurnARestartIntoARejoinOrStallIt(t *testing.T) {
 // Z completes a commit with the votes of B and C, and shows it only to the start-up check of A, whose vote is needed.
 func TestCommitShownOnlyInAStartupReplyIsApplied(t *testing.T) {
 	s := newScenario(t, 0)
-	s.useSequentialViews()
+	s.tuning.MaxTerm = 0
 	s.startAllProcesses()
 	s.commitCommands(3, 0, 1, 2, 3)
 	s.cutPower(managerA)
@@ -294,7 +294,7 @@ func TestLogExposesARollbackOfTheKeyDirectory(t *testing.T) {
 // vote for a block in them.
 func TestRejoinedManagerOnlySkipsTheViewsAfterItsFloor(t *testing.T) {
 	s := newScenario(t, 0)
-	s.useSequentialViews()
+	s.tuning.MaxTerm = 0
 	s.startAllProcesses()
 	s.commitCommands(2, 0, 1, 2, 3)
 	s.loseJournalOfA()

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -48,11 +47,6 @@ func newScenario(t *testing.T, snapshotPadding int) *scenario {
 
 func (s *scenario) useFrequentSnapshots() {
 	s.tuning.SnapshotWeight, s.tuning.ChunkBytes, s.tuning.SegmentBytes = 2<<10, 512, 1
-}
-
-// useSequentialViews keeps the cluster at one block in each view, as at feature level 1.
-func (s *scenario) useSequentialViews() {
-	s.workload.(*ledgerWorkload).sequentialCommands = math.MaxUint64
 }
 
 // scriptFaulty makes Z the faulty manager. rewrite returns what Z sends in place of a message of its node, or nil.

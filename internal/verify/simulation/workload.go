@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -38,11 +37,10 @@ type Workload interface {
 }
 
 type ledgerWorkload struct {
-	random             *rand.Rand
-	commandCount       uint64
-	snapshotPadding    int
-	sequentialCommands uint64
-	replayWeight       uint64
+	random          *rand.Rand
+	commandCount    uint64
+	snapshotPadding int
+	replayWeight    uint64
 	// isRestored means that learners lack the genesis state.
 	isRestored bool
 }
@@ -50,13 +48,12 @@ type ledgerWorkload struct {
 func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
 	return &ledgerWorkload{
 		random: random, snapshotPadding: random.IntN(2000), isRestored: random.IntN(2) == 0,
-		sequentialCommands: [...]uint64{0, 0, 0, 0, 2, 10, math.MaxUint64}[random.IntN(7)],
 	}
 }
 
 func (l *ledgerWorkload) StartApplication(isLearner bool) Application {
 	started := &ledger.Ledger{
-		SnapshotPadding: l.snapshotPadding, SequentialCommands: l.sequentialCommands, ReplayWeight: l.replayWeight,
+		SnapshotPadding: l.snapshotPadding, ReplayWeight: l.replayWeight,
 		LacksGenesis: isLearner && l.isRestored,
 	}
 	return Application{

@@ -48,8 +48,6 @@ type pendingCommand struct {
 type Ledger struct {
 	// SnapshotPadding is the number of filler bytes in a snapshot.
 	SnapshotPadding int
-	// SequentialCommands is the number of commands after which views may hold several blocks.
-	SequentialCommands uint64
 	// ReplayWeight is that of every block.
 	ReplayWeight uint64
 	// LacksGenesis makes GetGenesisState fail.
@@ -124,11 +122,6 @@ func (l *Ledger) ForwardWork(parent *State, _ uint64, _ time.Time) (gossip []byt
 	defer l.mutex.Unlock()
 	command, found := l.pool[parent.Applied+1]
 	return nil, command.arrival, found
-}
-
-// AllowsPipelining implements consensus.Application.
-func (l *Ledger) AllowsPipelining(parent *State) bool {
-	return parent.Applied >= l.SequentialCommands
 }
 
 // Execute implements consensus.Application. A command out of order has no effect, except on the hash.

@@ -113,8 +113,6 @@ func (a *application) HasWork(parent state) bool {
 	return found
 }
 
-func (*application) AllowsPipelining(state) bool { return true }
-
 func (*application) Execute(parent state, _ *certificate.Managers, _ uint64, block []byte) (execution, error) {
 	next := parent
 	if len(block)%payloadBytes != 0 {

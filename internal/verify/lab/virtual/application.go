@@ -56,8 +56,6 @@ func (a *application) iteratePendingSessions(yield func(operator int) bool) {
 	}
 }
 
-func (a *application) AllowsPipelining(*commandCounts) bool { return true }
-
 func (a *application) HasWork(parent *commandCounts) bool {
 	for operator := range a.iteratePendingSessions {
 		if a.received[operator] > parent[operator] {
