@@ -39,13 +39,13 @@ type processCluster struct {
 
 var managerNames, workerNames = []string{"m0", "m1", "m2", "m3"}, []string{"w0", "w1"}
 
-// startPreviousRelease creates and starts a cluster with nothing but the previous release's binary.
-func startPreviousRelease(t *testing.T) *processCluster {
+// startRelease creates and starts a cluster with nothing but the binary of the release at commit.
+func startRelease(t *testing.T, commit string) *processCluster {
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, bootstrap.AdminConfigFile)
 	c := &processCluster{
 		shell:     shell{t: t, directory: directory, environment: []string{"QUORATE_CONFIG=" + configPath}},
-		oldBinary: release.BuildProgram(t, release.ExtractSource(t), "./cmd/quorate"),
+		oldBinary: release.BuildProgram(t, release.ExtractCommit(t, commit), "./cmd/quorate"),
 		newBinary: release.BuildProgram(t, repositoryRoot, "./cmd/quorate"),
 	}
 	c.nodes = launcher.New(launcher.Config{Directory: directory, Executable: c.oldBinary, Environment: c.environment})

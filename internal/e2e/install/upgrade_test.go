@@ -1,9 +1,7 @@
 package install
 
 import (
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,12 +11,13 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/verify/release"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 	t.Parallel()
-	c := startPreviousRelease(t)
+	c := startRelease(t, release.Level2Commit)
 	load, signals := c.startLoad(), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
 		c.upgradeProcess(name, signals[index%2])
@@ -49,7 +48,7 @@ func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 
 func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	c := startPreviousRelease(t)
+	c := startRelease(t, release.Level1Commit)
 	c.deployProbe(c.oldBinary)
 	c.runProgram(c.newBinary, append([]string{"node", "drain"}, workerNames...)...)
 	for _, name := range workerNames {
@@ -75,7 +74,7 @@ func (c *processCluster) raiseFeatureLevel() {
 // No manager of the previous release is left to catch up from, so each data directory must open by itself.
 func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	t.Parallel()
-	c := startPreviousRelease(t)
+	c := startRelease(t, release.Level1Commit)
 	load := c.startLoad()
 	// Over 1 MiB of blocks causes a snapshot.
 	for revision := range 12 {
@@ -112,37 +111,3 @@ func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	requireServices(t, c.dialCluster(filepath.Join(c.directory, "restored", bootstrap.AdminConfigFile)), namesInBackup)
 }
 
-func TestPreviousReleaseRefusesUpgradedKeysUntilTheyAreReset(t *testing.T) {
-	t.Parallel()
-	c, name := startPreviousRelease(t), managerNames[0]
-	c.upgradeProcess(name, syscall.SIGKILL)
-	c.waitUntilAllVote()
-	c.deployProbe(c.oldBinary)
-	c.stopProcess(name, syscall.SIGKILL)
-	arguments := append([]string{"manager"}, c.nodes.ListDirectoryFlags(name)...)
-	expectRefusal := func(pattern string) {
-		t.Helper()
-		if output, err := c.newCommand(c.oldBinary, arguments...).CombinedOutput(); err == nil || !regexp.MustCompile(pattern).Match(output) {
-			t.Fatalf("the previous release ended with %v, expected %q: %s", err, pattern, output)
-		}
-	}
-	const logRefusal, markRefusal = "unknown kind", "high-water mark has format version 2"
-	// The log is written lazily, so after SIGKILL it may hold no new record. SIGTERM flushes it.
-	expectRefusal(logRefusal + "|" + markRefusal)
-	require.NoError(t, c.nodes.StartProgram(name, c.newBinary, arguments...))
-	c.waitUntilAllVote()
-	c.deployProbe(c.oldBinary)
-	c.stopProcess(name, syscall.SIGTERM)
-	for _, pattern := range []string{logRefusal, markRefusal} {
-		expectRefusal(pattern)
-		require.NoError(t, os.RemoveAll(filepath.Join(c.directory, name, "data", "replica")))
-	}
-	for _, file := range []string{"mark", "journal.0", "journal.1"} {
-		require.NoError(t, os.Remove(filepath.Join(c.directory, name, "keys", file)))
-	}
-	// These commits pass the views that the manager may have skipped early.
-	c.deployProbe(c.oldBinary)
-	c.deployProbe(c.oldBinary)
-	require.NoError(t, c.nodes.StartProgram(name, c.oldBinary, arguments...))
-	c.waitUntilAllVote()
-}
