@@ -10,18 +10,30 @@ import (
 	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
-// Commit is the previous release, which supports feature level 1.
-const Commit = "741d9ee6fb9b5d67e88b9302c3c0ee11c17cffd8"
+// The releases, by the newest feature level that each supports.
+const (
+	Level1Commit = "741d9ee6fb9b5d67e88b9302c3c0ee11c17cffd8"
+	Level2Commit = "4e8f58e699001a87c0fdb26f7c0a8b05078d2b44"
+)
 
-// ExtractSource returns a temporary directory that holds the source of Commit. That commit is a prerequisite.
+// Commit is the previous release.
+const Commit = Level1Commit
+
+// ExtractSource is ExtractCommit for Commit.
 func ExtractSource(t testing.TB) string {
 	t.Helper()
-	if err := exec.Command("git", "cat-file", "-e", Commit).Run(); err != nil {
-		prerequisite.SkipMissing(t, "git does not find commit %s: %v", Commit, err)
+	return ExtractCommit(t, Commit)
+}
+
+// ExtractCommit returns a temporary directory that holds the source of commit, which is a prerequisite.
+func ExtractCommit(t testing.TB, commit string) string {
+	t.Helper()
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
+		prerequisite.SkipMissing(t, "git does not find commit %s: %v", commit, err)
 	}
 	sourceDirectory, archivePath := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
 	repositoryRoot := runProgram(t, exec.Command("git", "rev-parse", "--show-toplevel"))
-	runProgram(t, exec.Command("git", "-C", repositoryRoot, "archive", "--output", archivePath, Commit))
+	runProgram(t, exec.Command("git", "-C", repositoryRoot, "archive", "--output", archivePath, commit))
 	runProgram(t, exec.Command("tar", "--extract", "--file", archivePath, "--directory", sourceDirectory))
 	return sourceDirectory
 }
