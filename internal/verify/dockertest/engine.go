@@ -66,6 +66,10 @@ func NewEngine(options EngineOptions) (*Engine, error) {
 	if e.Client, err = client.New(client.WithHost(e.Host)); err != nil {
 		return nil, errors.Join(err, os.Remove(directory))
 	}
+	// With --userns-remap, the root of the containers must be able to search the directory.
+	if err := os.Chmod(directory, 0o711); err != nil {
+		return nil, errors.Join(err, os.Remove(directory))
+	}
 	// As a mount point, the directory can be detached together with all that the engine has mounted in it.
 	err = errors.Join(syscall.Mount(directory, directory, "", syscall.MS_BIND, ""), os.WriteFile(filepath.Join(directory, "daemon.json"), []byte("{}"), 0o600))
 	if err == nil {

@@ -17,7 +17,8 @@ type Driver interface {
 	// GetTraits returns the same value at every call.
 	GetTraits() Traits
 	// Attach returns every task that has been started and not removed. Until Detach, the driver then calls
-	// report, from any goroutine, when a task becomes healthy or exits. report does not block or call the driver.
+	// report, from any goroutine, when a task becomes healthy, begins to fail or exits. report does not block or
+	// call the driver.
 	Attach(report func(Status)) ([]Record, error)
 	// Detach stops the reports. Tasks keep running.
 	Detach()
@@ -84,6 +85,8 @@ type Status struct {
 	Started  bool
 	// Healthy is set together with Started for a task that has no health check.
 	Healthy bool
+	// Failing is set when the driver begins to stop the task by itself, as after a failed health check.
+	Failing bool
 	Exited  bool
 	// ExitCode is not 0 for every failure, a failed start and a failed health check included.
 	ExitCode int32
@@ -101,6 +104,7 @@ func (s Status) Merge(other Status) Status {
 	s.Prepared = s.Prepared || other.Prepared
 	s.Started = s.Started || other.Started
 	s.Healthy = s.Healthy || other.Healthy
+	s.Failing = s.Failing || other.Failing
 	if other.Exited && !s.Exited {
 		s.Exited, s.ExitCode, s.Message = true, other.ExitCode, other.Message
 	}

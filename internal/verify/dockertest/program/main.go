@@ -31,9 +31,10 @@ var steps = map[string]func(value string) error{
 	"allocate": func(mib string) error {
 		return ignoreCount(io.Discard.Write(bytes.Repeat([]byte{1}, parseNumber(mib)<<20)))
 	},
-	"serve": serveHTTP,
-	"get":   printURL,
-	"sleep": func(ms string) error { time.Sleep(time.Duration(parseNumber(ms)) * time.Millisecond); return nil },
+	"serve":      serveHTTP,
+	"get":        printURL,
+	"sleep":      func(ms string) error { time.Sleep(time.Duration(parseNumber(ms)) * time.Millisecond); return nil },
+	"write-once": writeOnce,
 	// wait returns at SIGTERM or SIGUSR1, which all other steps ignore.
 	"wait": func(string) error { return ignoreCount(fmt.Println("signal:", <-stopSignals)) },
 	"exit": func(status string) error { os.Exit(parseNumber(status)); return nil },
@@ -110,4 +111,12 @@ func printURL(url string) error {
 	}
 	defer response.Body.Close()
 	return ignoreCount(io.Copy(os.Stdout, io.MultiReader(response.Body, strings.NewReader("\n"))))
+}
+
+// writeOnce creates a file, and exits with status 0 if it exists, so that the later steps run only the first time.
+func writeOnce(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		os.Exit(0)
+	}
+	return os.WriteFile(path, nil, 0o644)
 }

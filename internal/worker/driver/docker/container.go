@@ -22,6 +22,10 @@ import (
 // convertSpec returns the engine's description of a task's container, without the mounts of its secrets and configs.
 func (d *Driver) convertSpec(r *record, spec *api.TaskSpec, image *localImage) (client.ContainerCreateOptions, error) {
 	settings := cmp.Or(spec.Container, &api.ContainerSpec{})
+	if len(settings.Hostname) > maxHostnameBytes {
+		return client.ContainerCreateOptions{}, fmt.Errorf("the hostname has %d bytes, limit %d: %q",
+			len(settings.Hostname), maxHostnameBytes, settings.Hostname)
+	}
 	config := &container.Config{
 		Image: image.reference, Env: slices.Concat(spec.Env, r.getIdentity().ListVariables()), WorkingDir: spec.WorkingDirectory,
 		User: settings.User, Hostname: settings.Hostname, Labels: convertLabels(settings.Labels),
@@ -118,7 +122,7 @@ func convertMount(source *api.Mount) mount.Mount {
 	case api.MountType_MOUNT_TYPE_BIND:
 		// A grant names the cleaned path. The kernel would resolve "link/.." to another one.
 		converted.Type, converted.Source = mount.TypeBind, path.Clean(source.Source)
-		// Before API version 1.44, the mounts below a read-only bind mount stay writable.
+		// listSubmounts adds the mounts below a read-only source.
 		converted.BindOptions = &mount.BindOptions{Propagation: mount.Propagation(source.Propagation), NonRecursive: source.ReadOnly}
 	case api.MountType_MOUNT_TYPE_TMPFS:
 		converted.Type = mount.TypeTmpfs

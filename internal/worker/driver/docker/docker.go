@@ -41,6 +41,8 @@ type Config struct {
 	SecretsDirectory string
 	// EngineTimeout is how long the engine may be unavailable before the driver stops waiting for it. Default: 30 s.
 	EngineTimeout time.Duration
+	// PullTimeout is how long a pull may report no progress. Default: 5 minutes.
+	PullTimeout time.Duration
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -52,6 +54,10 @@ type Driver struct {
 	lock   *flock.Flock
 	logs   *logstore.Store
 	router *overlay.Router
+
+	imageAccess  *imageAccessStore
+	pullWatchdog pullWatchdog
+
 	// routerError, if set, is why router does not run.
 	routerError error
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
@@ -96,6 +102,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		creations: semaphore.NewWeighted(maxConcurrentRequests), removals: semaphore.NewWeighted(maxConcurrentRequests),
 		tasks: map[uint64]*task{}, removedTasks: map[uint64]*task{}, pulls: map[string]chan struct{}{},
 	}
+	d.pullWatchdog.timeout = cmp.Or(config.PullTimeout, defaultPullTimeout)
 	if d.engine, err = client.New(client.WithHost(config.Host)); err != nil {
 		return nil, err
 	}
@@ -128,6 +135,10 @@ func (d *Driver) openDirectory() error {
 	if !isLocked {
 		return cmp.Or(err, fmt.Errorf("directory %s is in use by another worker", directory))
 	}
+	d.imageAccess, err = openImageAccessStore(directory)
+	if err != nil {
+		return err
+	}
 	d.owner, err = loadOwner(directory)
 	return err
 }
@@ -152,6 +163,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		}
 		t := d.newTask(adopted)
 		t.containerID = summary.ID
+		t.failure = d.loadFailure(t)
 		if states[t], err = d.inspectState(ctx, t); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package docker
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/mount"
+	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/secret/memlock"
@@ -43,9 +46,41 @@ func (d *Driver) chooseFilesDirectory(spec *api.TaskSpec) string {
 	return filepath.Join(d.config.SecretsDirectory, d.getFilesPrefix()+rand.Text())
 }
 
-func (d *Driver) writeFiles(t *task, request driver.Task) (mounts []mount.Mount, err error) {
+// addFileMounts adds to host the mounts that depend on this machine: the submounts, and the task's secrets and configs.
+func (d *Driver) addFileMounts(ctx context.Context, t *task, request driver.Task, host *container.HostConfig) error {
+	submounts, err := d.listSubmounts(ctx, host.Mounts)
+	if err != nil {
+		return err
+	}
+	fileMounts, err := d.writeFiles(ctx, t, request)
+	host.Mounts = slices.Concat(host.Mounts, submounts, fileMounts)
+	return err
+}
+
+// fileOwner is a user and a group of the host.
+type fileOwner struct{ uid, gid int }
+
+// getContainerRoot returns the host's IDs for a container's root, which differ from 0 with dockerd --userns-remap.
+func (d *Driver) getContainerRoot(ctx context.Context) (root fileOwner, _ error) {
+	engine, err := d.engine.Info(ctx, client.InfoOptions{})
+	if err != nil || !slices.Contains(engine.Info.SecurityOptions, "name=userns") {
+		return root, err
+	}
+	// The API exposes the mapping only as the name of the data directory.
+	_, err = fmt.Sscanf(filepath.Base(engine.Info.DockerRootDir), "%d.%d", &root.uid, &root.gid)
+	if err != nil {
+		return root, fmt.Errorf("the engine uses userns-remap, and its data directory %s is not named UID.GID", engine.Info.DockerRootDir)
+	}
+	return root, nil
+}
+
+func (d *Driver) writeFiles(ctx context.Context, t *task, request driver.Task) (mounts []mount.Mount, err error) {
 	if t.FilesDirectory == "" {
 		return nil, nil
+	}
+	root, err := d.getContainerRoot(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if err = driver.CheckSecretsDirectory(d.config.SecretsDirectory); err == nil {
 		err = os.Mkdir(t.FilesDirectory, 0o700)
@@ -72,20 +107,20 @@ func (d *Driver) writeFiles(t *task, request driver.Task) (mounts []mount.Mount,
 	// This precedes the change of owner, after which the agent may be unable to read a file.
 	d.lockFiles(t)
 	for index, reference := range references {
-		if err := setAccess(mounts[index].Source, reference); err != nil {
+		if err := setAccess(mounts[index].Source, reference, root); err != nil {
 			return nil, err
 		}
 	}
 	return mounts, nil
 }
 
-func setAccess(path string, reference fileReference) error {
+func setAccess(path string, reference fileReference, root fileOwner) error {
 	mode := fs.FileMode(cmp.Or(reference.GetMode(), defaultFileMode)).Perm()
 	if err := os.Chmod(path, mode); err != nil {
 		return err
 	}
 	uid, gid := int(reference.GetUid()), int(reference.GetGid())
-	err := os.Chown(path, uid, gid)
+	err := os.Chown(path, root.uid+uid, root.gid+gid)
 	if !errors.Is(err, fs.ErrPermission) {
 		return err
 	}

@@ -6,11 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
+	"os"
 	"slices"
+	"syscall"
 	"time"
 
+	"github.com/containerd/errdefs"
 	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
 	"github.com/moby/moby/api/pkg/stdcopy"
 	"github.com/moby/moby/client"
@@ -46,7 +50,7 @@ func mergeHealthCheck(check *api.HealthCheck, image *imagespec.DockerOCIImageCon
 }
 
 func (d *Driver) runHealthCheck(t *task) {
-	p := &prober{engine: d.engine, containerID: t.containerID, check: t.HealthCheck}
+	p := &prober{engine: d.engine, task: t, logger: d.config.Logger}
 	probe := p.probeNetwork
 	if len(t.HealthCheck.Command) > 0 {
 		probe = p.probeCommand
@@ -60,26 +64,22 @@ func (d *Driver) runHealthCheck(t *task) {
 		}
 	})
 	if err != nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.stopTask(t, "unhealthy: "+err.Error())
+		d.failTask(t, "unhealthy: "+err.Error())
 	}
 }
 
 // prober probes one container. A failure of the engine says nothing about the container, so it does not count.
 type prober struct {
-	engine      *client.Client
-	containerID string
-	check       *api.HealthCheck
+	engine *client.Client
+	task   *task
+	logger *slog.Logger
 	// address is the container's IP address, once it is known.
 	address string
-	// unfinishedExecID is a probe whose exit has not been seen.
-	unfinishedExecID string
 }
 
 func (p *prober) probeNetwork(ctx context.Context) error {
 	if p.address == "" {
-		inspected, err := p.engine.ContainerInspect(ctx, p.containerID, client.ContainerInspectOptions{})
+		inspected, err := p.engine.ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
 		if err != nil || !isRunning(inspected.Container.State) {
 			return driver.ErrProbeUnavailable
 		}
@@ -96,17 +96,15 @@ func (p *prober) probeNetwork(ctx context.Context) error {
 			return errors.New("the container has no IP address")
 		}
 	}
-	return driver.ProbeNetwork(ctx, p.check, p.address)
+	return driver.ProbeNetwork(ctx, p.task.HealthCheck, p.address)
 }
 
 func (p *prober) probeCommand(ctx context.Context) error {
-	// The engine cannot kill a command that has timed out, so no further one starts until it has exited.
-	if p.unfinishedExecID != "" {
-		if _, err := p.waitForExec(ctx); errors.Is(err, context.DeadlineExceeded) {
-			return err
-		}
+	options := client.ExecCreateOptions{Cmd: p.task.HealthCheck.Command, AttachStdout: true, AttachStderr: true}
+	created, err := p.engine.ExecCreate(ctx, p.task.containerID, options)
+	if errdefs.IsConflict(err) && p.isPaused(ctx) {
+		return errors.New("the container is paused")
 	}
-	created, err := p.engine.ExecCreate(ctx, p.containerID, client.ExecCreateOptions{Cmd: p.check.Command, AttachStdout: true, AttachStderr: true})
 	if err != nil {
 		return driver.ErrProbeUnavailable
 	}
@@ -116,29 +114,59 @@ func (p *prober) probeCommand(ctx context.Context) error {
 	}
 	defer attached.Close()
 	defer context.AfterFunc(ctx, attached.Close)()
-	p.unfinishedExecID = created.ID
+	defer func() {
+		if ctx.Err() != nil {
+			p.killExec(created.ID)
+		}
+	}()
 	var output []byte
 	keepPrefix := writerFunc(func(data []byte) { output = append(output, data[:min(len(data), maxProbeOutputBytes-len(output))]...) })
 	// The exit code decides, also if the stream breaks.
 	if _, _ = stdcopy.StdCopy(keepPrefix, keepPrefix, attached.Reader); ctx.Err() != nil {
 		return ctx.Err()
 	}
-	exitCode, err := p.waitForExec(ctx)
+	exitCode, err := p.waitForExec(ctx, created.ID)
 	if err == nil && exitCode != 0 {
 		return fmt.Errorf("exit status %d and output %q", exitCode, bytes.TrimSpace(output))
 	}
 	return err
 }
 
+func (p *prober) isPaused(ctx context.Context) bool {
+	inspected, err := p.engine.ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
+	return err == nil && inspected.Container.State != nil && inspected.Container.State.Paused
+}
+
+// killExec kills a probe that has timed out, with its process group. The engine has no request for that.
+func (p *prober) killExec(execID string) {
+	ctx, cancel := context.WithTimeout(p.task.ctx, requestTimeout)
+	defer cancel()
+	inspected, err := p.engine.ExecInspect(ctx, execID, client.ExecInspectOptions{})
+	// The PID is one of the engine's namespace, which need not be the agent's.
+	if err != nil || !inspected.Running || !p.task.hasProcess(inspected.PID) {
+		return
+	}
+	// The runtime makes each probe the leader of a session.
+	err = syscall.Kill(-inspected.PID, syscall.SIGKILL)
+	if errors.Is(err, syscall.EPERM) {
+		p.logger.Warn("the worker needs CAP_KILL to kill a health probe that has timed out", "task", p.task.ID)
+	}
+}
+
+// hasProcess reports whether the process with pid is known to be in the container's control group.
+func (t *task) hasProcess(pid int) bool {
+	controlGroups, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	return err == nil && bytes.Contains(controlGroups, []byte(t.containerID))
+}
+
 // waitForExec polls, because the engine can close a command's output before it records the exit code.
-func (p *prober) waitForExec(ctx context.Context) (exitCode int, _ error) {
+func (p *prober) waitForExec(ctx context.Context, execID string) (exitCode int, _ error) {
 	for delay := time.Millisecond; ; delay = min(2*delay, retryInterval) {
-		inspected, err := p.engine.ExecInspect(ctx, p.unfinishedExecID, client.ExecInspectOptions{})
+		inspected, err := p.engine.ExecInspect(ctx, execID, client.ExecInspectOptions{})
 		if err != nil {
 			return 0, driver.ErrProbeUnavailable
 		}
 		if !inspected.Running {
-			p.unfinishedExecID = ""
 			return inspected.ExitCode, nil
 		}
 		if err := wait.Sleep(ctx, delay); err != nil {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/containerd/errdefs"
 	"github.com/distribution/reference"
 	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
 	"github.com/moby/moby/api/pkg/authconfig"
@@ -23,12 +22,15 @@ import (
 
 // localImage is an image that the engine has.
 type localImage struct {
-	reference string
-	config    *imagespec.DockerOCIImageConfig
+	id, reference string
+	// isFromRegistry is false for an image that was built or loaded on this machine.
+	isFromRegistry bool
+	config         *imagespec.DockerOCIImageConfig
 }
 
-// ensureImage pulls the task's image, unless the engine has its digest. The engine verifies what it pulls against the
-// digest. As in Swarm, an unresolved tag is pulled for every task, and the engine's copy serves if that fails.
+// ensureImage pulls the task's image, unless the engine has its digest and the registry has admitted the service to it
+// before. The engine verifies what it pulls against the digest. As in Swarm, an unresolved tag is pulled for every task,
+// and the engine's copy serves if that fails.
 func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localImage, error) {
 	spec := request.Spec
 	if !spec.HasImageDigest() && !spec.UnresolvedImage {
@@ -38,25 +40,61 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 	if err != nil {
 		return nil, err
 	}
+	wasCached := false
 	for {
 		// The first inspection also waits for an engine that is restarting.
-		if image, err := d.inspectImage(ctx, name); err == nil && spec.HasImageDigest() || ignoreNotFound(err) != nil {
-			return image, err
+		image, err := d.inspectImage(ctx, name)
+		if ignoreNotFound(err) != nil {
+			return nil, err
+		}
+		wasCached = err == nil
+		if wasCached && spec.HasImageDigest() && d.imageAccess.getAccess(image.id).admitsService(request.Service) {
+			return image, nil
 		}
 		if d.acquirePull(ctx, name.String()) {
 			break
 		}
 	}
-	pullErr := d.pullImage(ctx, name, request)
-	d.releasePull(name.String())
+	defer d.releasePull(name.String())
+	credentials, pullErr := encodeCredentials(name, request)
+	if pullErr == nil {
+		pullErr = d.pullImage(ctx, name, credentials)
+	}
 	image, err := d.inspectImage(ctx, name)
-	if pullErr != nil && errdefs.IsNotFound(err) {
-		return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviateDigest(describeEngineError(pullErr), name))
+	if pullErr == nil && err == nil && spec.HasImageDigest() {
+		// The engine pulls a digest whose manifest it has without asking the registry.
+		if wasCached || len(d.imageAccess.getAccess(image.id).Services) > 0 {
+			pullErr = d.checkRegistryAccess(ctx, name, credentials)
+		}
 	}
-	if pullErr != nil && err == nil {
+	switch {
+	case pullErr == nil && err == nil:
+		return image, d.imageAccess.recordPull(ctx, image.id, request.Service, credentials == "", d.listImageIDs)
+	case pullErr == nil || ignoreNotFound(err) != nil:
+		return nil, err
+	case err == nil && d.imageAccess.getAccess(image.id).allowsFallback(request.Service, image, pullErr):
 		d.config.Logger.Warn("cannot pull an image; running the engine's copy", "image", spec.Image, "error", pullErr)
+		return image, nil
 	}
-	return image, err
+	return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviateDigest(describeEngineError(pullErr), name))
+}
+
+// checkRegistryAccess makes the engine request the manifest of an image from its registry.
+func (d *Driver) checkRegistryAccess(ctx context.Context, name reference.Named, credentials string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := d.engine.DistributionInspect(ctx, name.String(), client.DistributionInspectOptions{EncodedRegistryAuth: credentials})
+	return err
+}
+
+func (d *Driver) listImageIDs(ctx context.Context) (imageIDs []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	listed, err := d.engine.ImageList(ctx, client.ImageListOptions{All: true})
+	for _, image := range listed.Items {
+		imageIDs = append(imageIDs, image.ID)
+	}
+	return imageIDs, err
 }
 
 // abbreviateDigest leaves room for the cause in a task's status message.
@@ -75,7 +113,10 @@ func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*local
 	for {
 		inspected, err := d.engine.ImageInspect(ctx, familiarName)
 		if err == nil {
-			return &localImage{reference: familiarName, config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{})}, nil
+			return &localImage{
+				id: inspected.ID, reference: familiarName, isFromRegistry: len(inspected.RepoDigests) > 0,
+				config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{}),
+			}, nil
 		}
 		if !client.IsErrConnectionFailed(err) || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
 			return nil, err
@@ -108,15 +149,11 @@ func (d *Driver) releasePull(name string) {
 	delete(d.pulls, name)
 }
 
-func (d *Driver) pullImage(ctx context.Context, name reference.Named, request driver.Task) error {
-	credentials, err := encodeCredentials(name, request)
-	if err != nil {
-		return err
-	}
+func (d *Driver) pullImage(ctx context.Context, name reference.Named, credentials string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	progressTimer := time.AfterFunc(pullProgressTimeout, func() { cancel(fmt.Errorf("no progress for %v", pullProgressTimeout)) })
-	defer progressTimer.Stop()
+	pull := d.pullWatchdog.watchPull(cancel)
+	defer pull.stopWatching()
 	response, err := d.engine.ImagePull(ctx, name.String(), client.ImagePullOptions{RegistryAuth: credentials})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -130,7 +167,7 @@ func (d *Driver) pullImage(ctx context.Context, name reference.Named, request dr
 		if message.Error != nil {
 			return message.Error
 		}
-		progressTimer.Reset(pullProgressTimeout)
+		pull.recordMessage(message.ID, message.Status)
 	}
 	return nil
 }

@@ -13,8 +13,12 @@ const (
 	pingInterval = time.Second
 	// closeTimeout is how long Close waits for the removals in progress.
 	closeTimeout = 5 * time.Second
-	// pullProgressTimeout is how long a pull may report no progress.
-	pullProgressTimeout = 5 * time.Minute
+	// defaultPullTimeout is that of Config.PullTimeout.
+	defaultPullTimeout = 5 * time.Minute
+	// queuedPullTimeoutFactor multiplies it for a pull that waits in the engine's queue while no other pull progresses.
+	queuedPullTimeoutFactor = 12
+	// maxHostnameBytes is HOST_NAME_MAX of Linux.
+	maxHostnameBytes = 64
 	// maxConcurrentRequests bounds the containers that are being created, and likewise those being removed.
 	maxConcurrentRequests = 8
 	// maxProbeOutputBytes is how much of a failed health check's output the task's status holds.

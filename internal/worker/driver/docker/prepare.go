@@ -96,11 +96,9 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			}
 		}
 	}
-	fileMounts, err := d.writeFiles(t, request)
-	if err != nil {
+	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
 		return err
 	}
-	options.HostConfig.Mounts = append(options.HostConfig.Mounts, fileMounts...)
 	created, err := d.engine.ContainerCreate(ctx, options)
 	if err != nil {
 		// After a conflict, the name is that of a container that this driver has not created.

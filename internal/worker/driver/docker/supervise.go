@@ -93,6 +93,10 @@ func isRunning(state *container.State) bool { return state != nil && state.Runni
 
 // superviseTask marks t as started, and starts its health check and the wait for its exit.
 func (d *Driver) superviseTask(t *task) {
+	if t.failure != "" {
+		// An earlier driver may have begun the stop.
+		d.stopTask(t, t.failure)
+	}
 	t.status.Started, t.status.Healthy = true, t.HealthCheck == nil && !t.isStopping
 	d.runInBackground(func() { d.waitForExit(t) })
 	if t.HealthCheck != nil && !t.isStopping {
@@ -179,7 +183,7 @@ func (d *Driver) stopTask(t *task, failure string) {
 	if t.isStopping || t.status.Exited {
 		return
 	}
-	t.isStopping, t.failure = true, failure
+	t.isStopping, t.failure, t.status.Failing = true, failure, failure != ""
 	d.runInBackground(func() {
 		d.sendSignal(t, t.StopSignal)
 		if wait.Sleep(t.ctx, t.StopGracePeriod) == nil {
@@ -246,6 +250,9 @@ func (d *Driver) removeTask(t *task) {
 			_, err := d.engine.ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: true, Force: true})
 			return ignoreNotFound(err)
 		})
+		if d.ctx.Err() == nil {
+			d.removeFailure(t)
+		}
 		if hasOutput {
 			if err := d.logs.Retire(t.getIdentity()); err != nil {
 				d.config.Logger.Error("cannot remove a task's log", "error", err)

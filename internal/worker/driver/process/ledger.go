@@ -52,7 +52,8 @@ func (e *entry) getProbeToken() string { return e.Token + "-probe" }
 
 func (e *entry) getStatus() driver.Status {
 	return driver.Status{
-		TaskID: e.ID, Started: e.Started, Healthy: e.Healthy, Exited: e.Exited, ExitCode: e.ExitCode, Message: e.Message,
+		TaskID: e.ID, Started: e.Started, Healthy: e.Healthy, Failing: e.Failure != "",
+		Exited: e.Exited, ExitCode: e.ExitCode, Message: e.Message,
 	}
 }
 

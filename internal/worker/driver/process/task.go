@@ -88,7 +88,7 @@ func (d *Driver) stopTask(t *task, failure string) {
 	gracePeriod := driver.GetStopGracePeriod(t.spec)
 	process := t.process
 	if t.Failure = failure; failure != "" {
-		d.saveEntry(&t.entry)
+		d.publishStatus(t)
 	}
 	process.signal(stopSignal)
 	t.killTimer = time.AfterFunc(gracePeriod, func() { process.signal(syscall.SIGKILL) })

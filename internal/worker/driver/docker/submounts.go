@@ -1,0 +1,80 @@
+package docker
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/moby/api/types/mount"
+	"github.com/moby/moby/client"
+	"github.com/moby/sys/mountinfo"
+)
+
+// skippedFileSystems are those of namespace files and of automount triggers, which hold no files of their own.
+var skippedFileSystems = []string{"nsfs", "autofs"}
+
+// listSubmounts returns a read-only bind mount for each mount point below the read-only bind mounts among mounts.
+// One recursive bind mount would leave them writable before Engine API 1.44 or Linux 5.12.
+func (d *Driver) listSubmounts(ctx context.Context, mounts []mount.Mount) ([]mount.Mount, error) {
+	if !slices.ContainsFunc(mounts, isReadOnlyBind) {
+		return nil, nil
+	}
+	engine, err := d.engine.Info(ctx, client.InfoOptions{})
+	if err != nil {
+		return nil, err
+	}
+	hostMounts, err := mountinfo.GetMounts(mountinfo.FilterFunc(func(info *mountinfo.Info) (skip, stop bool) {
+		// The mounts of other containers may be gone when this one starts.
+		isOfContainer := isBelow(info.Mountpoint, engine.Info.DockerRootDir)
+		return isOfContainer || slices.Contains(skippedFileSystems, info.FSType), false
+	}))
+	if err != nil {
+		return nil, fmt.Errorf("list the mounts of the host: %w", err)
+	}
+	var submounts []mount.Mount
+	for _, parent := range mounts {
+		if !isReadOnlyBind(parent) {
+			continue
+		}
+		source, err := filepath.EvalSymlinks(parent.Source)
+		if err != nil {
+			// The engine reports a missing source, and may have access to one that the agent cannot search.
+			source = parent.Source
+		}
+		for _, hostMount := range hostMounts {
+			if !isBelow(hostMount.Mountpoint, source) || isHidden(hostMount.Mountpoint) {
+				continue
+			}
+			target := filepath.Join(parent.Target, strings.TrimPrefix(hostMount.Mountpoint, source))
+			coversTarget := func(other mount.Mount) bool {
+				return filepath.Clean(other.Target) == target || (isBelow(other.Target, parent.Target) && isBelow(target, other.Target))
+			}
+			hasTarget := func(other mount.Mount) bool { return other.Target == target }
+			if slices.ContainsFunc(mounts, coversTarget) || slices.ContainsFunc(submounts, hasTarget) {
+				continue
+			}
+			submounts = append(submounts, mount.Mount{
+				Type: mount.TypeBind, Source: hostMount.Mountpoint, Target: target, ReadOnly: true,
+				BindOptions: &mount.BindOptions{NonRecursive: true},
+			})
+		}
+	}
+	return submounts, nil
+}
+
+func isReadOnlyBind(m mount.Mount) bool { return m.Type == mount.TypeBind && m.ReadOnly }
+
+// isBelow reports whether path is a descendant of directory.
+func isBelow(path, directory string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && relativePath != "." && filepath.IsLocal(relativePath)
+}
+
+// isHidden reports whether a later mount covers mountPoint. Its path is then missing, or may lead elsewhere through a
+// symbolic link.
+func isHidden(mountPoint string) bool {
+	resolved, err := filepath.EvalSymlinks(mountPoint)
+	return err != nil || resolved != mountPoint
+}

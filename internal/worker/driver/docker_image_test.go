@@ -1,0 +1,99 @@
+package driver_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/go-containerregistry/pkg/authn"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/random"
+	"github.com/moby/moby/client"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/worker/driver/docker"
+)
+
+func TestDockerCachedPrivateImageRunsOnlyForServicesThatTheRegistryAdmits(t *testing.T) {
+	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
+	registry.Credentials.Store(&authn.Basic{Username: "user", Password: "password"})
+	image := lo.Must(registry.PushProgram("cached:1", v1.Config{Cmd: []string{"print=cached"}}))
+	tag, _, _ := strings.Cut(image, "@")
+	login := fmt.Sprintf(`{"auths": {%q: {"username": "user", "password": "password"}}}`, registry.Address)
+	wrongLogin := strings.Replace(login, `"password"}`, `"wrong"}`, 1)
+	var taskID uint64
+	prepareTask := func(service, image string, logins ...string) error {
+		spec := &api.TaskSpec{Image: image, UnresolvedImage: !strings.Contains(image, "@")}
+		if len(logins) > 0 {
+			spec.Secrets = []*api.SecretReference{{Name: "login", RegistryCredentials: true}}
+		}
+		taskID++
+		task := createTask(taskID, spec, logins...)
+		task.Service = service
+		return f.Prepare(t.Context(), task)
+	}
+	require.NoError(t, prepareTask("owner", image, login))
+	require.NoError(t, prepareTask("owner", tag, login))
+	require.ErrorContains(t, prepareTask("other", image), "credentials")
+	require.ErrorContains(t, prepareTask("other", image, wrongLogin), "unauthorized")
+	require.ErrorContains(t, prepareTask("other", tag), "credentials")
+
+	f.closeDriver()
+	require.NoError(t, os.RemoveAll(f.directory))
+	f.restartAgent()
+	require.ErrorContains(t, prepareTask("other", image), "credentials", "without a record, the registry decides")
+	require.NoError(t, prepareTask("owner", image, login))
+
+	registry.Close()
+	f.restartAgent()
+	require.NoError(t, prepareTask("owner", image, login))
+	require.ErrorContains(t, prepareTask("other", image), "connection refused")
+	alias := registry.Address + "/alias:1"
+	lo.Must(shared.engine.ImageTag(t.Context(), client.ImageTagOptions{Source: tag, Target: alias}))
+	require.ErrorContains(t, prepareTask("other", alias), "connection refused")
+}
+
+func TestDockerPullTimeoutExcludesTheTimeInTheEngineQueue(t *testing.T) {
+	// The test occupies the download slots of the shared engine, so it does not run in parallel.
+	const pullTimeout, downloadSlotCount = 3 * time.Second, 3
+	f, registry := newDockerFixture(t), dockertest.StartRegistry(t)
+	blocking, queued := lo.Must(random.Image(64, downloadSlotCount)), lo.Must(random.Image(64, 1))
+	blockingName, queuedName := lo.Must(registry.PushImage("blocking:1", blocking)), lo.Must(registry.PushImage("queued:1", queued))
+	var blockedCount atomic.Int32
+	released := make(chan struct{})
+	releaseSlots := sync.OnceFunc(func() { close(released) })
+	defer releaseSlots()
+	registry.BeforeRequest.Store(new(func(request *http.Request) {
+		isConfig := strings.HasSuffix(request.URL.Path, lo.Must(blocking.ConfigName()).Hex)
+		if strings.Contains(request.URL.Path, "/blocking/blobs/") && !isConfig {
+			blockedCount.Add(1)
+			<-released
+		}
+	}))
+	foreignPull := lo.Must(shared.engine.ImagePull(t.Context(), blockingName, client.ImagePullOptions{}))
+	defer foreignPull.Close()
+	f.waitUntil("all download slots are in use", func() bool { return blockedCount.Load() == downloadSlotCount })
+
+	f.closeDriver()
+	f.Driver = lo.Must(docker.Open(t.Context(), docker.Config{
+		Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory, PullTimeout: pullTimeout,
+	}))
+	queuedResult := make(chan error, 1)
+	go func() {
+		queuedResult <- f.Prepare(t.Context(), createTask(1, &api.TaskSpec{Image: queuedName, Command: []string{"/absent"}}))
+	}()
+	for range 2 {
+		require.ErrorContains(t, f.Prepare(t.Context(), createTask(2, &api.TaskSpec{Image: blockingName})), "no progress for 3s")
+	}
+	require.Empty(t, queuedResult, "the queued pull has ended")
+	releaseSlots()
+	require.NoError(t, <-queuedResult)
+}
