@@ -77,16 +77,30 @@ func compareBuilds(t *testing.T, actualPath, expectedPath string, firstLevel, la
 	}
 }
 
+// buildReleasedReplay builds replayPackage against the state machine of commit.
+func buildReleasedReplay(t *testing.T, commit string, environment ...string) string {
+	sourceDirectory := release.ExtractCommit(t, commit)
+	require.NoError(t, os.RemoveAll(filepath.Join(sourceDirectory, replayPackage)))
+	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, replayPackage), os.DirFS(replayPackage)))
+	return release.BuildProgram(t, sourceDirectory, replayPackage, environment...)
+}
+
 func TestLevel1MatchesThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	sourceDirectory := release.ExtractSource(t)
-	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, replayPackage), os.DirFS(replayPackage)))
 	var environment []string
 	if unicode.Version != "15.0.0" {
-		// The previous release computes other hashes with other Unicode tables.
+		// That release computes other hashes with other Unicode tables.
 		environment = []string{"GOTOOLCHAIN=go1.26.8"}
 	}
-	compareBuilds(t, release.BuildProgram(t, ".", replayPackage), release.BuildProgram(t, sourceDirectory, replayPackage, environment...), 1, 1, *historyCount)
+	expectedPath := buildReleasedReplay(t, release.Level1Commit, environment...)
+	compareBuilds(t, release.BuildProgram(t, ".", replayPackage), expectedPath, 1, 1, *historyCount)
+}
+
+func TestLevel2MatchesThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	actualPath, expectedPath := release.BuildProgram(t, ".", replayPackage), buildReleasedReplay(t, release.Level2Commit)
+	compareBuilds(t, actualPath, expectedPath, 2, 2, *historyCount)
+	compareBuilds(t, actualPath, expectedPath, 1, 2, *historyCount/3)
 }
 
 func TestOtherBuildsComputeTheSameHashes(t *testing.T) {

@@ -38,6 +38,8 @@ type historyGenerator struct {
 	sessions    map[string]*session
 	workerCount int
 	maxReplicas uint32
+	// hasContainers adds what feature level 2 introduced: containers, networks, held tasks and workers' conditions.
+	hasContainers bool
 	// unresponsiveMask has bit i set while the workers whose index is i modulo 64 send no heartbeats.
 	unresponsiveMask uint64
 	lastCommandID    certificate.Hash
@@ -65,6 +67,9 @@ func (g *historyGenerator) drawWorkerSpec(name string) *api.WorkerSpec {
 	spec.Region, spec.Address, spec.Labels = drawElement(g.random, "east", "West", "north", ""), "host.test", []*api.Label{g.drawLabel()}
 	spec.Key = derivePublicKey(fmt.Sprint(name, "/", g.state.Height()/20))
 	spec.CpuMillis = drawElement[uint32](g.random, 1000, 4000, 64_000)
+	if g.hasContainers && !g.drawOneIn(5) {
+		spec.Runtime = api.Runtime_RUNTIME_CONTAINER
+	}
 	return spec
 }
 
@@ -115,6 +120,10 @@ func (g *historyGenerator) drawServiceSpec(name string) *api.ServiceSpec {
 	if g.drawOneIn(6) {
 		spec.Task.StopSignal = drawElement(g.random, "SIGINT", "SIGTREM", "SIGRTMIN+3", "9")
 		spec.Task.Env = []string{drawElement(g.random, "A={{.Task.Slot}}", "A={{.Missing", "A=1", "A")}
+	}
+	if g.hasContainers && !g.drawOneIn(6) {
+		spec.Task.Runtime, spec.Task.UnresolvedImage = api.Runtime_RUNTIME_CONTAINER.Enum(), true
+		spec.Task.Networks = []*api.NetworkAttachment{{Name: "back", Aliases: []string{"db"}}, {Name: "front"}}[:g.random.IntN(3)]
 	}
 	return spec
 }
@@ -203,6 +212,9 @@ func (g *historyGenerator) drawTaskUpdates(workerIndex uint32) (updates []*state
 		behavior := task.SpecHash[0] % 8
 		update := &statepb.TaskStatusUpdate{TaskId: task.Id, Started: behavior != 0 || g.drawOneIn(10)}
 		update.Healthy = update.Started && behavior != 1 && g.drawOneIn(2)
+		if g.hasContainers {
+			update.Prepared = g.drawOneIn(2)
+		}
 		if behavior == 2 && g.drawOneIn(8) || g.drawOneIn(400) {
 			update.Exited, update.ExitCode, update.Message = true, g.random.Int32N(3), drawElement(g.random, unusualText...)
 		}
@@ -227,7 +239,13 @@ func (g *historyGenerator) drawReports() (reports []Report) {
 		g.unresponsiveMask = drawElement(g.random, 0, 0, 1<<g.random.IntN(8), g.random.Uint64()&g.random.Uint64(), g.random.Uint64()|g.random.Uint64())
 	}
 	report := &statepb.Report{FeatureLevel: g.state.ActiveFeatureLevel()}
-	for index := range g.state.Fleet().ListWorkers() {
+	for index, worker := range g.state.Fleet().ListWorkers() {
+		if g.hasContainers && g.drawOneIn(15) {
+			report.WorkerConditions = append(report.WorkerConditions, &statepb.WorkerCondition{
+				WorkerKey: worker.Key, LacksLease: g.drawOneIn(10), LacksEngine: g.drawOneIn(10),
+				CpuMillis: drawElement[uint32](g.random, 0, 0, 0, 900, 64_000),
+			})
+		}
 		if g.unresponsiveMask>>(index%64)&1 == 1 {
 			report.UnresponsiveWorkers = append(report.UnresponsiveWorkers, index)
 		} else {
@@ -279,19 +297,20 @@ func (g *historyGenerator) executeStep(step replayStep, reports []Report) replay
 }
 
 // generateReplaySteps returns a history that starts at firstLevel, is at lastLevel from its middle on, and includes a
-// restore. Every eighth seed has enough tasks to exhaust the work budget of blocks.
+// restore. Three of 16 seeds have enough tasks to exhaust the work budget of blocks.
 func generateReplaySteps(t testing.TB, seed uint64, firstLevel, lastLevel uint32) (steps []replayStep, last *State) {
 	const blockCount = 600
 	g := &historyGenerator{
 		cluster: newUntimedClusterAtLevel(t, firstLevel), random: rand.New(rand.NewPCG(seed, 1)), sessions: map[string]*session{},
 		workerCount: 3 + int(seed%7), maxReplicas: 10,
 	}
-	if seed%8 == 7 {
+	if seed%8 == 7 || seed%16 == 9 {
 		g.workerCount, g.maxReplicas = 70, 2500
 	}
 	steps = append(steps, g.executeStep(replayStep{Genesis: api.Encode(buildGenesisAtLevel(firstLevel))}, g.buildReports(nil, 0, 1, 2, 3)))
 	for index := range blockCount {
 		var step replayStep
+		g.hasContainers = seed/2%2 == 1 && !g.state.IsLevel1()
 		if index == blockCount*3/4 {
 			step.Genesis = g.restoreCluster()
 		}

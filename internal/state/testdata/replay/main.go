@@ -1,5 +1,5 @@
 // Command replay executes the history on standard input, and prints every value that managers must agree on: one
-// per line, as the height, a label and hexadecimal bytes. It compiles against this release and the previous one.
+// per line, as the height, a label and hexadecimal bytes. It compiles against this release and all earlier ones.
 package main
 
 import (

@@ -30,6 +30,7 @@ func Main() int {
 	root.AddCommand(
 		newDemoCommand(), newGenerateCommand(), newRunCommand(), newMatrixCommand(), newSearchCommand(), newCoreCommand(),
 		newPrepareCommand(), newManagerCommand(), newFleetCommand(), newReplayCommand(), newReplaceManagerCommand(), newCheckCommand(),
+		newExecuteCommand(),
 	)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "quorate-lab:", err)

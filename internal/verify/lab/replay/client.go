@@ -217,7 +217,7 @@ func (s *traceClient) send(next request) {
 		finish(r.recorder.recordCommand(command, next.dueAt, client.Outcome{Status: client.StatusRefused, Err: errClientKilled}, s.trust))
 		return
 	}
-	operation, err := buildOperation(event, sender)
+	operation, err := BuildOperation(event, sender)
 	if err != nil {
 		finish(r.recorder.recordCommand(command, next.dueAt, client.Outcome{Status: client.StatusRejected, Err: err}, s.trust))
 		return

@@ -8,12 +8,16 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
-// buildOperation translates a command of the trace. It fails if the API cannot express the command.
-func buildOperation(event *trace.Event, sender *client.Client) (*api.Operation, error) {
+// SecretSealer is the part of client.Client that encrypts a secret for the managers.
+type SecretSealer interface {
+	SealSecret(name string, value []byte, mode api.WriteMode, labels []*api.Label) (*api.Operation, error)
+}
+
+// BuildOperation translates a command of the trace. It fails if the API cannot express the command.
+func BuildOperation(event *trace.Event, sender SecretSealer) (*api.Operation, error) {
 	for _, number := range []*int64{event.Replicas, event.UpdateParallelism, &event.CPUMillis, &event.MemoryMiB} {
 		if number != nil && (*number < 0 || *number > math.MaxUint32) {
 			return nil, fmt.Errorf("the %s has the number %d, expected 0 to %d", event.Type, *number, uint32(math.MaxUint32))
@@ -68,6 +72,14 @@ func buildServiceSpec(event *trace.Event) *api.ServiceSpec {
 		spec.Task.Networks = append(spec.Task.Networks, &api.NetworkAttachment{Name: name})
 	}
 	return spec
+}
+
+// BuildAddWorker returns the operation that enrolls a worker of the trace with key.
+func BuildAddWorker(worker trace.Worker, key []byte) *api.Operation {
+	return &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: &api.WorkerSpec{
+		Name: worker.Name, Key: key, Region: worker.Region,
+		CpuMillis: worker.CPUMillis, MemoryMib: worker.MemoryMiB, Labels: buildLabels(worker.Labels),
+	}}}}
 }
 
 func buildLabels(values map[string]string) []*api.Label {

@@ -52,10 +52,7 @@ func (r *replay) enrolKeys(ctx context.Context) error {
 	}
 	for _, worker := range r.Plan.Fleet.ListWorkers() {
 		key := r.Plan.DeriveWorkerKey(worker.Name).Public()
-		operations = append(operations, &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: &api.WorkerSpec{
-			Name: worker.Name, Key: key[:], Region: worker.Region,
-			CpuMillis: worker.CPUMillis, MemoryMib: worker.MemoryMiB, Labels: buildLabels(worker.Labels),
-		}}}})
+		operations = append(operations, BuildAddWorker(worker, key[:]))
 	}
 	if err := waitUntilReady(ctx, r.admin); err != nil {
 		return err

@@ -1,0 +1,65 @@
+package command
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorate/quorate/internal/manager/gctuning"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/verify/lab/executebench"
+	"github.com/quorate/quorate/internal/verify/lab/generator"
+)
+
+func newExecuteCommand() *cobra.Command {
+	var options executebench.Options
+	var isJSON bool
+	var profilePath string
+	command := &cobra.Command{
+		Use:     "execute",
+		Short:   "Measure the state machine alone: execute a generated workload in blocks, without consensus",
+		Example: "  quorate-lab execute --workers 19600 --tasks 300000 --rate 4000 --duration 10s",
+		Args:    cobra.NoArgs,
+	}
+	flags := command.Flags()
+	workloadFlags := addWorkloadFlags(flags)
+	flags.Uint32Var(&options.FeatureLevel, "feature-level", state.FeatureLevel, "feature `level` of the cluster")
+	flags.DurationVar(&options.BlockInterval, "block-interval", 10*time.Millisecond, "time between two blocks")
+	flags.IntVar(&options.CrashPercent, "crash", 0, "`percent` of the services whose new tasks fail")
+	flags.IntVar(&options.FillPercent, "fill", 0, "resize the workers so that the tasks ask for this `percent` of their CPU")
+	flags.BoolVar(&options.IsPaced, "paced", false, "start each block at its time, instead of right after its parent")
+	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the timed execution to this `file`")
+	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		gctuning.Start(command.Context())
+		workloadOptions, err := workloadFlags.buildOptions()
+		if err != nil {
+			return err
+		}
+		workload, err := generator.Generate(workloadOptions)
+		if err != nil {
+			return err
+		}
+		if profilePath != "" {
+			profile, err := os.Create(profilePath)
+			if err != nil {
+				return err
+			}
+			defer profile.Close()
+			options.Profile = profile
+		}
+		report, err := executebench.Run(workload, options)
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			return json.NewEncoder(command.OutOrStdout()).Encode(report)
+		}
+		_, err = fmt.Fprint(command.OutOrStdout(), report.FormatSummary())
+		return err
+	}
+	return command
+}
