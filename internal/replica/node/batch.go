@@ -15,10 +15,14 @@ type batchReader struct {
 	// batch is the one whose blocks are arriving, or nil. expectedHash is that of its next block.
 	batch        *finalBatch
 	expectedHash certificate.Hash
-	// refusedAt is when a batch was too heavy, or zero if the manager has made good progress since. A faulty peer could
-	// put all missing blocks under one certificate, but an honest one may have no other, so the limit can be lifted.
-	refusedAt   time.Time
-	isUnlimited bool
+	// rangeHeight is the height up to which the response to a request with a range start has come, or else 0.
+	rangeHeight uint64
+	// refusedHeight is that of the last batch that was too heavy. A faulty peer could put all missing blocks under one
+	// certificate, but an honest one may have no other, so the limit can be lifted. refusedAt is the time of that
+	// refusal, or of the manager's last good progress since.
+	refusedHeight uint64
+	refusedAt     time.Time
+	isUnlimited   bool
 }
 
 // responseSize measures a response, or the part of it that was new.
@@ -52,8 +56,8 @@ func (n *Node) readEntries(source *syncSource, response *peerpb.SyncResponse) (q
 		case reader.batch != nil:
 			isValid = n.readBlock(reader, entry.GetBlock())
 		}
-		if reader.batch != nil && reader.batch.weight > maxBatchWeight && !reader.isUnlimited {
-			isValid, reader.refusedAt = false, n.now
+		if reader.batch != nil && reader.batch.getWeight() > maxBatchWeight && !reader.isUnlimited {
+			isValid, reader.refusedHeight, reader.refusedAt = false, reader.batch.checkpoint.Height, n.now
 		}
 		if !isValid {
 			reader.batch = nil
@@ -96,31 +100,40 @@ func (n *Node) readBlock(reader *batchReader, block *peerpb.Block) bool {
 	// The copy drops the fields that no hash covers.
 	verified := &peerpb.Block{Header: &peerpb.SignedHeader{Header: signed.Header, Signature: signed.Signature}, Payload: block.Payload}
 	batch.entries, batch.firstHeight = append(batch.entries, &peerpb.SyncEntry{Block: verified}), header.Height
-	batch.weight, reader.expectedHash = batch.weight+len(block.Payload)+speculativeStateBytes, header.ParentHash
+	batch.payloadBytes, reader.expectedHash = batch.payloadBytes+len(block.Payload), header.ParentHash
 	return true
 }
 
 // queueBatch ends the reader's batch, if there is one, and reports whether another may follow it.
 func (n *Node) queueBatch(reader *batchReader, queued *responseSize) bool {
-	batch, queue := reader.batch, &n.catchUp
-	if reader.batch = nil; batch == nil || batch.checkpoint.Height <= n.getFetchedHeight() {
+	batch, fetchedHeight := reader.batch, n.getFetchedHeight()
+	reader.batch = nil
+	switch {
+	case batch == nil || batch.checkpoint.Height <= fetchedHeight:
 		return true
-	}
-	if len(batch.entries) == 1 || batch.firstHeight > n.getFetchedHeight()+1 {
+	case batch.countBlocks() == 0:
+		return false
+	case batch.checkpoint.EndsEpoch():
+		// The batch may be incomplete, so it counts as no progress, and cannot wait behind a gap.
+		if batch.firstHeight <= fetchedHeight+1 {
+			n.catchUp.addBatch(batch, n.getCommittedHeight())
+		}
+		return false
+	case batch.firstHeight <= fetchedHeight+1:
+	case batch.firstHeight <= reader.rangeHeight+1 && batch.checkpoint.Height > reader.rangeHeight:
+		reader.rangeHeight = batch.checkpoint.Height
+	default:
 		return false
 	}
-	if queue.batches, queue.weight = append(queue.batches, batch), queue.weight+batch.weight; batch.checkpoint.EndsEpoch() {
-		// The batch may be incomplete, so it counts as no progress.
-		return false
-	}
+	n.catchUp.addBatch(batch, n.getCommittedHeight())
 	queued.addEntries(batch.entries...)
 	return true
 }
 
-// clearRefusals follows good progress, which shows that the manager does not depend on a heavy batch.
-func (n *Node) clearRefusals() {
+// postponeHeavyBatches follows good progress, which shows that the manager does not depend on a heavy batch.
+func (n *Node) postponeHeavyBatches() {
 	for peer := range n.peers {
-		n.peers[peer].source.reader.refusedAt = time.Time{}
+		n.peers[peer].source.reader.refusedAt = n.now
 	}
 }
 
@@ -128,7 +141,8 @@ func (n *Node) clearRefusals() {
 // second peer has sent one too, or because the others have had heavyBatchDelay.
 func (n *Node) isHeavyBatchNeeded(reader *batchReader) bool {
 	for peer := range n.peers {
-		if other := &n.peers[peer].source.reader; other != reader && !other.refusedAt.IsZero() {
+		other := &n.peers[peer].source.reader
+		if other != reader && other.refusedHeight > n.getFetchedHeight() {
 			return true
 		}
 	}

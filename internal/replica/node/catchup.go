@@ -13,30 +13,17 @@ type syncSource struct {
 	// claimedHeight is unverified. It was first seen above the committed height at claimedAt.
 	claimedHeight uint64
 	claimedAt     time.Time
-	// requestedAt is zero unless a response is due.
+	// request is nil unless a response is due. It was last sent, or its response continued, at requestedAt.
+	request     *peerpb.SyncRequest
 	requestedAt time.Time
+	// rangeStarts are those of the peer's requests that the fetched height has not reached.
+	rangeStarts []uint64
 	// retryAt follows a response that brought nothing.
 	retryAt time.Time
 	offers  []*snapshotInfo
 	reader  batchReader
 	// download may be shared with other peers.
 	download *snapshotDownload
-}
-
-// catchUpState holds the verified blocks that wait for the core.
-//
-// Every peer that claims to be ahead gets a request, so one that withholds or trickles data delays nothing. The first
-// to send a full response is then asked alone, for as long as it keeps half of that speed, so that the blocks cross the
-// link once. Requests run ahead of the execution.
-type catchUpState struct {
-	batches []*finalBatch
-	weight  int
-	// isExecuting is set once the core has the first batch.
-	isExecuting bool
-	// Only preferredPeer is asked until preferredUntil, which each of its full responses extends by preferredTimeout.
-	preferredPeer    int
-	preferredUntil   time.Time
-	preferredTimeout time.Duration
 }
 
 func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64) {
@@ -48,132 +35,124 @@ func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64)
 // SetSyncConnected records that the Sync stream to peer has been opened, replaced or closed.
 func (n *Node) SetSyncConnected(peer int, isConnected bool) {
 	source := &n.peers[peer].source
-	source.isConnected, source.requestedAt, source.reader.batch = isConnected, time.Time{}, nil
+	source.isConnected, source.request, source.reader.batch = isConnected, nil, nil
 	n.peers[peer].client.lastRequest = nil
 }
 
-// getFetchedHeight returns the height that the queued batches are certain to reach. The blocks that end an epoch repeat
-// one height, so only the core can tell whether such a batch is complete.
-func (n *Node) getFetchedHeight() uint64 {
-	height := n.getCommittedHeight()
-	if batches := n.catchUp.batches; len(batches) > 0 {
-		last := batches[len(batches)-1]
-		if last.checkpoint.EndsEpoch() {
-			return max(height, last.firstHeight-1)
-		}
-		return max(height, last.checkpoint.Height)
-	}
-	return height
-}
+func (n *Node) getFetchedHeight() uint64 { return n.catchUp.getFetchedHeight(n.getCommittedHeight()) }
 
+// requestSync keeps one request in flight to every peer that claims to be ahead. No peer waits for another, and each
+// request is for data that the manager lacks, so catch-up is about as fast as from the fastest honest peer alone.
 func (n *Node) requestSync() {
 	if n.isRetired || n.failure != nil {
 		return
 	}
 	n.discardObsoleteDownloads()
+	if n.status.Reason == "" {
+		n.hasJumped = false
+	}
 	for peer := range certificate.ManagerCount {
 		source := &n.peers[peer].source
-		if !source.isConnected || !source.requestedAt.IsZero() && !n.isDue(source.requestedAt.Add(syncTimeout)) {
+		if !source.isConnected || (source.request != nil && !n.isDue(source.requestedAt.Add(syncTimeout))) {
 			continue
 		}
-		if request := n.buildSyncRequest(peer); request != nil {
-			source.requestedAt = n.now
+		// An overdue response may still arrive, so a request for a range that is still missing is repeated as it is.
+		request := source.request
+		if request.GetRangeStart() <= n.getFetchedHeight() {
+			request = n.buildSyncRequest(source)
+		}
+		if request != nil {
+			source.request, source.requestedAt = request, n.now
 			n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncRequest: request})
 		}
 	}
 }
 
-func (n *Node) buildSyncRequest(peer int) *peerpb.SyncRequest {
-	source := &n.peers[peer].source
+// buildSyncRequest returns the next request for source, or nil if there is none now.
+func (n *Node) buildSyncRequest(source *syncSource) *peerpb.SyncRequest {
 	if n.installingHeight != 0 || !n.isDue(source.retryAt) {
 		return nil
 	}
 	if n.selectDownload(source) {
-		return source.download.requestChunk()
+		return n.buildChunkRequest(source.download)
 	}
 	height := n.getFetchedHeight()
 	// A learner gets no pings, so it polls.
 	if n.signer.Index >= 0 && source.claimedHeight <= height {
 		return nil
 	}
-	if n.catchUp.weight >= maxBatchWeight {
-		n.clearRefusals()
+	if n.catchUp.isFull() {
+		n.postponeHeavyBatches()
 		return nil
 	}
 	// A voter is often a few blocks behind a peer, and the votes in transit close that gap.
 	if n.getPhase() == PhaseVoting && !n.core.IsFarBehind() && !n.isDue(source.claimedAt.Add(lagTolerance)) {
 		return nil
 	}
-	if peer != n.catchUp.preferredPeer && !n.isDue(n.catchUp.preferredUntil) {
-		return nil
-	}
 	reader := &source.reader
-	if reader.isUnlimited = !reader.refusedAt.IsZero(); reader.isUnlimited && !n.isHeavyBatchNeeded(reader) {
+	reader.isUnlimited = reader.refusedHeight > height
+	if reader.isUnlimited && !n.isHeavyBatchNeeded(reader) {
 		return nil
 	}
-	return &peerpb.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
+	request := &peerpb.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
+	if !request.NeedsSnapshot && !reader.isUnlimited {
+		request.RangeStart, request.RangeEnd = n.assignRange(source)
+	}
+	reader.rangeHeight = request.RangeStart
+	return request
 }
 
 func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peerpb.SyncResponse) {
 	source := &n.peers[peer].source
 	isContinuation := len(response.Entries) > 0 && response.Entries[0].GetCommit() == nil
-	if source.requestedAt.IsZero() || len(response.Entries) > maxResponseEntries+1 || isContinuation && source.reader.batch == nil {
+	isExpected := source.request != nil && (!isContinuation || source.reader.batch != nil)
+	if !isExpected || len(response.Entries) > maxResponseEntries+1 {
 		return
 	}
-	elapsed, isUseful := arrivedAt.Sub(source.requestedAt), false
-	source.requestedAt, source.claimedHeight = time.Time{}, response.Height
+	isUseful := false
+	source.claimedHeight = response.Height
 	switch {
 	case response.SnapshotHeight != 0:
-		if isUseful = n.receiveChunk(source.download, response); !isUseful {
+		isUseful = n.receiveChunk(source.download, response)
+		if !isUseful {
 			source.offers = nil
 		}
 	case len(response.Entries) == 0:
 		source.offers = n.verifyOffers(response.Offers)
 	case n.core != nil:
-		source.offers = nil
+		if !isContinuation {
+			source.offers = n.verifyOffers(n.selectFasterOffers(response.Offers))
+		}
 		progress := n.readEntries(source, response)
 		if progress.isHalfFull() {
-			n.clearRefusals()
+			n.postponeHeavyBatches()
 		}
-		if isUseful = progress.entryCount > 0; source.reader.batch != nil {
+		if source.reader.batch != nil {
 			source.requestedAt = arrivedAt
 			return
 		}
-		n.catchUp.updatePreference(arrivedAt, peer, elapsed, progress.isHalfFull())
+		// A response that another peer's has overtaken is no reason to pause.
+		isUseful = progress.entryCount > 0 || n.getFetchedHeight() > source.request.Height
 	}
-	if source.reader.batch = nil; !isUseful && source.retryAt.Before(arrivedAt) {
+	source.request, source.reader.batch, source.reader.rangeHeight = nil, nil, 0
+	if !isUseful && source.retryAt.Before(arrivedAt) {
 		source.retryAt = arrivedAt.Add(n.config.Tuning.PingInterval)
-	}
-}
-
-func (c *catchUpState) updatePreference(now time.Time, peer int, elapsed time.Duration, isFull bool) {
-	switch isActive := now.Before(c.preferredUntil); {
-	case isActive && peer != c.preferredPeer:
-	case !isFull:
-		c.preferredUntil = time.Time{}
-	case isActive:
-		c.preferredUntil = now.Add(c.preferredTimeout)
-	case peer != c.preferredPeer || c.preferredUntil.IsZero():
-		// A preferred peer that has timed out started earlier, so its response time is not comparable.
-		c.preferredPeer, c.preferredTimeout = peer, min(2*elapsed, maxPreferredTimeout)
-		c.preferredUntil = now.Add(c.preferredTimeout)
 	}
 }
 
 // feedQueuedBatch gives the core the first batch. That leaves the queue when it has committed, or else when isCoreIdle.
 func (n *Node) feedQueuedBatch(isCoreIdle bool) {
-	for queue := &n.catchUp; len(queue.batches) > 0 && n.failure == nil; {
-		batch := queue.batches[0]
-		switch isMissing := batch.checkpoint.Height > n.getCommittedHeight(); {
+	queue, committedHeight := &n.catchUp, n.getCommittedHeight()
+	for queue.promoteBatches(committedHeight); len(queue.ready) > 0 && n.failure == nil; queue.removeFirstBatch() {
+		batch := queue.ready[0]
+		switch isMissing := batch.checkpoint.Height > committedHeight; {
 		case isMissing && queue.isExecuting && !isCoreIdle:
 			return
-		case isMissing && !queue.isExecuting && batch.firstHeight <= n.getCommittedHeight()+1:
+		case isMissing && !queue.isExecuting && batch.firstHeight <= committedHeight+1:
 			queue.isExecuting = true
 			n.feedBatch(batch)
 			n.scheduleWake(n.now)
 			return
 		}
-		queue.batches[0] = nil
-		queue.batches, queue.weight, queue.isExecuting = queue.batches[1:], queue.weight-batch.weight, false
 	}
 }

@@ -27,12 +27,12 @@ func (s *countingScheme) Verify(*certificate.Managers, uint32, certificate.Domai
 func newRequestingManager(t *testing.T) *testManager {
 	manager := newTestManager()
 	require.NoError(t, manager.openNode(newTestDisk(t)))
-	manager.peers[1].source.requestedAt = manager.now
+	manager.peers[1].source.request = &peerpb.SyncRequest{}
 	return manager
 }
 
 func (m *testManager) listHeldEntries() (entries []*peerpb.SyncEntry) {
-	for _, batch := range append(slices.Clip(m.catchUp.batches), m.peers[1].source.reader.batch) {
+	for _, batch := range append(slices.Concat(m.catchUp.ready, m.catchUp.ahead), m.peers[1].source.reader.batch) {
 		if batch != nil {
 			entries = append(entries, batch.entries...)
 		}

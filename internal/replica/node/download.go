@@ -18,8 +18,6 @@ type snapshotDownload struct {
 	info         *snapshotInfo
 	chunks       [][]byte
 	missingCount int
-	// cursor cycles through the missing chunks, so that the last ones are requested from every source.
-	cursor int
 }
 
 func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
@@ -57,6 +55,20 @@ func (n *Node) verifyOffers(offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 	return verified
 }
 
+// selectFasterOffers returns those offers of a peer that also serves blocks whose snapshot is faster than the blocks.
+// An honest voucher thus never supports a download that only a faulty one has proposed.
+func (n *Node) selectFasterOffers(offers []*peerpb.SnapshotOffer) []*peerpb.SnapshotOffer {
+	if n.hasJumped {
+		// On a slow link, the chain may grow during a download by enough to justify the next one, for ever.
+		return nil
+	}
+	minSkippedWeight := minSkippedIntervals * n.config.Tuning.SnapshotWeight
+	return slices.DeleteFunc(slices.Clone(offers), func(offer *peerpb.SnapshotOffer) bool {
+		manifest := offer.GetManifest()
+		return manifest.GetChainWeight() <= n.snapshots.chainWeight+max(manifest.GetSize(), minSkippedWeight)
+	})
+}
+
 // isReplacingState reports whether the manager distrusts its own snapshots, and has no other yet.
 func (n *Node) isReplacingState() bool { return n.config.ReplaceState && n.core == nil }
 
@@ -73,25 +85,47 @@ func (n *Node) shouldDownload(info *snapshotInfo) bool {
 	return voucherCount >= certificate.Witnesses && info.countChunks() > 0 && info.checkpoint.Height > n.getCommittedHeight()
 }
 
-// selectDownload gives source a download that it can serve, and reports whether there is one. It prefers one that has
-// begun. Each peer has its own, because the only peer that offers a snapshot may withhold it.
+// selectDownload gives source the best download that it can serve, and reports whether there is one. Each peer has its
+// own, because the only peer that offers a snapshot may withhold it. The choice is made anew for each chunk, so that a
+// faulty peer does not bind the others to an old snapshot by vouching for it first.
 func (n *Node) selectDownload(source *syncSource) bool {
-	for peer := range certificate.ManagerCount {
-		if begun := n.peers[peer].source.download; source.offersDownload(begun) && !source.offersDownload(source.download) {
-			source.download = begun
+	var best *snapshotDownload
+	for _, info := range source.offers {
+		candidate := n.findDownload(info)
+		if candidate == nil && n.shouldDownload(info) {
+			chunkCount := int(info.countChunks())
+			candidate = &snapshotDownload{info: info, chunks: make([][]byte, chunkCount), missingCount: chunkCount}
+		}
+		if candidate != nil && (best == nil || candidate.estimateGain() >= best.estimateGain()) {
+			best = candidate
 		}
 	}
-	for _, info := range slices.Backward(source.offers) {
-		if !source.offersDownload(source.download) && n.shouldDownload(info) {
-			n.config.Logger.Info("downloading a snapshot", "height", info.checkpoint.Height, "bytes", info.offer.Manifest.Size)
-			source.download = &snapshotDownload{info: info, chunks: make([][]byte, info.countChunks()), missingCount: int(info.countChunks())}
-		}
+	if best == nil {
+		return false
 	}
-	return source.offersDownload(source.download)
+	if n.findDownload(best.info) == nil {
+		n.config.Logger.Info("downloading a snapshot", "height", best.info.checkpoint.Height, "bytes", best.info.offer.Manifest.Size)
+	}
+	source.download = best
+	return true
 }
 
-func (s *syncSource) offersDownload(download *snapshotDownload) bool {
-	return download != nil && findOffer(s.offers, download.info)
+// findDownload returns the download of info that has begun, or nil.
+func (n *Node) findDownload(info *snapshotInfo) *snapshotDownload {
+	for peer := range certificate.ManagerCount {
+		download := n.peers[peer].source.download
+		if download != nil && download.info.offer.Manifest.EqualVT(info.offer.Manifest) {
+			return download
+		}
+	}
+	return nil
+}
+
+// estimateGain returns the weight of the blocks that the snapshot replaces, less the bytes that are still missing.
+func (d *snapshotDownload) estimateGain() float64 {
+	manifest := d.info.offer.Manifest
+	missingBytes := float64(manifest.Size) * float64(d.missingCount) / float64(len(d.chunks))
+	return float64(manifest.ChainWeight) - missingBytes
 }
 
 func (n *Node) discardObsoleteDownloads() {
@@ -102,12 +136,23 @@ func (n *Node) discardObsoleteDownloads() {
 	}
 }
 
-func (d *snapshotDownload) requestChunk() *peerpb.SyncRequest {
-	for d.chunks[d.cursor%len(d.chunks)] != nil {
-		d.cursor++
+// buildChunkRequest asks for the first missing chunk of download that the fewest peers are being asked for. The last
+// chunks are thus requested from every source, and none waits for a slow one.
+func (n *Node) buildChunkRequest(download *snapshotDownload) *peerpb.SyncRequest {
+	height, requestCounts := download.info.checkpoint.Height, map[uint64]int{}
+	for peer := range certificate.ManagerCount {
+		source := &n.peers[peer].source
+		if source.download == download && source.request.GetSnapshotHeight() == height {
+			requestCounts[source.request.ChunkIndex]++
+		}
 	}
-	d.cursor++
-	return &peerpb.SyncRequest{SnapshotHeight: d.info.checkpoint.Height, ChunkIndex: uint64((d.cursor - 1) % len(d.chunks))}
+	var best *peerpb.SyncRequest
+	for index := range uint64(len(download.chunks)) {
+		if download.chunks[index] == nil && (best == nil || requestCounts[index] < requestCounts[best.ChunkIndex]) {
+			best = &peerpb.SyncRequest{SnapshotHeight: height, ChunkIndex: index}
+		}
+	}
+	return best
 }
 
 // receiveChunk reports whether the sender still serves the snapshot.
@@ -126,7 +171,7 @@ func (n *Node) receiveChunk(download *snapshotDownload, response *peerpb.SyncRes
 	if download.chunks[index] == nil {
 		download.chunks[index] = response.Chunk
 		download.missingCount--
-		n.clearRefusals()
+		n.postponeHeavyBatches()
 		n.finishDownload(download)
 	}
 	return true
@@ -180,6 +225,7 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.OpaqueState) e
 		if err := n.installSnapshot(info, state); err != nil {
 			return err
 		}
+		n.hasJumped = true
 		for peer := range n.peers {
 			n.peers[peer].source.retryAt = n.now
 		}

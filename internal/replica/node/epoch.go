@@ -34,7 +34,10 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 	n.trust, n.signer = trust, consensus.Signer{Scheme: n.config.Scheme, Managers: managers, Index: index, Key: key}
 	n.policy = leadership.New(index, n.config.Tuning.MaxTimeout)
 	n.policy.LimitTerm(n.config.Tuning.MaxTerm)
-	n.isRetired = false
+	n.isRetired, n.journal.managerName = false, ""
+	if index >= 0 {
+		n.journal.managerName = managers.Set().Managers[index].Name
+	}
 	for epoch := managers.Epoch() - 1; index < 0 && epoch > 0 && !n.isRetired; epoch-- {
 		if earlier, err := trust.GetManagers(epoch); err == nil {
 			formerIndex, _ := n.config.Keys.FindSigningKey(earlier.Set())

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -26,6 +27,8 @@ func GetJournalPath(fs vfs.FS, keyDirectory string) string {
 type signingJournal struct {
 	file      *storage.Journal
 	clusterID certificate.Hash
+	// managerName is that of this manager, or empty while it is in no manager set. It stays the same in every epoch.
+	managerName string
 	// sequence is that of the last record. While syncedSequence is lower, file belongs to the background job.
 	sequence, syncedSequence uint64
 	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
@@ -59,6 +62,9 @@ func (j *signingJournal) readRecord(encoded []byte) error {
 		return fmt.Errorf("format version is %d, expected %d", record.FormatVersion, journalFormatVersion)
 	case !bytes.Equal(record.ClusterId, j.clusterID[:]):
 		return fmt.Errorf("it belongs to cluster %.32x, and the trust chain to cluster %s", record.ClusterId, j.clusterID)
+	case j.isOtherManager(record.ManagerName):
+		return fmt.Errorf("it belongs to manager %q, and the keys to manager %q: remove it to rejoin",
+			record.ManagerName, j.managerName)
 	}
 	j.sequence, j.rejoinEpoch = record.Sequence, record.RejoinEpoch
 	j.restoredBlocks, j.restoredRecords = append(j.restoredBlocks, record.Blocks...), append(j.restoredRecords, record.Signing...)
@@ -66,6 +72,11 @@ func (j *signingJournal) readRecord(encoded []byte) error {
 		j.addManifest(manifest)
 	}
 	return nil
+}
+
+// isOtherManager reports whether a stored manager name is known to differ from that of this manager.
+func (j *signingJournal) isOtherManager(name string) bool {
+	return name != "" && j.managerName != "" && name != j.managerName
 }
 
 // resetFile replaces the journal with one that holds the restored content.
@@ -82,7 +93,10 @@ func (j *signingJournal) appendPending(part *peerpb.JournalRecord) {
 
 func (j *signingJournal) takePending() []byte {
 	j.sequence++
-	j.appendPending(&peerpb.JournalRecord{FormatVersion: journalFormatVersion, Sequence: j.sequence, ClusterId: j.clusterID[:], RejoinEpoch: j.rejoinEpoch})
+	j.appendPending(&peerpb.JournalRecord{
+		FormatVersion: journalFormatVersion, Sequence: j.sequence, ClusterId: j.clusterID[:],
+		RejoinEpoch: j.rejoinEpoch, ManagerName: j.managerName,
+	})
 	encoded := j.pending
 	j.pending, j.spareBuffer, j.mustWrite, j.pendingSignedCount = j.spareBuffer[:0], encoded, false, 0
 	return encoded
@@ -102,6 +116,18 @@ func (j *signingJournal) appendOutput(blocks []*peerpb.Block, signed *peerpb.Sig
 
 func (j *signingJournal) hasManifest(manifest *peerpb.SnapshotManifest) bool {
 	return slices.ContainsFunc(j.manifests, manifest.EqualVT)
+}
+
+// getOldestManifestHeight returns the lowest height of the last journaledManifests snapshots, or 0 if there were fewer.
+func (j *signingJournal) getOldestManifestHeight() uint64 {
+	if len(j.manifests) < journaledManifests {
+		return 0
+	}
+	return lo.Min(lo.Map(j.manifests, func(manifest *peerpb.SnapshotManifest, _ int) uint64 {
+		// A malformed checkpoint gives height 0, which keeps the log.
+		checkpoint, _ := certificate.DecodeCheckpoint(manifest.Checkpoint)
+		return checkpoint.Height
+	}))
 }
 
 // addManifest reports whether manifest is new.

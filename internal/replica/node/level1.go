@@ -98,7 +98,7 @@ func (c *version1Content) readSigningRecord(clusterID certificate.Hash, record *
 func (j *signingJournal) adoptVersion1(content *logContent, mark highWaterMark) (loss error) {
 	records := content.version1.records
 	j.restoredBlocks, j.restoredRecords = nil, nil
-	if len(records) == 0 || content.journalSequence != 0 {
+	if len(records) == 0 || content.journalSequence != 0 || content.unnamedJournalSequence != 0 {
 		return errors.New("neither the key directory nor the log has the manager's signatures")
 	}
 	last := records[len(records)-1]

@@ -40,6 +40,7 @@ const (
 	journalAmplification  = 16
 	maxJournalGrowthBytes = 32 << 20
 	// journaledManifests is the number of its own snapshots for which a manager can vouch after a loss of its data.
+	// The log is kept from the oldest of them.
 	journaledManifests = 4
 
 	// The log writes final blocks after logWriteDelay, or once they have logWriteBytes.
@@ -62,8 +63,6 @@ const (
 	stalledPeerDelay = 2 * time.Second
 	// retainedSnapshots is the number of newest snapshots that are kept.
 	retainedSnapshots = 2
-	// retainedLogSnapshots is the number of newest snapshots since the oldest of which the log is kept.
-	retainedLogSnapshots = 4
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each requester.
 	maxOffers = retainedSnapshots + peerIndexCount
 	// maxOfferAncestors is the longest proof of an offer. A longer one is left out.
@@ -79,16 +78,26 @@ const (
 	// maxResponseEntries and maxResponseBytes end a response. One block may exceed the latter.
 	maxResponseEntries = 512
 	maxResponseBytes   = 1 << 20
-	// maxBatchWeight limits the blocks under one certificate from a peer, unless no peer has lighter ones. It is also the
-	// weight of the verified blocks at which requests pause. A block weighs its payload and speculativeStateBytes.
+	// maxBatchWeight limits the blocks under one certificate from a peer, unless no peer has lighter ones. A block
+	// weighs its payload and speculativeStateBytes.
 	maxBatchWeight        = 32 << 20
 	speculativeStateBytes = 40 << 10
 	// heavyBatchDelay gives the other peers the time to provide the same blocks under lighter certificates.
 	heavyBatchDelay = 2 * time.Second
 	// syncTimeout is the time after which a request without a response is repeated.
 	syncTimeout = 5 * time.Second
-	// maxPreferredTimeout is the longest time for which only one peer is asked.
-	maxPreferredTimeout = 2 * time.Second
+	// Requests pause while maxQueuedBlocks, or blocks with maxQueuedPayloadBytes, wait for the core.
+	maxQueuedBlocks       = 4096
+	maxQueuedPayloadBytes = 32 << 20
+	// A range has as many blocks as fill a response, within minRangeBlocks and maxRangeBlocks.
+	minRangeBlocks = 8
+	maxRangeBlocks = maxResponseEntries / 2
+	// maxRangesAhead is how many ranges above the first missing block a peer is asked for, before it is asked for that
+	// block, whoever else has been. It bounds both the memory for such ranges and the delay that a slow peer causes.
+	maxRangesAhead = 2
+	// A manager prefers a snapshot to blocks that weigh more than its bytes, and more than minSkippedIntervals times
+	// Tuning.SnapshotWeight.
+	minSkippedIntervals = 4
 	// lagTolerance is how long a voting manager may be below a peer's height before it asks for blocks.
 	lagTolerance = 50 * time.Millisecond
 

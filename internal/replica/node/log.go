@@ -24,7 +24,7 @@ type blockLocation struct {
 	commit storage.Position
 }
 
-func (l *blockLocation) isCertified() bool { return l.commit != storage.Position{} }
+func (l blockLocation) isCertified() bool { return l.commit != storage.Position{} }
 
 // queuedBatch is consecutive final blocks with the certificate of the last, before they are written.
 type queuedBatch struct {
@@ -129,10 +129,12 @@ func (l *blockLog) hasSynced(ticket syncTicket) bool { return l.finishedJob >= t
 
 func (l *blockLog) isIdle() bool { return l.startedJob == l.finishedJob && l.writeAt.IsZero() }
 
-func (l *blockLog) takeJob(journalSequence uint64) *logJob {
+func (l *blockLog) takeJob(journal *signingJournal) *logJob {
 	job := l.next
 	for _, batch := range job.batches {
-		batch.commit.JournalSequence = journalSequence
+		if journal.managerName != "" {
+			batch.commit.JournalSequence, batch.commit.ManagerName = journal.syncedSequence, journal.managerName
+		}
 	}
 	l.next, l.writeAt, l.queuedBytes = logJob{}, time.Time{}, 0
 	l.startedJob++
@@ -145,7 +147,7 @@ func (n *Node) writeLog() {
 	if log.startedJob != log.finishedJob || log.writeAt.IsZero() || n.failure != nil || !n.isDue(log.writeAt) {
 		return
 	}
-	job := log.takeJob(n.journal.syncedSequence)
+	job := log.takeJob(&n.journal)
 	n.runInBackground(func() func() {
 		err := job.writeRecords(log.records)
 		return func() {

@@ -94,14 +94,16 @@ type Node struct {
 
 	journal   signingJournal
 	log       blockLog
-	catchUp   catchUpState
+	catchUp   batchQueue
 	recovery  recoveryState
 	snapshots snapshotStore
 	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
 	installingHeight uint64
-	peers            [peerIndexCount]peerState
-	pingAt           time.Time
-	evidence         []*api.Evidence
+	// hasJumped is set from the installation of a peer's snapshot until the manager is ready.
+	hasJumped bool
+	peers     [peerIndexCount]peerState
+	pingAt    time.Time
+	evidence  []*api.Evidence
 }
 
 type peerState struct {
@@ -143,7 +145,8 @@ func (n *Node) Receive(arrivedAt time.Time, peer int, message *peerpb.PeerMessag
 	if request := message.SyncRequest; request != nil {
 		// The copy drops unknown fields.
 		n.peers[peer].client.request = &peerpb.SyncRequest{
-			Height: request.Height, NeedsSnapshot: request.NeedsSnapshot, SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex,
+			Height: request.Height, RangeStart: request.RangeStart, RangeEnd: request.RangeEnd,
+			NeedsSnapshot: request.NeedsSnapshot, SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex,
 		}
 	}
 	if peer == LearnerPeerIndex {

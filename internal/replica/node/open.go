@@ -29,7 +29,8 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 	if err != nil {
 		return err
 	}
-	if index, _ := keys.FindSigningKey(trust.Current().Set()); index < 0 || trust.Current().Epoch() != 1 {
+	index, _ := keys.FindSigningKey(trust.Current().Set())
+	if index < 0 || trust.Current().Epoch() != 1 {
 		return errors.New("only a manager of the genesis is initialized; any other starts with an empty data directory")
 	}
 	for _, path := range [...]string{storage.ListJournalFiles(GetJournalPath(fs, keys.Directory()))[0], getMarkPath(fs, keys.Directory())} {
@@ -44,7 +45,7 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 		return err
 	}
 	defer log.Close()
-	journal := signingJournal{clusterID: trust.ClusterID()}
+	journal := signingJournal{clusterID: trust.ClusterID(), managerName: trust.Current().Set().Managers[index].Name}
 	if err := journal.resetFile(fs, keys.Directory()); err != nil {
 		return err
 	}
@@ -124,10 +125,17 @@ func (n *Node) checkJournal(content *logContent, loss error) error {
 		loss = journal.adoptVersion1(content, mark)
 	case loss == nil && content.journalSequence > journal.sequence:
 		loss = fmt.Errorf("the journal ends at record %d, and the log has seen record %d", journal.sequence, content.journalSequence)
+	case loss == nil && content.unnamedJournalSequence > journal.sequence:
+		// A needless rejoin of two managers would stop the cluster for good, so the operator decides.
+		return fmt.Errorf("the signing journal ends at record %d, and the log, which does not name its manager, has seen "+
+			"record %d: if %s is a copy of another manager's, move it away; if %s is from a backup, move its journal "+
+			"files away to rejoin", journal.sequence, content.unnamedJournalSequence, n.config.DataDirectory,
+			n.config.Keys.Directory())
 	}
 	if loss != nil {
 		// The clock exceeds the sequences of the lost journal, which a backup of either directory may still hold.
-		journal.sequence = max(journal.sequence, content.journalSequence, uint64(max(n.now.UnixMicro(), 0)))
+		clock := uint64(max(n.now.UnixMicro(), 0))
+		journal.sequence = max(journal.sequence, content.journalSequence, content.unnamedJournalSequence, clock)
 		n.beginRejoin(max(n.trust.Current().Epoch(), n.log.last.Epoch), loss.Error())
 	}
 	if loss != nil || isMigrating {
@@ -191,7 +199,7 @@ func (n *Node) setAside(paths []string) error {
 // and precedes Close. The caller first waits for the background jobs.
 func (n *Node) Flush() error {
 	n.log.requestSync()
-	return n.log.takeJob(n.journal.syncedSequence).writeRecords(n.log.records)
+	return n.log.takeJob(&n.journal).writeRecords(n.log.records)
 }
 
 // Close closes the files. The caller first waits for the background jobs.

@@ -19,8 +19,10 @@ type logContent struct {
 	batches []*finalBatch
 	// uncommitted holds the blocks that no commit record has covered yet.
 	uncommitted map[certificate.Hash]loggedBlock
-	// journalSequence is the highest one that the log has seen.
+	// journalSequence is the highest one of this manager's journal that the log has seen.
 	journalSequence uint64
+	// unnamedJournalSequence is the same for the records without a manager name, if they are the last of the log.
+	unnamedJournalSequence uint64
 	// damage is nil unless a part of the log is unreadable, or does not follow the snapshot.
 	damage   error
 	version1 version1Content
@@ -38,8 +40,8 @@ type finalBatch struct {
 	entries    []*peerpb.SyncEntry
 	// firstHeight is that of the oldest block.
 	firstHeight uint64
-	// weight estimates the memory that a batch from a peer takes until it has committed.
-	weight int
+	// payloadBytes is set only for a batch from a peer.
+	payloadBytes int
 }
 
 // readLog opens the log and indexes it. A log that is empty or damaged is left closed.
@@ -131,9 +133,23 @@ func (n *Node) readCommit(content *logContent, position storage.Position, record
 	default:
 		content.batches, content.height = append(content.batches, batch), checkpoint.Height
 	}
-	n.log.last, content.journalSequence = getPosition(&checkpoint), max(content.journalSequence, record.JournalSequence)
+	n.log.last = getPosition(&checkpoint)
+	content.readJournalSequence(&n.journal, record)
 	maps.DeleteFunc(content.uncommitted, func(_ certificate.Hash, logged loggedBlock) bool { return n.log.last.Reaches(logged.position) })
 	return nil
+}
+
+// readJournalSequence ignores the sequences of other managers' journals, which a log that was copied from a peer holds.
+func (c *logContent) readJournalSequence(journal *signingJournal, record *peerpb.CommitRecord) {
+	if record.ManagerName == "" {
+		c.unnamedJournalSequence = max(c.unnamedJournalSequence, record.JournalSequence)
+		return
+	}
+	// The writer of record has compared the earlier ones with its own journal.
+	c.unnamedJournalSequence = 0
+	if !journal.isOtherManager(record.ManagerName) {
+		c.journalSequence = max(c.journalSequence, record.JournalSequence)
+	}
 }
 
 // feedBatch gives the core a batch, which its next Steps execute and commit.

@@ -108,21 +108,51 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 	}
 	if !request.NeedsSnapshot && len(above) > 0 && above[0].height == request.Height+1 {
 		client.pinnedHeight, client.pinnedAt = request.Height, n.now
-		return func() (*peerpb.SyncResponse, []blockLocation, error) { return n.log.readFinalBlocks(above) }
-	}
-	response := &peerpb.SyncResponse{}
-	for _, info := range n.snapshots.stored {
-		if offer := info.offer; info.checkpoint.Height > request.Height {
-			if len(offer.Proof.GetAncestors()) > maxOfferAncestors {
-				offer = &peerpb.SnapshotOffer{Manifest: offer.Manifest}
-			}
-			response.Offers = append(response.Offers, offer)
+		locations, offers := n.log.selectRange(request), n.listOffers(request.Height, maxMergedBlocks)
+		return func() (*peerpb.SyncResponse, []blockLocation, error) {
+			response := &peerpb.SyncResponse{Offers: offers}
+			remaining, err := n.log.appendFinalBlocks(response, locations)
+			return response, remaining, err
 		}
 	}
+	response := &peerpb.SyncResponse{Offers: n.listOffers(request.Height, maxOfferAncestors)}
 	if request.Height < n.getCommittedHeight() {
 		n.scheduleSnapshotForStalledPeer(client)
 	}
 	return func() (*peerpb.SyncResponse, []blockLocation, error) { return response, nil, nil }
+}
+
+// listOffers returns the offers of the snapshots above height, without the proofs of more than maxAncestorCount.
+func (n *Node) listOffers(height uint64, maxAncestorCount int) (offers []*peerpb.SnapshotOffer) {
+	for _, info := range n.snapshots.stored {
+		offer := info.offer
+		if len(offer.Proof.GetAncestors()) > maxAncestorCount {
+			offer = &peerpb.SnapshotOffer{Manifest: offer.Manifest}
+		}
+		if info.checkpoint.Height > height {
+			offers = append(offers, offer)
+		}
+	}
+	return offers
+}
+
+// selectRange returns the blocks that request asks for, which end with a certified one.
+func (l *blockLog) selectRange(request *peerpb.SyncRequest) []blockLocation {
+	locations := l.listFinalAbove(max(request.Height, request.RangeStart))
+	if !slices.ContainsFunc(locations[:min(len(locations), maxResponseEntries)], blockLocation.isCertified) {
+		// The log lacks the range, or has it in a batch that the requester can verify only as a whole.
+		return l.listFinalAbove(request.Height)
+	}
+	if request.RangeEnd == 0 {
+		return locations
+	}
+	lastIndex := slices.IndexFunc(locations[:min(len(locations), 2*maxResponseEntries)], func(location blockLocation) bool {
+		return location.height >= request.RangeEnd && location.isCertified()
+	})
+	if lastIndex < 0 {
+		return locations
+	}
+	return locations[:lastIndex+1]
 }
 
 func (n *Node) prepareChunk(client *syncClient, request *peerpb.SyncRequest) responseReader {
@@ -141,28 +171,30 @@ func (n *Node) prepareChunk(client *syncClient, request *peerpb.SyncRequest) res
 	}
 }
 
-// readFinalBlocks reads the first certificates of locations, each followed by its blocks from the newest down, so
-// that the receiver can verify every entry when it arrives. The blocks of the last certificate may not all fit.
-func (l *blockLog) readFinalBlocks(locations []blockLocation) (response *peerpb.SyncResponse, remaining []blockLocation, err error) {
-	response = &peerpb.SyncResponse{}
+// appendFinalBlocks adds the first certificates of locations, each followed by its blocks from the newest down, so
+// that the receiver can verify every entry when it arrives. It returns the blocks of the last one that did not fit.
+func (l *blockLog) appendFinalBlocks(
+	response *peerpb.SyncResponse, locations []blockLocation,
+) (remaining []blockLocation, err error) {
 	var size responseSize
 	for len(locations) > 0 && !size.isFull() {
-		count := slices.IndexFunc(locations, func(location blockLocation) bool { return location.isCertified() }) + 1
+		count := slices.IndexFunc(locations, blockLocation.isCertified) + 1
 		if size.isHalfFull() && size.entryCount+count >= maxResponseEntries {
 			break
 		}
 		record, err := l.readRecord(locations[count-1].commit)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		response.Entries = append(response.Entries, &peerpb.SyncEntry{Commit: record.Commit.GetCertificate()})
 		size.entryCount++
-		if remaining, err = l.appendBlockEntries(response, &size, locations[:count]); err != nil {
-			return nil, nil, err
+		remaining, err = l.appendBlockEntries(response, &size, locations[:count])
+		if err != nil {
+			return nil, err
 		}
 		locations = locations[count:]
 	}
-	return response, remaining, nil
+	return remaining, nil
 }
 
 // appendBlockEntries adds blocks from the end of locations, at least one, until response is full. It returns the rest.

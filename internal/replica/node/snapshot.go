@@ -107,9 +107,9 @@ func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 	}
 	n.journal.storeManifest(info.offer.Manifest)
 	pinnedHeights := n.listPinnedHeights()
-	copy(store.recentHeights[:], store.recentHeights[1:])
-	store.recentHeights[len(store.recentHeights)-1] = info.checkpoint.Height
-	retainedHeight := slices.Min(store.recentHeights[:])
+	// A start falls back to the older snapshot if the newer one is damaged, and then needs the log after it.
+	fallback := store.stored[max(len(store.stored)-retainedSnapshots, 0)]
+	retainedHeight := min(n.journal.getOldestManifestHeight(), fallback.checkpoint.Height)
 	n.log.retainedBytes = sumSizes(n.log.listFinalAbove(retainedHeight))
 	n.compactLog(slices.Min(append(pinnedHeights, retainedHeight)))
 	for index := len(store.stored) - retainedCount - 1; index >= 0; index-- {

@@ -44,8 +44,6 @@ type snapshotStore struct {
 	directory string
 	// stored is sorted by height.
 	stored []*snapshotInfo
-	// recentHeights are those of the last snapshots since the start. The log is kept from the lowest.
-	recentHeights [retainedLogSnapshots]uint64
 	// chainWeight is that of the committed chain.
 	chainWeight uint64
 	// tip is the last committed block of which a snapshot can be taken, or zero.

@@ -98,6 +98,18 @@ var recoveryBugs = []plantedBug{
 		test:        "internal/verify/simulation TestRequestFloodsAtMostDoubleWhatAManagerSends",
 	},
 	{
+		name: "a missing block waits for the peer that was asked first", file: "internal/replica/node/ranges.go",
+		original:    "case free.start == fetchedHeight:",
+		replacement: "case true:\n\t\treturn free.start, free.end\n\tcase false:",
+		test:        "internal/verify/simulation TestNoWayOfServingIsMuchSlowerThanSilence",
+	},
+	{
+		name: "a peer's log makes the journal look stale", file: "internal/replica/node/replay.go",
+		original:    "!journal.isOtherManager(record.ManagerName)",
+		replacement: "true",
+		test:        "internal/verify/simulation TestDataDirectoryOfAPeerCausesNoRejoin",
+	},
+	{
 		name: "one peer vouches for a snapshot", file: "internal/replica/node/download.go",
 		original:    "voucherCount >= certificate.Witnesses",
 		replacement: "voucherCount >= 1",

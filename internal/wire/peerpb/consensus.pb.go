@@ -762,8 +762,12 @@ type SyncRequest struct {
 	NeedsSnapshot  bool   `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	SnapshotHeight uint64 `protobuf:"varint,3,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
 	ChunkIndex     uint64 `protobuf:"varint,4,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, these narrow the blocks to those above range_start, and up to the first certificate from range_end on.
+	// The responder may ignore them, as release 0.2.0 does.
+	RangeStart    uint64 `protobuf:"varint,5,opt,name=range_start,json=rangeStart,proto3" json:"range_start,omitempty"`
+	RangeEnd      uint64 `protobuf:"varint,6,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -820,6 +824,20 @@ func (x *SyncRequest) GetSnapshotHeight() uint64 {
 func (x *SyncRequest) GetChunkIndex() uint64 {
 	if x != nil {
 		return x.ChunkIndex
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetRangeStart() uint64 {
+	if x != nil {
+		return x.RangeStart
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetRangeEnd() uint64 {
+	if x != nil {
+		return x.RangeEnd
 	}
 	return 0
 }
@@ -885,7 +903,7 @@ type SyncResponse struct {
 	Entries []*SyncEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Another response to the same request follows.
 	Continued bool `protobuf:"varint,3,opt,name=continued,proto3" json:"continued,omitempty"`
-	// Sent instead of entries if the log no longer has the blocks.
+	// The snapshots above the requested height. They come without entries if the log no longer has the blocks.
 	Offers []*SnapshotOffer `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
 	// Empty if the sender no longer has the snapshot.
 	Chunk          []byte `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
@@ -1491,13 +1509,16 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\rchunk_digests\x18\x06 \x01(\fR\fchunkDigests\"|\n" +
 	"\rSnapshotOffer\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.quorate.v1.SnapshotManifestR\bmanifest\x121\n" +
-	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\x96\x01\n" +
+	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\xd4\x01\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12'\n" +
 	"\x0fsnapshot_height\x18\x03 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
 	"\vchunk_index\x18\x04 \x01(\x04R\n" +
-	"chunkIndex\"k\n" +
+	"chunkIndex\x12\x1f\n" +
+	"\vrange_start\x18\x05 \x01(\x04R\n" +
+	"rangeStart\x12\x1b\n" +
+	"\trange_end\x18\x06 \x01(\x04R\brangeEnd\"k\n" +
 	"\tSyncEntry\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\"\x88\x02\n" +

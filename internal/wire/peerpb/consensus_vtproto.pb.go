@@ -305,6 +305,8 @@ func (m *SyncRequest) CloneVT() *SyncRequest {
 	r.NeedsSnapshot = m.NeedsSnapshot
 	r.SnapshotHeight = m.SnapshotHeight
 	r.ChunkIndex = m.ChunkIndex
+	r.RangeStart = m.RangeStart
+	r.RangeEnd = m.RangeEnd
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -903,6 +905,12 @@ func (this *SyncRequest) EqualVT(that *SyncRequest) bool {
 		return false
 	}
 	if this.ChunkIndex != that.ChunkIndex {
+		return false
+	}
+	if this.RangeStart != that.RangeStart {
+		return false
+	}
+	if this.RangeEnd != that.RangeEnd {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1964,6 +1972,16 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RangeEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeEnd))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.RangeStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeStart))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ChunkIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkIndex))
 		i--
@@ -2837,6 +2855,12 @@ func (m *SyncRequest) SizeVT() (n int) {
 	}
 	if m.ChunkIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkIndex))
+	}
+	if m.RangeStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeStart))
+	}
+	if m.RangeEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4976,6 +5000,44 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChunkIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeStart", wireType)
+			}
+			m.RangeStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RangeStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeEnd", wireType)
+			}
+			m.RangeEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RangeEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

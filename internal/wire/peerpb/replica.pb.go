@@ -35,7 +35,9 @@ type JournalRecord struct {
 	Blocks  []*Block         `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Signing []*SigningRecord `protobuf:"bytes,6,rep,name=signing,proto3" json:"signing,omitempty"`
 	// Snapshots that the manager has stored. After a loss of its data, it accepts one of them from a single peer.
-	Snapshots     []*SnapshotManifest `protobuf:"bytes,7,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []*SnapshotManifest `protobuf:"bytes,7,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The name of the manager that keeps the journal. Empty while it is in no manager set, and in release 0.2.0.
+	ManagerName   string `protobuf:"bytes,8,opt,name=manager_name,json=managerName,proto3" json:"manager_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *JournalRecord) GetSnapshots() []*SnapshotManifest {
 	return nil
 }
 
+func (x *JournalRecord) GetManagerName() string {
+	if x != nil {
+		return x.ManagerName
+	}
+	return ""
+}
+
 // CommitRecord marks logged blocks as final.
 type CommitRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -128,8 +137,11 @@ type CommitRecord struct {
 	FormatVersion uint32   `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The sequence of a JournalRecord that was durable before this record was written.
 	JournalSequence uint64 `protobuf:"varint,4,opt,name=journal_sequence,json=journalSequence,proto3" json:"journal_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The manager whose journal that is, because a log may be copied from a peer. A manager that is in no manager set
+	// leaves both fields empty. Release 0.2.0 sets only the sequence.
+	ManagerName   string `protobuf:"bytes,5,opt,name=manager_name,json=managerName,proto3" json:"manager_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRecord) Reset() {
@@ -188,6 +200,13 @@ func (x *CommitRecord) GetJournalSequence() uint64 {
 		return x.JournalSequence
 	}
 	return 0
+}
+
+func (x *CommitRecord) GetManagerName() string {
+	if x != nil {
+		return x.ManagerName
+	}
+	return ""
 }
 
 // LogRecord is one record of the log in a manager's data directory. One field is set, except that format version 1
@@ -274,7 +293,7 @@ var File_internal_wire_peerpb_replica_proto protoreflect.FileDescriptor
 const file_internal_wire_peerpb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/wire/peerpb/replica.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a$internal/wire/peerpb/consensus.proto\"\xb0\x02\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a$internal/wire/peerpb/consensus.proto\"\xd3\x02\n" +
 	"\rJournalRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -283,12 +302,14 @@ const file_internal_wire_peerpb_replica_proto_rawDesc = "" +
 	"\frejoin_epoch\x18\x04 \x01(\x04R\vrejoinEpoch\x12)\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x11.quorate.v1.BlockR\x06blocks\x123\n" +
 	"\asigning\x18\x06 \x03(\v2\x19.quorate.v1.SigningRecordR\asigning\x12:\n" +
-	"\tsnapshots\x18\a \x03(\v2\x1c.quorate.v1.SnapshotManifestR\tsnapshots\"\xc4\x01\n" +
+	"\tsnapshots\x18\a \x03(\v2\x1c.quorate.v1.SnapshotManifestR\tsnapshots\x12!\n" +
+	"\fmanager_name\x18\b \x01(\tR\vmanagerName\"\xe7\x01\n" +
 	"\fCommitRecord\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12!\n" +
 	"\fblock_hashes\x18\x02 \x03(\fR\vblockHashes\x12%\n" +
 	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\x12)\n" +
-	"\x10journal_sequence\x18\x04 \x01(\x04R\x0fjournalSequence\"\xa1\x02\n" +
+	"\x10journal_sequence\x18\x04 \x01(\x04R\x0fjournalSequence\x12!\n" +
+	"\fmanager_name\x18\x05 \x01(\tR\vmanagerName\"\xa1\x02\n" +
 	"\tLogRecord\x12'\n" +
 	"\x05block\x18\x01 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12A\n" +
 	"\x0fversion1_commit\x18\x02 \x01(\v2\x18.quorate.v1.CommitRecordR\x0eversion1Commit\x12D\n" +

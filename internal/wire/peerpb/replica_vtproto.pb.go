@@ -28,6 +28,7 @@ func (m *JournalRecord) CloneVT() *JournalRecord {
 	r.FormatVersion = m.FormatVersion
 	r.Sequence = m.Sequence
 	r.RejoinEpoch = m.RejoinEpoch
+	r.ManagerName = m.ManagerName
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -73,6 +74,7 @@ func (m *CommitRecord) CloneVT() *CommitRecord {
 	r.Certificate = m.Certificate.CloneVT()
 	r.FormatVersion = m.FormatVersion
 	r.JournalSequence = m.JournalSequence
+	r.ManagerName = m.ManagerName
 	if rhs := m.BlockHashes; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -183,6 +185,9 @@ func (this *JournalRecord) EqualVT(that *JournalRecord) bool {
 			}
 		}
 	}
+	if this.ManagerName != that.ManagerName {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -215,6 +220,9 @@ func (this *CommitRecord) EqualVT(that *CommitRecord) bool {
 		return false
 	}
 	if this.JournalSequence != that.JournalSequence {
+		return false
+	}
+	if this.ManagerName != that.ManagerName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -287,6 +295,13 @@ func (m *JournalRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ManagerName) > 0 {
+		i -= len(m.ManagerName)
+		copy(dAtA[i:], m.ManagerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ManagerName)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.Snapshots) > 0 {
 		for iNdEx := len(m.Snapshots) - 1; iNdEx >= 0; iNdEx-- {
@@ -378,6 +393,13 @@ func (m *CommitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ManagerName) > 0 {
+		i -= len(m.ManagerName)
+		copy(dAtA[i:], m.ManagerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ManagerName)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.JournalSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JournalSequence))
@@ -531,6 +553,10 @@ func (m *JournalRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ManagerName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -556,6 +582,10 @@ func (m *CommitRecord) SizeVT() (n int) {
 	}
 	if m.JournalSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JournalSequence))
+	}
+	l = len(m.ManagerName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -813,6 +843,38 @@ func (m *JournalRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManagerName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManagerName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -970,6 +1032,38 @@ func (m *CommitRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManagerName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManagerName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
