@@ -119,6 +119,10 @@ const (
 	logPendingTimeout = time.Minute
 	// logRequestsPerSecond is below the rate that a worker accepts from one manager.
 	logRequestsPerSecond = 40
+	// maxQueuedLogBytes is the size of a task's queue at which no more of its output is requested.
+	maxQueuedLogBytes = 64 << 10
+	// queuedLineOverheadBytes is what a line counts beyond its text.
+	queuedLineOverheadBytes = 16
 	// maxConcurrentLogWorkers is the most workers that are read at once.
 	maxConcurrentLogWorkers = 16
 )

@@ -6,10 +6,8 @@ import (
 	"crypto/hpke"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,14 +48,18 @@ type LogLine struct {
 var errLogGap = errors.New("the worker discarded some output before it was read")
 
 // ReadLogs calls handle, one call at a time, with the output of the tasks of service. The lines of one task are in
-// order. The managers that relay them can neither read nor forge them. ReadLogs ends when handle returns an error,
-// when ctx ends or, without options.Follow, at the end of the output.
+// order, and those of several containers are merged by time. The managers that relay them can neither
+// read nor forge them. ReadLogs ends when handle returns an error, when ctx ends or, without options.Follow, at
+// the end of the output.
 func (c *Client) ReadLogs(ctx context.Context, service string, options LogOptions, handle func(LogLine) error) error {
 	readerKey, err := secret.GenerateSealingKey()
 	if err != nil {
 		return err
 	}
-	reader := &logReader{client: c, service: service, options: options, handle: handle, key: readerKey}
+	reader := &logReader{
+		client: c, service: service, options: options, handle: handle, key: readerKey,
+		workers: map[string]*loggedWorker{},
+	}
 	poller := rate.NewLimiter(rate.Every(logPollInterval), 1)
 	for isFirst := true; ; isFirst = false {
 		if err := waitForLimiter(ctx, poller); err != nil {
@@ -72,7 +74,7 @@ func (c *Client) ReadLogs(ctx context.Context, service string, options LogOption
 			continue
 		}
 		if err == nil {
-			err = reader.readWorkers(ctx)
+			err = reader.readOutput(ctx)
 		}
 		if err != nil || !options.Follow {
 			return err
@@ -101,13 +103,18 @@ type logReader struct {
 	grantedAt  time.Time
 	listedAt   time.Time
 	tasks      map[uint64]*loggedTask
-	// workerKeys maps a worker's name to its certified certificate.PublicKey.
-	workerKeys sync.Map
+	workers    map[string]*loggedWorker
 	// relayIndex is the manager that last relayed a valid reply.
 	relayIndex atomic.Int32
+	handle     func(LogLine) error
+}
 
-	handleMutex sync.Mutex
-	handle      func(LogLine) error
+// loggedWorker is used by one goroutine at a time.
+type loggedWorker struct {
+	name    string
+	limiter *rate.Limiter
+	// spec is certified. It is nil until the first request, and after a failed one.
+	spec *api.WorkerSpec
 }
 
 type loggedTask struct {
@@ -119,6 +126,16 @@ type loggedTask struct {
 	hasEnded, isDone bool
 	// hasFailed is set after a reported failure, so that a lasting one is reported once.
 	hasFailed bool
+
+	// queue holds the lines that wait for older ones of other tasks, and queuedBytes their total length.
+	queue       []queuedLine
+	queuedBytes int
+	// newestTime is the highest lineTime so far. The engine may store stdout and stderr slightly out of order.
+	newestTime time.Time
+	// budgetBytes is how much more the current poll may request. It is 0 once the poll has reached the end.
+	budgetBytes int
+	// pendingDeadline ends the current poll's wait for a worker that is still collecting the output.
+	pendingDeadline time.Time
 }
 
 // renewGrant gets a grant if there is none of the current epoch that is far from its expiry.
@@ -174,20 +191,24 @@ var endedTaskStates = []api.TaskState{
 	api.TaskState_TASK_STATE_COMPLETE, api.TaskState_TASK_STATE_FAILED, api.TaskState_TASK_STATE_SHUTDOWN,
 }
 
-func (r *logReader) readWorkers(ctx context.Context) error {
+// readWorkers requests one chunk for each task whose queue is short.
+func (r *logReader) readWorkers(ctx context.Context, tasks []*loggedTask) error {
 	tasksByWorker := map[string][]*loggedTask{}
-	for _, id := range slices.Sorted(maps.Keys(r.tasks)) {
-		if task := r.tasks[id]; !task.isDone {
+	for _, task := range tasks {
+		if task.budgetBytes > 0 && task.queuedBytes < maxQueuedLogBytes {
 			tasksByWorker[task.info.Worker] = append(tasksByWorker[task.info.Worker], task)
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLogWorkers)
-	for worker, tasks := range tasksByWorker {
+	for name, tasks := range tasksByWorker {
+		if r.workers[name] == nil {
+			r.workers[name] = &loggedWorker{name: name, limiter: rate.NewLimiter(logRequestsPerSecond, 1)}
+		}
+		worker := r.workers[name]
 		group.Go(func() error {
-			limiter := rate.NewLimiter(logRequestsPerSecond, 1)
 			for batch := range slices.Chunk(tasks, tasklog.MaxCursors) {
-				if err := r.readTasks(ctx, worker, batch, limiter); err != nil {
+				if err := r.readTasks(ctx, worker, batch); err != nil {
 					return err
 				}
 			}
@@ -197,86 +218,66 @@ func (r *logReader) readWorkers(ctx context.Context) error {
 	return group.Wait()
 }
 
-// readTasks reads to the current end of each task's output. The number of requests is bounded, because a task may
-// write faster than it is read.
-func (r *logReader) readTasks(ctx context.Context, worker string, tasks []*loggedTask, limiter *rate.Limiter) error {
-	pendingDeadline := time.Now().Add(logPendingTimeout)
-	for remaining := len(tasks) * 2 * tasklog.MaxBacklogBytes / tasklog.MaxReplyDataBytes; remaining > 0 && len(tasks) > 0; remaining-- {
-		if err := waitForLimiter(ctx, limiter); err != nil {
-			return err
+// readTasks sends one request, and queues the lines of its reply.
+func (r *logReader) readTasks(ctx context.Context, worker *loggedWorker, tasks []*loggedTask) error {
+	if err := waitForLimiter(ctx, worker.limiter); err != nil {
+		return err
+	}
+	chunks, requestError := r.requestChunks(ctx, worker, tasks)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for index, task := range tasks {
+		if task.pendingDeadline.IsZero() {
+			task.pendingDeadline = time.Now().Add(logPendingTimeout)
 		}
-		chunks, requestError := r.requestChunks(ctx, worker, tasks)
-		if ctx.Err() != nil {
-			return ctx.Err()
+		switch {
+		case requestError != nil:
+			task.reportFailure(requestError)
+		case chunks[index].IsPending && time.Now().Before(task.pendingDeadline):
+		case chunks[index].Error != "":
+			task.reportFailure(errors.New("the worker says " + link.QuoteRemoteText(chunks[index].Error)))
+		default:
+			task.budgetBytes = max(0, task.budgetBytes-tasklog.MaxReplyDataBytes/len(tasks))
+			// The worker's driver determines the format. The record of a stopped task has no runtime.
+			task.addChunk(chunks[index], worker.spec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER)
 		}
-		retriesPending := slices.ContainsFunc(chunks, (*api.LogChunk).GetIsPending) && time.Now().Before(pendingDeadline)
-		if retriesPending {
-			remaining++
-		}
-		var unfinished []*loggedTask
-		for index, task := range tasks {
-			var err error
-			var atEnd bool
-			switch {
-			case requestError != nil:
-				atEnd, err = true, r.reportFailure(task, requestError)
-			case chunks[index].IsPending && retriesPending:
-			case chunks[index].Error != "":
-				atEnd, err = true, r.reportFailure(task, errors.New("the worker says "+link.QuoteRemoteText(chunks[index].Error)))
-			default:
-				atEnd, err = r.addChunk(task, chunks[index])
-			}
-			if err != nil {
-				return err
-			}
-			if !atEnd {
-				unfinished = append(unfinished, task)
-			}
-		}
-		tasks = unfinished
 	}
 	return nil
 }
 
-func (r *logReader) addChunk(task *loggedTask, chunk *api.LogChunk) (atEnd bool, err error) {
-	task.hasFailed = false
-	lines, hasGap, atEnd := task.lines.AddChunk(chunk)
-	if task.isDone = atEnd && task.hasEnded; task.isDone {
-		lines = append(lines, task.lines.Flush()...)
+func (t *loggedTask) addChunk(chunk *api.LogChunk, hasTimestamps bool) {
+	lines, hasGap, atEnd := t.lines.AddChunk(chunk)
+	t.hasFailed, t.isDone, t.pendingDeadline = false, atEnd && t.hasEnded, time.Time{}
+	if t.isDone {
+		lines = append(lines, t.lines.Flush()...)
+	}
+	if atEnd {
+		t.budgetBytes = 0
 	}
 	if hasGap {
-		err = r.emitLine(task, "", errLogGap)
+		t.enqueueLine("", errLogGap)
 	}
-	for _, line := range lines {
-		if err == nil {
-			err = r.emitLine(task, line, nil)
+	for _, text := range lines {
+		if hasTimestamps {
+			prefix, rest, _ := strings.Cut(text, " ")
+			if timestamp, err := time.Parse(time.RFC3339Nano, prefix); err == nil {
+				t.lineTime, text = timestamp, rest
+			}
 		}
+		t.enqueueLine(text, nil)
 	}
-	return atEnd, err
 }
 
-func (r *logReader) reportFailure(task *loggedTask, cause error) error {
-	if task.hasFailed {
-		return nil
+func (t *loggedTask) reportFailure(cause error) {
+	if !t.hasFailed {
+		t.enqueueLine("", cause)
 	}
-	task.hasFailed = true
-	return r.emitLine(task, "", cause)
-}
-
-func (r *logReader) emitLine(task *loggedTask, text string, cause error) error {
-	r.handleMutex.Lock()
-	defer r.handleMutex.Unlock()
-	info := task.info
-	if prefix, rest, _ := strings.Cut(text, " "); info.Runtime == api.Runtime_RUNTIME_CONTAINER {
-		if timestamp, err := time.Parse(time.RFC3339Nano, prefix); err == nil {
-			task.lineTime, text = timestamp, rest
-		}
-	}
-	return r.handle(LogLine{TaskID: info.Id, Service: info.Service, Slot: info.Slot, Worker: info.Worker, Time: task.lineTime, Text: text, Err: cause})
+	t.hasFailed, t.budgetBytes = true, 0
 }
 
 // requestChunks tries each manager as the relay until one returns the worker's reply.
-func (r *logReader) requestChunks(ctx context.Context, worker string, tasks []*loggedTask) ([]*api.LogChunk, error) {
+func (r *logReader) requestChunks(ctx context.Context, worker *loggedWorker, tasks []*loggedTask) ([]*api.LogChunk, error) {
 	workerKey, err := r.getWorkerKey(ctx, worker)
 	if err != nil {
 		return nil, err
@@ -286,11 +287,11 @@ func (r *logReader) requestChunks(ctx context.Context, worker string, tasks []*l
 		cursors = append(cursors, &api.LogCursor{TaskId: task.info.Id, Offset: task.lines.GetOffset()})
 	}
 	request, firstIndex := tasklog.EncodeRequest(r.grant, cursors), int(r.relayIndex.Load())
-	failure := fmt.Errorf("no manager relayed a reply of worker %q", worker)
+	failure := fmt.Errorf("no manager relayed a reply of worker %q", worker.name)
 	for attempt := range certificate.ManagerCount {
 		index := (firstIndex + attempt) % certificate.ManagerCount
 		relayCtx, cancel := context.WithTimeout(ctx, logRelayTimeout)
-		reply, err := r.client.Relay(relayCtx, index, worker, request)
+		reply, err := r.client.Relay(relayCtx, index, worker.name, request)
 		cancel()
 		var chunks []*api.LogChunk
 		if err == nil {
@@ -303,24 +304,20 @@ func (r *logReader) requestChunks(ctx context.Context, worker string, tasks []*l
 		failure = fmt.Errorf("%w; %w", failure, err)
 	}
 	// The name may have passed to a worker with another key.
-	r.workerKeys.Delete(worker)
+	worker.spec = nil
 	return nil, failure
 }
 
-func (r *logReader) getWorkerKey(ctx context.Context, worker string) (certificate.PublicKey, error) {
-	if key, found := r.workerKeys.Load(worker); found {
-		return key.(certificate.PublicKey), nil
+func (r *logReader) getWorkerKey(ctx context.Context, worker *loggedWorker) (certificate.PublicKey, error) {
+	if worker.spec == nil {
+		result, _, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Worker: worker.name})
+		if err != nil {
+			return certificate.PublicKey{}, fmt.Errorf("read the key of worker %q: %w", worker.name, err)
+		}
+		if len(result.Workers) != 1 {
+			return certificate.PublicKey{}, fmt.Errorf("worker %q has been removed", worker.name)
+		}
+		worker.spec = result.Workers[0].GetSpec()
 	}
-	result, _, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Worker: worker})
-	if err != nil {
-		return certificate.PublicKey{}, fmt.Errorf("read the key of worker %q: %w", worker, err)
-	}
-	if len(result.Workers) != 1 {
-		return certificate.PublicKey{}, fmt.Errorf("worker %q has been removed", worker)
-	}
-	key, err := certificate.ParsePublicKey(result.Workers[0].GetSpec().GetKey())
-	if err == nil {
-		r.workerKeys.Store(worker, key)
-	}
-	return key, err
+	return certificate.ParsePublicKey(worker.spec.GetKey())
 }

@@ -17,19 +17,20 @@ const (
 
 // claim is one manager's unconfirmed knowledge about a task. The zero value is no claim.
 type claim struct {
-	prepared, started, healthy, exited bool
-	exitCode                           int32
-	message                            string
+	prepared, started, healthy, failing, exited bool
+	exitCode                                    int32
+	message                                     string
 }
 
 // taskClaims is indexed by manager.
 type taskClaims [certificate.ManagerCount]claim
 
 // addStatusUpdate returns c extended by statusUpdate. Flags stay set and the first outcome is kept, so a manager can
-// make the state rewrite a task's claims at most four times.
+// make the state rewrite a task's claims at most five times.
 func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 	c.started, c.healthy = c.started || statusUpdate.GetStarted(), c.healthy || statusUpdate.GetHealthy()
 	c.prepared = c.prepared || statusUpdate.GetPrepared()
+	c.failing = c.failing || statusUpdate.GetFailing()
 	if statusUpdate.GetExited() && !c.exited {
 		c.exited, c.exitCode, c.message = true, statusUpdate.ExitCode, truncateText(statusUpdate.Message, statepb.MaxStatusUpdateMessageBytes)
 	}
@@ -40,6 +41,7 @@ func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 func (c claim) omitConfirmed(progress query.TaskProgress) claim {
 	c.started, c.healthy = c.started && !progress.Started, c.healthy && !progress.Healthy
 	c.prepared = c.prepared && progress.Held
+	c.failing = c.failing && !progress.Failing
 	return c
 }
 
@@ -82,9 +84,9 @@ func encodeClaims(claims taskClaims) *statepb.TaskClaims {
 	stored := &statepb.TaskClaims{StatusUpdates: make([]*statepb.TaskStatusUpdate, len(claims))}
 	for index, claim := range claims {
 		stored.StatusUpdates[index] = noClaim
-		if claim.prepared || claim.started || claim.healthy || claim.exited {
+		if claim.prepared || claim.started || claim.healthy || claim.failing || claim.exited {
 			stored.StatusUpdates[index] = &statepb.TaskStatusUpdate{
-				Prepared: claim.prepared, Started: claim.started, Healthy: claim.healthy,
+				Prepared: claim.prepared, Started: claim.started, Healthy: claim.healthy, Failing: claim.failing,
 				Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message,
 			}
 		}
@@ -164,7 +166,7 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 		s.witnesses.claims.Delete(taskID)
 		return
 	}
-	var preparedCount, startedCount, healthyCount int
+	var preparedCount, startedCount, healthyCount, failingCount int
 	for _, claim := range claims {
 		if claim.prepared {
 			preparedCount++
@@ -175,16 +177,20 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 		if claim.healthy {
 			healthyCount++
 		}
+		if claim.failing {
+			failingCount++
+		}
 	}
 	confirmed := progress
 	confirmed.Held = progress.Held && preparedCount < certificate.Witnesses
 	confirmed.Started = progress.Started || startedCount >= certificate.Witnesses
 	confirmed.Healthy = progress.Healthy || healthyCount >= certificate.Witnesses
+	confirmed.Failing = progress.Failing || failingCount >= certificate.Witnesses
 	exit := confirmExit(&claims, progress.Stopping)
 	if confirmed != progress || exit.exited {
 		s.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
 			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
-			Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
+			Failing: confirmed.Failing, Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
 		})
 	}
 	for index := range claims {

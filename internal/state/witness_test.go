@@ -86,6 +86,25 @@ func TestStatusUpdateNeedsTwoWitnesses(t *testing.T) {
 	require.Zero(t, c.state.witnesses.claims.Len(), "stored claims")
 }
 
+func TestFailingTaskIsNoEndpointOnceTwoWitnessesAgree(t *testing.T) {
+	c, taskID := newClusterWithTask(t)
+	listEndpoints := func() []*api.Endpoint {
+		return c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS}).Endpoints
+	}
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Healthy: true}, 0, 1)
+	failing := &statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Healthy: true, Failing: true}
+	c.reportStatusUpdate(failing, 3)
+	require.Len(t, listEndpoints(), 1, "endpoints after one witness")
+	c.reportStatusUpdate(failing, 0)
+	require.Empty(t, listEndpoints(), "endpoints after two witnesses")
+	require.Equal(t, api.TaskState_TASK_STATE_STOPPING, c.findTask(taskID).State)
+	require.False(t, c.state.NeedsStatusUpdate(1, 0, failing), "need of a confirmed status update")
+	require.Equal(t, []uint64{taskID}, c.listTaskIDs(0), "assignment before the exit")
+
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 137, Message: "unhealthy"}, 0, 1)
+	require.Equal(t, api.TaskState_TASK_STATE_FAILED, c.findTask(taskID).State)
+}
+
 func TestExitIsConfirmedWhenHonestManagersDisagree(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
 	for signer := range 3 {

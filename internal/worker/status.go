@@ -78,8 +78,8 @@ func createStatusUpdate(status driver.Status) *statepb.TaskStatusUpdate {
 		message = strings.ToValidUTF8(message[:statepb.MaxStatusUpdateMessageBytes], "")
 	}
 	return &statepb.TaskStatusUpdate{
-		TaskId: status.TaskID, Prepared: status.Prepared, Started: status.Started, Healthy: status.Healthy, Exited: status.Exited,
-		ExitCode: status.ExitCode, Message: message,
+		TaskId: status.TaskID, Prepared: status.Prepared, Started: status.Started, Healthy: status.Healthy,
+		Failing: status.Failing, Exited: status.Exited, ExitCode: status.ExitCode, Message: message,
 	}
 }
 

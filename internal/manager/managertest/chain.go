@@ -30,14 +30,17 @@ type Chain struct {
 }
 
 // NewChain returns a chain whose first block has set the cluster time.
-func NewChain(t testing.TB) *Chain {
+func NewChain(t testing.TB) *Chain { return NewChainAtLevel(t, state.FeatureLevel) }
+
+// NewChainAtLevel is NewChain for a cluster at featureLevel.
+func NewChainAtLevel(t testing.TB, featureLevel uint32) *Chain {
 	chain := &Chain{t: t}
 	generateSealingKey := func() []byte {
 		key, err := secret.GenerateSealingKey()
 		require.NoError(chain.t, err)
 		return key.PublicKey().Bytes()
 	}
-	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, FeatureLevel: state.FeatureLevel, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey()}
+	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, FeatureLevel: featureLevel, Managers: &api.ManagerSet{Epoch: 1}, RecoveryKey: generateSealingKey()}
 	var reports []state.Report
 	for index := range chain.ManagerKeys {
 		chain.ManagerKeys[index] = certificate.GenerateKey()

@@ -142,6 +142,11 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 		// The outcome of a task that was told to stop decides nothing, and is most of the status update's bytes.
 		pending.statusUpdate = &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}
 	}
+	if pending.statusUpdate.Failing && c.Committed.IsBelowLevel3() {
+		// No block could include a report with that field.
+		pending.statusUpdate = pending.statusUpdate.CloneVT()
+		pending.statusUpdate.Failing = false
+	}
 	if c.Committed.NeedsStatusUpdate(c.Signer, o.index, pending.statusUpdate) {
 		c.remainingBytes -= pending.statusUpdate.SizeVT() + statusUpdateFramingBytes
 		if c.isFull = c.remainingBytes < 0 || len(c.statusUpdates) == MaxReportStatusUpdates-c.ReducedStatusUpdates; c.isFull {

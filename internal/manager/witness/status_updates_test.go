@@ -212,3 +212,18 @@ func TestReducedReportsLoseNoStatusUpdate(t *testing.T) {
 	r.commitReport(r.expectReport(3, "after the reduced reports"))
 	r.expectSettled()
 }
+
+func TestFailingFlagEntersReportsFromLevel3(t *testing.T) {
+	for _, level := range []uint32{2, 3} {
+		r := &reporter{T: t, chain: managertest.NewChainAtLevel(t, level), witness: New(), sequence: 1}
+		r.key = addWorker(r.chain, "north-0")
+		taskID := deployService(r.chain, 1).TaskChanges[0].TaskID
+		r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Failing: true})
+		report := r.expectReport(1, "after the failed health check")
+		if isFailing := report.StatusUpdates[0].Failing; isFailing != (level == 3) {
+			t.Errorf("at level %d, the report has failing=%t", level, isFailing)
+		}
+		r.commitReport(report)
+		r.expectSettled()
+	}
+}

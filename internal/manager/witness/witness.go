@@ -129,7 +129,8 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 		observed.addStatusUpdate(&statepb.TaskStatusUpdate{
 			Prepared: statusUpdate.Prepared && !statusUpdate.Started && !statusUpdate.Healthy && !statusUpdate.Exited,
 			TaskId:   statusUpdate.TaskId, Started: statusUpdate.Started, Healthy: statusUpdate.Healthy,
-			Exited: statusUpdate.Exited, ExitCode: statusUpdate.ExitCode, Message: statusUpdate.Message,
+			Failing: statusUpdate.Failing && !statusUpdate.Exited,
+			Exited:  statusUpdate.Exited, ExitCode: statusUpdate.ExitCode, Message: statusUpdate.Message,
 		})
 		if statusUpdate.Started && !statusUpdate.Exited {
 			observed.liveTasks[statusUpdate.TaskId] = struct{}{}

@@ -20,7 +20,7 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 	if windowMs := int64(policy.GetWindowMs()); windowMs != 0 && o.store.ClockMs-next.WindowClockMs >= windowMs {
 		next.WindowClockMs, next.WindowAttempts = o.store.ClockMs, 0
 	}
-	if t.IsReady() && o.store.ClockMs-t.RunningClockMs >= backoffResetMs {
+	if t.HasBeenReady() && o.store.ClockMs-t.RunningClockMs >= backoffResetMs {
 		next.ConsecutiveExits = 0
 	}
 	if !o.store.IsLevel1() {

@@ -105,7 +105,7 @@ func (c *revisionController) hasWorkingTask(s *store.Service) bool {
 
 // provesRevision reports whether t has the current task spec, and has been ready for longer than in a crash loop.
 func (c *revisionController) provesRevision(s *store.Service, t *store.Task) bool {
-	return t.Template.RunsLike(s.Config.Template) && t.IsReady() &&
+	return t.Template.RunsLike(s.Config.Template) && t.HasBeenReady() &&
 		c.store.ClockMs-t.RunningClockMs >= max(backoffResetMs, spec.GetMonitorMs(s.Config.Spec.GetUpdate()))
 }
 

@@ -25,6 +25,16 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		if statusUpdate.GetPrepared() {
 			o.rollouts.preparedTasks = append(o.rollouts.preparedTasks, t.ID)
 		}
+	case statusUpdate.GetFailing() && !t.Failing:
+		// The worker stops the task by itself, and the restart policy applies at the exit.
+		next := *t
+		next.Started, next.Failing, next.UpdatedAtMs = true, true, o.store.TimeMs
+		next.Healthy = t.Healthy || statusUpdate.GetHealthy()
+		if !t.HasBeenReady() {
+			next.RunningClockMs = o.store.ClockMs
+		}
+		o.store.WriteTask(t, &next)
+		o.store.Queues.Enqueue(o.store.EditServiceOf(t))
 	case statusUpdate.GetStarted() && !t.Started || statusUpdate.GetHealthy() && !t.Healthy:
 		next := *t
 		next.Started, next.Healthy, next.UpdatedAtMs = true, t.Healthy || statusUpdate.GetHealthy(), o.store.TimeMs

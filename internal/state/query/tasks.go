@@ -10,8 +10,8 @@ import (
 
 // TaskProgress is what the state has confirmed about a task.
 type TaskProgress struct {
-	WorkerIndex                      uint32
-	Held, Started, Healthy, Stopping bool
+	WorkerIndex                               uint32
+	Held, Started, Healthy, Failing, Stopping bool
 }
 
 // GetTaskProgress finds a task. found is false once its exit is confirmed or its worker is removed.
@@ -21,7 +21,8 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 		return TaskProgress{}, false
 	}
 	return TaskProgress{
-		WorkerIndex: store.GetWorkerIndex(taskID), Held: t.Held && !t.IsStopping(), Started: t.Started, Healthy: t.Healthy, Stopping: t.IsStopping(),
+		WorkerIndex: store.GetWorkerIndex(taskID), Held: t.Held && !t.IsStopping(),
+		Started: t.Started, Healthy: t.Healthy, Failing: t.Failing, Stopping: t.IsStopping(),
 	}, true
 }
 

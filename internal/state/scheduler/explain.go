@@ -110,6 +110,8 @@ func (sc *Scheduler) ExplainUnreadyTask(t *store.Task) string {
 	switch {
 	case t.IsReady():
 		state = "is unreachable"
+	case t.Failing:
+		state = "has failed its health check"
 	case t.Held:
 		state = "has not pulled its image"
 	case t.Started:

@@ -55,7 +55,7 @@ func (s *Service) updateEndpoint(id uint64, t *Task) {
 			value = api.AppendEncoded([]byte{}, &workerpb.DirectoryEndpoint{Address: t.Address, IsFallback: !t.IsServing(), IngressPorts: ports})
 		}
 	}
-	if p := &s.publication; value != nil || t == nil && p.endpoints != nil {
+	if p := &s.publication; value != nil || (p.endpoints != nil && (t == nil || t.Failing)) {
 		p.endpoints = p.endpoints.Set(directory.EncodeID(id), value, nil)
 	}
 }

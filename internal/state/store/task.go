@@ -22,6 +22,8 @@ type Task struct {
 	// Address is that of workerpb.AssignedTask.
 	Address          uint32
 	Started, Healthy bool
+	// Failing is set once the task has failed its health check. It stays assigned until its worker reports the exit.
+	Failing bool
 	// Lost is set while the task's worker is down, from the reconciliation that follows each change. A stopping task is also
 	// Lost while its worker lacks a lease, without which it stops nothing.
 	Lost bool
@@ -35,9 +37,12 @@ func GetWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
 // IsStopping reports whether t has left its worker's assignment.
 func (t *Task) IsStopping() bool { return t.RemovedAt != 0 }
 
-// IsReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows whether
-// a container's image has one.
-func (t *Task) IsReady() bool {
+// IsReady reports whether the task has become ready, and has not failed its health check since.
+func (t *Task) IsReady() bool { return t.HasBeenReady() && !t.Failing }
+
+// HasBeenReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows
+// whether a container's image has one.
+func (t *Task) HasBeenReady() bool {
 	return t.Healthy || t.Started && t.Template.Spec.GetHealthCheck() == nil && !t.Template.Spec.IsContainer()
 }
 
@@ -127,6 +132,8 @@ func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
 		info.State = api.TaskState_TASK_STATE_LOST
 	case t.IsStopping():
 		info.State = api.TaskState_TASK_STATE_STOPPING
+	case t.Failing:
+		info.State, info.Message = api.TaskState_TASK_STATE_STOPPING, "unhealthy"
 	case t.IsReady():
 		info.State = api.TaskState_TASK_STATE_RUNNING
 	case t.Started:

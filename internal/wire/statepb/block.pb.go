@@ -358,7 +358,9 @@ type TaskStatusUpdate struct {
 	// The cause of the exit, at most 256 bytes.
 	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// A held task is ready to start. From feature level 2.
-	Prepared      bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Prepared bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// The task has failed its health check, and its worker is stopping it. From feature level 3.
+	Failing       bool `protobuf:"varint,8,opt,name=failing,proto3" json:"failing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *TaskStatusUpdate) GetMessage() string {
 func (x *TaskStatusUpdate) GetPrepared() bool {
 	if x != nil {
 		return x.Prepared
+	}
+	return false
+}
+
+func (x *TaskStatusUpdate) GetFailing() bool {
+	if x != nil {
+		return x.Failing
 	}
 	return false
 }
@@ -550,7 +559,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x12!\n" +
 	"\flacks_engine\x18\b \x01(\bR\vlacksEngineB\n" +
 	"\n" +
-	"\b_runtime\"\xca\x01\n" +
+	"\b_runtime\"\xe4\x01\n" +
 	"\x10TaskStatusUpdate\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x18\n" +
@@ -558,7 +567,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x06exited\x18\x04 \x01(\bR\x06exited\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
-	"\bprepared\x18\a \x01(\bR\bprepared\"\xc1\x01\n" +
+	"\bprepared\x18\a \x01(\bR\bprepared\x12\x18\n" +
+	"\afailing\x18\b \x01(\bR\afailing\"\xc1\x01\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +

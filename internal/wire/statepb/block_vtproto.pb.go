@@ -164,6 +164,7 @@ func (m *TaskStatusUpdate) CloneVT() *TaskStatusUpdate {
 	r.ExitCode = m.ExitCode
 	r.Message = m.Message
 	r.Prepared = m.Prepared
+	r.Failing = m.Failing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -437,6 +438,9 @@ func (this *TaskStatusUpdate) EqualVT(that *TaskStatusUpdate) bool {
 		return false
 	}
 	if this.Prepared != that.Prepared {
+		return false
+	}
+	if this.Failing != that.Failing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -853,6 +857,16 @@ func (m *TaskStatusUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Failing {
+		i--
+		if m.Failing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Prepared {
 		i--
 		if m.Prepared {
@@ -1139,6 +1153,9 @@ func (m *TaskStatusUpdate) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Prepared {
+		n += 2
+	}
+	if m.Failing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2195,6 +2212,26 @@ func (m *TaskStatusUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Prepared = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Failing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -408,7 +408,9 @@ type TaskRecord struct {
 	Rollout  uint32          `protobuf:"varint,7,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Started  bool            `protobuf:"varint,8,opt,name=started,proto3" json:"started,omitempty"`
 	Healthy  bool            `protobuf:"varint,9,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	Lost     bool            `protobuf:"varint,10,opt,name=lost,proto3" json:"lost,omitempty"`
+	// TaskStatusUpdate.failing. From feature level 3.
+	Failing bool `protobuf:"varint,16,opt,name=failing,proto3" json:"failing,omitempty"`
+	Lost    bool `protobuf:"varint,10,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The worker's change counter when the task left the assignment, or 0.
 	RemovedAtChangeCounter uint64     `protobuf:"varint,11,opt,name=removed_at_change_counter,json=removedAtChangeCounter,proto3" json:"removed_at_change_counter,omitempty"`
 	UpdatedAtMs            int64      `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
@@ -510,6 +512,13 @@ func (x *TaskRecord) GetStarted() bool {
 func (x *TaskRecord) GetHealthy() bool {
 	if x != nil {
 		return x.Healthy
+	}
+	return false
+}
+
+func (x *TaskRecord) GetFailing() bool {
+	if x != nil {
+		return x.Failing
 	}
 	return false
 }
@@ -1394,7 +1403,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x82\x04\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x9c\x04\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1406,7 +1415,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x18\n" +
 	"\arollout\x18\a \x01(\rR\arollout\x12\x18\n" +
 	"\astarted\x18\b \x01(\bR\astarted\x12\x18\n" +
-	"\ahealthy\x18\t \x01(\bR\ahealthy\x12\x12\n" +
+	"\ahealthy\x18\t \x01(\bR\ahealthy\x12\x18\n" +
+	"\afailing\x18\x10 \x01(\bR\afailing\x12\x12\n" +
 	"\x04lost\x18\n" +
 	" \x01(\bR\x04lost\x129\n" +
 	"\x19removed_at_change_counter\x18\v \x01(\x04R\x16removedAtChangeCounter\x12\"\n" +

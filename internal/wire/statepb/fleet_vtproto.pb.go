@@ -117,6 +117,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.Rollout = m.Rollout
 	r.Started = m.Started
 	r.Healthy = m.Healthy
+	r.Failing = m.Failing
 	r.Lost = m.Lost
 	r.RemovedAtChangeCounter = m.RemovedAtChangeCounter
 	r.UpdatedAtMs = m.UpdatedAtMs
@@ -545,6 +546,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 		return false
 	}
 	if this.Held != that.Held {
+		return false
+	}
+	if this.Failing != that.Failing {
 		return false
 	}
 	if this.Address != that.Address {
@@ -1301,6 +1305,18 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.Failing {
+		i--
+		if m.Failing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Held {
 		i--
@@ -2325,6 +2341,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 	}
 	if m.Held {
 		n += 2
+	}
+	if m.Failing {
+		n += 3
 	}
 	if m.Address != 0 {
 		n += 6
@@ -3825,6 +3844,26 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Held = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Failing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Failing = bool(v != 0)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
