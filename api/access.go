@@ -35,3 +35,16 @@ func (o *Operation) ToAccessChange() *AccessChange {
 	}
 	return nil
 }
+
+// StackLabel is the label that names the stack of a secret.
+const StackLabel = "quorate.stack"
+
+// GetLabel returns the value of the label with key, or "".
+func GetLabel(labels []*Label, key string) string {
+	for _, label := range labels {
+		if label.GetKey() == key {
+			return label.GetValue()
+		}
+	}
+	return ""
+}

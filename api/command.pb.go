@@ -87,6 +87,8 @@ const (
 	ResultCode_RESULT_CODE_CANCELED          ResultCode = 9
 	// The command holds an AccessChange, which must go through CreateProposal.
 	ResultCode_RESULT_CODE_APPROVAL_REQUIRED ResultCode = 10
+	// The command ends with DryRun, and would otherwise have applied.
+	ResultCode_RESULT_CODE_DRY_RUN ResultCode = 11
 )
 
 // Enum value maps for ResultCode.
@@ -103,6 +105,7 @@ var (
 		8:  "RESULT_CODE_WRONG_EPOCH",
 		9:  "RESULT_CODE_CANCELED",
 		10: "RESULT_CODE_APPROVAL_REQUIRED",
+		11: "RESULT_CODE_DRY_RUN",
 	}
 	ResultCode_value = map[string]int32{
 		"RESULT_CODE_UNSPECIFIED":       0,
@@ -116,6 +119,7 @@ var (
 		"RESULT_CODE_WRONG_EPOCH":       8,
 		"RESULT_CODE_CANCELED":          9,
 		"RESULT_CODE_APPROVAL_REQUIRED": 10,
+		"RESULT_CODE_DRY_RUN":           11,
 	}
 )
 
@@ -340,6 +344,7 @@ type Operation struct {
 	//	*Operation_CreateProposal
 	//	*Operation_ApproveProposal
 	//	*Operation_WithdrawProposal
+	//	*Operation_DryRun
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -652,6 +657,15 @@ func (x *Operation) GetWithdrawProposal() *WithdrawProposal {
 	return nil
 }
 
+func (x *Operation) GetDryRun() *DryRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DryRun); ok {
+			return x.DryRun
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -776,6 +790,10 @@ type Operation_WithdrawProposal struct {
 	WithdrawProposal *WithdrawProposal `protobuf:"bytes,45,opt,name=withdraw_proposal,json=withdrawProposal,proto3,oneof"`
 }
 
+type Operation_DryRun struct {
+	DryRun *DryRun `protobuf:"bytes,60,opt,name=dry_run,json=dryRun,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -836,6 +854,8 @@ func (*Operation_ApproveProposal) isOperation_Kind() {}
 
 func (*Operation_WithdrawProposal) isOperation_Kind() {}
 
+func (*Operation_DryRun) isOperation_Kind() {}
+
 // DeployService creates a service or replaces its spec.
 type DeployService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -843,8 +863,12 @@ type DeployService struct {
 	Mode  WriteMode              `protobuf:"varint,2,opt,name=mode,proto3,enum=quorate.v1.WriteMode" json:"mode,omitempty"`
 	// If not 0, the operation is rejected unless the service has this spec version.
 	ExpectedVersion uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the operation is rejected unless the service has this ServiceInfo.id and revision. Unlike the version,
+	// they do not change when the service is scaled. From feature level 3.
+	ExpectedServiceId uint64 `protobuf:"varint,60,opt,name=expected_service_id,json=expectedServiceId,proto3" json:"expected_service_id,omitempty"`
+	ExpectedRevision  uint64 `protobuf:"varint,61,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DeployService) Reset() {
@@ -894,6 +918,20 @@ func (x *DeployService) GetMode() WriteMode {
 func (x *DeployService) GetExpectedVersion() uint64 {
 	if x != nil {
 		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *DeployService) GetExpectedServiceId() uint64 {
+	if x != nil {
+		return x.ExpectedServiceId
+	}
+	return 0
+}
+
+func (x *DeployService) GetExpectedRevision() uint64 {
+	if x != nil {
+		return x.ExpectedRevision
 	}
 	return 0
 }
@@ -2495,7 +2533,7 @@ func (x *UpdateGrant) GetRemovePermissions() []string {
 }
 
 // CancelCommand makes sure that a command without a result does not apply later. An administrator may cancel any
-// command, and another operator those of its own key.
+// command, except another's vote on a proposal, and another operator those of its own key.
 type CancelCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CommandId     []byte                 `protobuf:"bytes,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
@@ -2540,6 +2578,44 @@ func (x *CancelCommand) GetCommandId() []byte {
 	return nil
 }
 
+// DryRun, as the last operation, makes a command change nothing and leave no event. The result is the rejection that the
+// other operations would have had, or else RESULT_CODE_DRY_RUN. From feature level 3.
+type DryRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DryRun) Reset() {
+	*x = DryRun{}
+	mi := &file_api_command_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DryRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DryRun) ProtoMessage() {}
+
+func (x *DryRun) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
+func (*DryRun) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{33}
+}
+
 // LogGrant authorizes workers to send a service's logs to reader_key.
 type LogGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2552,7 +2628,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2640,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2653,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogGrant) GetService() string {
@@ -2622,7 +2698,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2710,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2723,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -2728,7 +2804,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\xd3\x10\n" +
+	"operations\"\x82\x11\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2763,12 +2839,15 @@ const file_api_command_proto_rawDesc = "" +
 	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThreshold\x12E\n" +
 	"\x0fcreate_proposal\x18+ \x01(\v2\x1a.quorate.v1.CreateProposalH\x00R\x0ecreateProposal\x12H\n" +
 	"\x10approve_proposal\x18, \x01(\v2\x1b.quorate.v1.ApproveProposalH\x00R\x0fapproveProposal\x12K\n" +
-	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposalB\x06\n" +
-	"\x04kind\"\x92\x01\n" +
+	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposal\x12-\n" +
+	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRunB\x06\n" +
+	"\x04kind\"\xef\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x15.quorate.v1.WriteModeR\x04mode\x12)\n" +
-	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\">\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12.\n" +
+	"\x13expected_service_id\x18< \x01(\x04R\x11expectedServiceId\x12+\n" +
+	"\x11expected_revision\x18= \x01(\x04R\x10expectedRevision\">\n" +
 	"\fScaleService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"#\n" +
@@ -2864,7 +2943,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x12remove_permissions\x18\x03 \x03(\tR\x11removePermissions\".\n" +
 	"\rCancelCommand\x12\x1d\n" +
 	"\n" +
-	"command_id\x18\x01 \x01(\fR\tcommandId\"g\n" +
+	"command_id\x18\x01 \x01(\fR\tcommandId\"\b\n" +
+	"\x06DryRun\"g\n" +
 	"\bLogGrant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -2883,7 +2963,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
-	"\x11WRITE_MODE_UPDATE\x10\x02*\xc6\x02\n" +
+	"\x11WRITE_MODE_UPDATE\x10\x02*\xdf\x02\n" +
 	"\n" +
 	"ResultCode\x12\x1b\n" +
 	"\x17RESULT_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -2897,7 +2977,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x17RESULT_CODE_WRONG_EPOCH\x10\b\x12\x18\n" +
 	"\x14RESULT_CODE_CANCELED\x10\t\x12!\n" +
 	"\x1dRESULT_CODE_APPROVAL_REQUIRED\x10\n" +
-	"B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x12\x17\n" +
+	"\x13RESULT_CODE_DRY_RUN\x10\vB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once
@@ -2912,7 +2993,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -2949,19 +3030,20 @@ var file_api_command_proto_goTypes = []any{
 	(*SetFeatureLevel)(nil),      // 32: quorate.v1.SetFeatureLevel
 	(*UpdateGrant)(nil),          // 33: quorate.v1.UpdateGrant
 	(*CancelCommand)(nil),        // 34: quorate.v1.CancelCommand
-	(*LogGrant)(nil),             // 35: quorate.v1.LogGrant
-	(*Result)(nil),               // 36: quorate.v1.Result
-	(*Operator)(nil),             // 37: quorate.v1.Operator
-	(*JoinToken)(nil),            // 38: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),          // 39: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 40: quorate.v1.WorkerSpec
-	(Availability)(0),            // 41: quorate.v1.Availability
-	(*Label)(nil),                // 42: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 43: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 44: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 45: quorate.v1.SecretShares
-	(*Manager)(nil),              // 46: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 47: quorate.v1.KeyOffer
+	(*DryRun)(nil),               // 35: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 36: quorate.v1.LogGrant
+	(*Result)(nil),               // 37: quorate.v1.Result
+	(*Operator)(nil),             // 38: quorate.v1.Operator
+	(*JoinToken)(nil),            // 39: quorate.v1.JoinToken
+	(*ServiceSpec)(nil),          // 40: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 41: quorate.v1.WorkerSpec
+	(Availability)(0),            // 42: quorate.v1.Availability
+	(*Label)(nil),                // 43: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 44: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 45: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 46: quorate.v1.SecretShares
+	(*Manager)(nil),              // 47: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 48: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -2974,9 +3056,9 @@ var file_api_command_proto_depIdxs = []int32{
 	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	37, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	38, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	38, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	39, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	23, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	24, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	25, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -2995,38 +3077,39 @@ var file_api_command_proto_depIdxs = []int32{
 	19, // 28: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
 	20, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
 	21, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	39, // 31: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 32: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	40, // 33: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	40, // 34: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	41, // 35: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	42, // 36: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	43, // 37: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	37, // 38: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	14, // 39: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	27, // 40: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	30, // 41: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	32, // 42: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	33, // 43: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	15, // 44: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	16, // 45: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	17, // 46: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	18, // 47: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	18, // 48: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 49: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	44, // 50: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	45, // 51: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	42, // 52: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	45, // 53: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	46, // 54: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	47, // 55: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 56: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	35, // 57: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	35, // 31: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	40, // 32: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 33: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	41, // 34: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	41, // 35: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	42, // 36: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	43, // 37: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	44, // 38: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	38, // 39: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	14, // 40: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	27, // 41: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	30, // 42: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	32, // 43: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	33, // 44: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	15, // 45: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	16, // 46: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	17, // 47: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	18, // 48: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	18, // 49: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 50: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	45, // 51: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	46, // 52: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	43, // 53: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	46, // 54: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	47, // 55: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	48, // 56: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 57: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	36, // 58: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3067,6 +3150,7 @@ func file_api_command_proto_init() {
 		(*Operation_CreateProposal)(nil),
 		(*Operation_ApproveProposal)(nil),
 		(*Operation_WithdrawProposal)(nil),
+		(*Operation_DryRun)(nil),
 	}
 	file_api_command_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_command_proto_msgTypes[13].OneofWrappers = []any{}
@@ -3087,7 +3171,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1372,7 +1372,9 @@ type ServiceInfo struct {
 	// Assigned to a worker that is up, and not running yet.
 	StartingTasks uint32 `protobuf:"varint,33,opt,name=starting_tasks,json=startingTasks,proto3" json:"starting_tasks,omitempty"`
 	// Assigned or stopping, on a worker that is down.
-	LostTasks     uint32 `protobuf:"varint,34,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
+	LostTasks uint32 `protobuf:"varint,34,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
+	// No two services of a cluster ever share an ID. From feature level 3.
+	Id            uint64 `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1550,6 +1552,13 @@ func (x *ServiceInfo) GetStartingTasks() uint32 {
 func (x *ServiceInfo) GetLostTasks() uint32 {
 	if x != nil {
 		return x.LostTasks
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -2848,13 +2857,17 @@ func (x *EventHistory) GetTimeMs() int64 {
 
 // Endpoint is a running, healthy task.
 type Endpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	TaskId        uint64                 `protobuf:"varint,2,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
-	Worker        string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
-	Region        string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	Address       string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
-	Ports         []*Port                `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	TaskId  uint64                 `protobuf:"varint,2,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	Worker  string                 `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	Region  string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
+	Address string                 `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Ports   []*Port                `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
+	// The task is a container that is not on the host's network, so address leads only to its published ports.
+	HasOwnNetwork bool `protobuf:"varint,7,opt,name=has_own_network,json=hasOwnNetwork,proto3" json:"has_own_network,omitempty"`
+	// The address at which the tasks on the same service networks reach this one. Empty if it is on none.
+	TaskAddress   string `protobuf:"bytes,8,opt,name=task_address,json=taskAddress,proto3" json:"task_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2929,6 +2942,20 @@ func (x *Endpoint) GetPorts() []*Port {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *Endpoint) GetHasOwnNetwork() bool {
+	if x != nil {
+		return x.HasOwnNetwork
+	}
+	return false
+}
+
+func (x *Endpoint) GetTaskAddress() string {
+	if x != nil {
+		return x.TaskAddress
+	}
+	return ""
 }
 
 var File_api_query_proto protoreflect.FileDescriptor
@@ -3023,7 +3050,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xb8\x06\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xc8\x06\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3047,7 +3074,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x10restarting_tasks\x18  \x01(\rR\x0frestartingTasks\x12%\n" +
 	"\x0estarting_tasks\x18! \x01(\rR\rstartingTasks\x12\x1d\n" +
 	"\n" +
-	"lost_tasks\x18\" \x01(\rR\tlostTasks\"\xae\x01\n" +
+	"lost_tasks\x18\" \x01(\rR\tlostTasks\x12\x0e\n" +
+	"\x02id\x18< \x01(\x04R\x02id\"\xae\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
@@ -3168,14 +3196,16 @@ const file_api_query_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\v2\x16.quorate.v1.StreamInfoR\astreams\x12\x1f\n" +
 	"\vwrites_hash\x18\x02 \x01(\fR\n" +
 	"writesHash\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xaf\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xfa\x01\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x17\n" +
 	"\atask_id\x18\x02 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
-	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports*\xa1\x03\n" +
+	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports\x12&\n" +
+	"\x0fhas_own_network\x18\a \x01(\bR\rhasOwnNetwork\x12!\n" +
+	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\xa1\x03\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +

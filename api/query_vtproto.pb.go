@@ -297,6 +297,7 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.RestartingTasks = m.RestartingTasks
 	r.StartingTasks = m.StartingTasks
 	r.LostTasks = m.LostTasks
+	r.Id = m.Id
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -715,6 +716,8 @@ func (m *Endpoint) CloneVT() *Endpoint {
 	r.Worker = m.Worker
 	r.Region = m.Region
 	r.Address = m.Address
+	r.HasOwnNetwork = m.HasOwnNetwork
+	r.TaskAddress = m.TaskAddress
 	if rhs := m.Ports; rhs != nil {
 		tmpContainer := make([]*Port, len(rhs))
 		for k, v := range rhs {
@@ -1283,6 +1286,9 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 		return false
 	}
 	if this.LostTasks != that.LostTasks {
+		return false
+	}
+	if this.Id != that.Id {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1917,6 +1923,12 @@ func (this *Endpoint) EqualVT(that *Endpoint) bool {
 				return false
 			}
 		}
+	}
+	if this.HasOwnNetwork != that.HasOwnNetwork {
+		return false
+	}
+	if this.TaskAddress != that.TaskAddress {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2716,6 +2728,13 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LostTasks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostTasks))
@@ -3988,6 +4007,23 @@ func (m *Endpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TaskAddress) > 0 {
+		i -= len(m.TaskAddress)
+		copy(dAtA[i:], m.TaskAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TaskAddress)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if m.HasOwnNetwork {
+		i--
+		if m.HasOwnNetwork {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Ports) > 0 {
 		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4442,6 +4478,9 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	}
 	if m.LostTasks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostTasks))
+	}
+	if m.Id != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4950,6 +4989,13 @@ func (m *Endpoint) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasOwnNetwork {
+		n += 2
+	}
+	l = len(m.TaskAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7618,6 +7664,25 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostTasks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10912,6 +10977,58 @@ func (m *Endpoint) UnmarshalVT(dAtA []byte) error {
 			if err := m.Ports[len(m.Ports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOwnNetwork", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOwnNetwork = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TaskAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

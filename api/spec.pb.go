@@ -1315,7 +1315,8 @@ type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,
-	// external-volume:NAME or volume-driver:NAME.
+	// external-volume:NAME or volume-driver:NAME, or from feature level 3 sysctl:NAME, ulimit:NAME, port:NUMBER/PROTOCOL
+	// or long-stop.
 	Permissions   []string `protobuf:"bytes,2,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2022,7 +2023,8 @@ type Operator struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Role  Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=quorate.v1.Role" json:"role,omitempty"`
-	// If set, the operator sees and changes only services and secrets whose names start with it.
+	// If set, the operator sees and changes only services and secrets whose names start with it. From feature level 3,
+	// it must end where a part of the name does: before or with '-', '_' or '.', or with the name.
 	ServicePrefix string `protobuf:"bytes,4,opt,name=service_prefix,json=servicePrefix,proto3" json:"service_prefix,omitempty"`
 	// The cluster time from which the key has no rights. 0 means never.
 	ExpiresAtMs int64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`

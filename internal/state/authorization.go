@@ -1,66 +1,95 @@
 package state
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// authorizeOperation checks the signer's role, and the names that operation uses against the signer's prefix.
-func authorizeOperation(signer signer, definition *operationDefinition[*api.Operation], operation *api.Operation) error {
+// authority is what one signer may name and run.
+type authority struct {
+	// operator is nil for a join token.
+	operator *api.Operator
+	scope    spec.Scope
+}
+
+func (s *State) getAuthority(operator *api.Operator) authority {
+	return authority{operator, spec.Scope{Prefix: operator.GetServicePrefix(), MatchesPartialParts: s.IsBelowLevel3()}}
+}
+
+// checkOperation checks the role, and the names that operation uses. signerName is that of the operator or join token.
+func (a authority) checkOperation(
+	signerName string, definition *operationDefinition[*api.Operation], operation *api.Operation,
+) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
-	switch operator := signer.operator; {
-	case operator == nil && definition.role == roleJoinToken:
+	switch {
+	case a.operator == nil && definition.role == roleJoinToken:
 		return nil
-	case operator == nil:
-		return rejection.New(denied, "join token %q may only enrol workers, not run %s", signer.name, definition.action)
+	case a.operator == nil:
+		return rejection.New(denied, "join token %q may only enrol workers, not run %s", signerName, definition.action)
 	case definition.role == roleJoinToken:
-		return rejection.New(denied, "%s must be signed by a join token, not by operator %q", definition.action, signer.name)
-	case operator.Role < definition.role:
+		return rejection.New(denied, "%s must be signed by a join token, not by operator %q", definition.action, signerName)
+	case a.operator.Role < definition.role:
 		return rejection.New(denied, "%s needs the role %s, and operator %q has the role %s",
-			definition.action, definition.role.FormatName(), signer.name, api.FormatRole(operator))
+			definition.action, definition.role.FormatName(), signerName, api.FormatRole(a.operator))
 	}
-	return definition.authorize(signer.operator, operation)
+	return definition.authorize(a, operation)
 }
 
-func checkPrefix(operator *api.Operator, name string) error {
-	if !strings.HasPrefix(name, operator.ServicePrefix) {
-		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
-			"operator %q is limited to names that start with %q, and %.64q does not", operator.Name, operator.ServicePrefix, name)
+func (a authority) checkName(name string) error {
+	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	switch {
+	case a.scope.Covers(name):
+		return nil
+	case strings.HasPrefix(name, a.scope.Prefix):
+		return rejection.New(denied, "operator %q is limited to names in which '-', '_' or '.' follows %q, and %.64q is not one",
+			a.operator.Name, a.scope.Prefix, name)
 	}
-	return nil
+	return rejection.New(denied, "operator %q is limited to names that start with %q, and %.64q does not",
+		a.operator.Name, a.scope.Prefix, name)
 }
 
-// authorizeDeploy applies the operator's prefix to the service, and to the secrets, volumes and networks that it uses.
-func authorizeDeploy(operator *api.Operator, deploy *api.DeployService) error {
-	if err := checkPrefix(operator, deploy.GetSpec().GetName()); err != nil {
-		return err
+// checkSpecNames checks the name of service, and the names that it shares with other services.
+func (a authority) checkSpecNames(service *api.ServiceSpec) error {
+	if a.scope.Prefix == "" {
+		return nil
 	}
-	task := deploy.GetSpec().GetTask()
+	err := a.checkName(service.GetName())
+	for _, shared := range listSharedObjects(service.GetTask()) {
+		err = cmp.Or(err, a.checkName(shared.name))
+	}
+	return err
+}
+
+// checkStack checks the stack that a service or a secret joins. It may stay in previousStack, so that a key can be
+// limited to one service of a stack.
+func (a authority) checkStack(stack, previousStack string) error {
+	if stack == "" || stack == previousStack || a.scope.CoversStack(stack) {
+		return nil
+	}
+	return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
+		"operator %q is limited to names that start with %q, and cannot add to the stack %.64q", a.operator.Name, a.scope.Prefix, stack)
+}
+
+// sharedObject is something that a task shares with every task that names it.
+type sharedObject struct{ kind, name string }
+
+// listSharedObjects omits external volumes, which need a grant instead.
+func listSharedObjects(task *api.TaskSpec) (objects []sharedObject) {
 	// A task can print its secrets, so using one is equivalent to reading it.
 	for _, reference := range task.GetSecrets() {
-		if err := checkPrefix(operator, reference.GetName()); err != nil {
-			return err
-		}
+		objects = append(objects, sharedObject{"secret", reference.GetName()})
 	}
-	return checkSharedNames(operator, task)
-}
-
-// checkSharedNames applies the operator's prefix to the volumes and networks of task, which it shares with every service
-// that names them.
-func checkSharedNames(operator *api.Operator, task *api.TaskSpec) error {
 	for _, mount := range task.GetContainer().GetMounts() {
 		if mount.GetType() == api.MountType_MOUNT_TYPE_VOLUME && mount.GetSource() != "" && !mount.GetExternal() {
-			if err := checkPrefix(operator, mount.GetSource()); err != nil {
-				return err
-			}
+			objects = append(objects, sharedObject{"volume", mount.GetSource()})
 		}
 	}
 	for _, network := range task.GetNetworks() {
-		if err := checkPrefix(operator, network.GetName()); err != nil {
-			return err
-		}
+		objects = append(objects, sharedObject{"network", network.GetName()})
 	}
-	return nil
+	return objects
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// A command of a scaler or a deployer runs on a fork, and its bounds are checked on the outcome. So they hold for every
-// kind and order of operations.
-
 func validateBounds(operator *api.Operator) error {
 	bounds := operator.Bounds
 	switch isScaler := operator.Role == api.Role_ROLE_SCALER; {
@@ -37,22 +34,6 @@ func validateBounds(operator *api.Operator) error {
 func (s *State) isBounded(signer signer) bool {
 	role := signer.operator.GetRole()
 	return (role == api.Role_ROLE_SCALER || role == api.Role_ROLE_DEPLOYER) && !s.IsLevel1()
-}
-
-// applyBoundedCommand is applyCommand for a signer that isBounded.
-func (s *State) applyBoundedCommand(request *request) error {
-	if operations := request.command.Body.Operations; len(operations) == 1 && s.isScaleWithinBounds(request.signer.operator, operations[0].GetScaleService()) {
-		return s.applyOperation(request, operations[0])
-	}
-	trial := s.fork()
-	if err := trial.applyOperations(request); err != nil {
-		return err
-	}
-	if err := checkQuotas(s, trial, request.signer.operator, request.command.Body.Operations); err != nil {
-		return err
-	}
-	*s = *trial
-	return nil
 }
 
 // isScaleWithinBounds spares most scale commands the fork, which would nearly double their cost. It is true only if the
@@ -154,8 +135,10 @@ func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) 
 			if !strings.HasPrefix(name, prefix) {
 				break
 			}
-			result[resourceSecrets]++
-			result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions))
+			if s.getStore().GetScope(prefix).Covers(name) {
+				result[resourceSecrets]++
+				result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions))
+			}
 		}
 	}
 	return result

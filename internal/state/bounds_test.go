@@ -248,7 +248,7 @@ func TestRaiseOfTheFeatureLevelLeavesRoomToGrow(t *testing.T) {
 // of the state, which are kept incrementally, are compared with queries and with those that a snapshot rebuilds.
 func TestQuotaHoldsInGeneratedHistories(t *testing.T) {
 	const replicaQuota, cpuMillisQuota = 14, 3000
-	prefixes, rejectionCount := []string{"w", "web", "web1", "web10", "web2", "weba"}, 0
+	prefixes, rejectionCount := []string{"w", "web", "web-", "web-1", "web-10", "web-2", "web-a"}, 0
 	for seed := range uint64(8) {
 		g := &historyGenerator{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 2)), workerCount: 3, maxReplicas: 10}
 		g.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"), buildAddWorker("w2"),
@@ -257,7 +257,7 @@ func TestQuotaHoldsInGeneratedHistories(t *testing.T) {
 			g.applyOperations(buildAddOperator("viewer-"+prefix, api.Role_ROLE_VIEWER, prefix))
 		}
 		for range 400 {
-			operations := []*api.Operation{g.drawFleetOperation(), buildRemoveService(g.drawName("web", 20))}[:1+g.random.IntN(2)]
+			operations := []*api.Operation{g.drawFleetOperation(), buildRemoveService(g.drawServiceName(20))}[:1+g.random.IntN(2)]
 			for _, result := range g.executeBlock(g.drawReports(), g.openSession("team").buildCommand(operations...)).Results {
 				if result.Code == codeQuota {
 					rejectionCount++

@@ -47,12 +47,34 @@ func (s *State) cancelCommand(request *request, commandID []byte) error {
 	// Cluster time may lag after an outage. The canceled command was signed before this one's session expires.
 	expiresAtMs := request.command.Session.ExpiresAtMs + api.MaxSessionLifetime.Milliseconds()
 	s.cancellations.Set(encodeCancellationKey(scope, commandID), &statepb.Cancellation{ExpiresAtMs: expiresAtMs})
+	if s.protectsAdministrators() {
+		// The record of anySigner does not match the administrator's own commands either.
+		s.cancellations.Set(encodeCancellationKey(request.command.Signer, commandID), &statepb.Cancellation{ExpiresAtMs: expiresAtMs})
+	}
 	return nil
 }
 
+// protectsAdministrators reports whether an administrator's votes on proposals are exempt from the cancellations of
+// others. A faulty leader can reveal a command's ID and delay it, so the thief of one key could block its own removal.
+func (s *State) protectsAdministrators() bool {
+	return !s.IsBelowLevel3() && s.getApprovalThreshold() > 1
+}
+
+func isProposalVote(operation *api.Operation) bool {
+	return operation.GetCreateProposal() != nil || operation.GetApproveProposal() != nil || operation.GetWithdrawProposal() != nil
+}
+
 func (s *State) isCanceled(command *Command) bool {
-	return s.cancellations.Len() > 0 && (s.cancellations.Has(encodeCancellationKey(command.Signer, command.ID[:])) ||
-		s.cancellations.Has(encodeCancellationKey(anySigner, command.ID[:])))
+	switch {
+	case s.cancellations.Len() == 0:
+		return false
+	case s.cancellations.Has(encodeCancellationKey(command.Signer, command.ID[:])):
+		return true
+	}
+	// A vote beside other operations would exempt those too.
+	operations := command.Body.Operations
+	isExempt := s.protectsAdministrators() && len(operations) == 1 && isProposalVote(operations[0])
+	return !isExempt && s.cancellations.Has(encodeCancellationKey(anySigner, command.ID[:]))
 }
 
 // sweepCancellations visits one row, which the height selects.

@@ -50,3 +50,19 @@ func TestCancellationsAreValidatedAndLimited(t *testing.T) {
 	c.expectResult("alice", codeQuota, "limit of 256", buildCancelCommand(make([]byte, 32)))
 	c.applyOperations(buildCancelCommand(make([]byte, 32)))
 }
+
+func TestAdministratorCannotCancelAnothersVote(t *testing.T) {
+	const canceled = api.ResultCode_RESULT_CODE_CANCELED
+	for keyName, expected := range map[string]api.ResultCode{"bob": canceled, "carol": codeApplied} {
+		c := newThresholdCluster(t)
+		id := c.proposeAs("root", buildRemoveOperator("carol"))
+		for _, operation := range []*api.Operation{buildPropose(buildRemoveOperator("ci")), buildApprove(id)} {
+			vote := c.openSession("bob").buildCommand(operation)
+			c.expectResult(keyName, codeApplied, "", buildCancelCommand(vote.ID[:]))
+			require.Equal(t, expected, c.executeBlock(nil, vote).Results[0].Code, "code after a cancellation by "+keyName)
+		}
+		deploy := c.openSession("bob").buildCommand(buildDeploy("web", 1))
+		c.applyOperations(buildCancelCommand(deploy.ID[:]))
+		require.Equal(t, canceled, c.executeBlock(nil, deploy).Results[0].Code, "code of a deploy")
+	}
+}

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -14,8 +12,12 @@ import (
 // field is a value of an operation's target, as an event shows it. An empty value is an absent one.
 type field struct{ name, value string }
 
-// environmentFieldPrefix starts the fields of which an event holds only digests, because it outlives their revisions.
-const environmentFieldPrefix = "env."
+// environmentFieldPrefix starts the fields whose values an event replaces by hiddenValue, because it outlives their
+// revisions. A digest would not do: the reader could try all short values.
+const (
+	environmentFieldPrefix = "env."
+	hiddenValue            = "hidden"
+)
 
 // The capture methods are the values of operationDefinition.captureFields.
 
@@ -146,10 +148,14 @@ func formatKey(key []byte) string {
 }
 
 // listChanges returns the first maxEventChanges differences: those of newFields in order, then the removed fields.
-func listChanges(oldFields, newFields []field) (changes []*api.Change) {
+func listChanges(oldFields, newFields []field, isBelowLevel3 bool) (changes []*api.Change) {
 	addChange := func(name, oldValue, newValue string) {
 		if oldValue != newValue && len(changes) < maxEventChanges {
-			changes = append(changes, &api.Change{Field: truncateText(name, maxTargetBytes), OldValue: formatValue(name, oldValue), NewValue: formatValue(name, newValue)})
+			changes = append(changes, &api.Change{
+				Field:    truncateText(name, maxTargetBytes),
+				OldValue: formatValue(name, oldValue, isBelowLevel3),
+				NewValue: formatValue(name, newValue, isBelowLevel3),
+			})
 		}
 	}
 	for len(oldFields) > 0 && len(newFields) > 0 && oldFields[0].name == newFields[0].name {
@@ -172,10 +178,12 @@ func listChanges(oldFields, newFields []field) (changes []*api.Change) {
 	return changes
 }
 
-func formatValue(name, value string) string {
-	if value != "" && strings.HasPrefix(name, environmentFieldPrefix) {
-		digest := sha256.Sum256([]byte(value))
-		return fmt.Sprintf("sha256:%x", digest[:4])
+func formatValue(name, value string, isBelowLevel3 bool) string {
+	switch {
+	case value == "" || !strings.HasPrefix(name, environmentFieldPrefix):
+		return truncateText(value, maxValueBytes)
+	case isBelowLevel3:
+		return formatLevel2Variable(value)
 	}
-	return truncateText(value, maxValueBytes)
+	return hiddenValue
 }

@@ -59,7 +59,7 @@ func decodeEventPosition(token []byte, limit uint64) (position eventPosition, er
 	return position, errors.New("page_token is not one of this query")
 }
 
-func newEventSelection(reader *api.Operator, query *api.Query) (history.Selection, error) {
+func newEventSelection(reader authority, query *api.Query) (history.Selection, error) {
 	selection := history.Selection{
 		Streams: defaultStreams, AfterNumber: query.AfterEvent, BeforeNumber: query.BeforeEvent, SinceMs: query.SinceMs, UntilMs: query.UntilMs,
 	}
@@ -84,15 +84,15 @@ func newEventSelection(reader *api.Operator, query *api.Query) (history.Selectio
 	addKey(query.Service, history.ServiceKey(query.Service))
 	addKey(query.Signer, history.SignerKey(query.Signer))
 	addKey(query.Action, history.ActionKey(query.Action))
-	if reader.ServicePrefix != "" {
+	if reader.scope.Prefix != "" {
 		selection.Match = func(event *api.Event) bool { return isEventVisible(event, reader) }
-		selection.MatchSubstrings = []string{reader.ServicePrefix, reader.Name}
+		selection.MatchSubstrings = []string{reader.scope.Prefix, reader.operator.Name}
 	}
 	return selection, nil
 }
 
 // queryEvents puts one page of the events that query selects into result.
-func (s *State) queryEvents(archive history.Archive, reader *api.Operator, query *api.Query, result *api.QueryResult) error {
+func (s *State) queryEvents(archive history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
 	selection, err := newEventSelection(reader, query)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 )
@@ -84,10 +85,15 @@ func (s *State) storeEvents() {
 	s.newEvents = nil
 }
 
+func (s *State) getEventAccount(request *request) history.Account {
+	hasPrefix := request.signer.operator.GetServicePrefix() != ""
+	return history.Account{Key: request.command.Signer, IsTenant: hasPrefix && !s.IsBelowLevel3()}
+}
+
 // checkEventBudget rejects an operation whose signer has no budget in stream. An applied operation always has its event,
 // so a key that writes faster than its budget cannot displace events: it has to wait.
 func (s *State) checkEventBudget(request *request, stream api.EventStream) error {
-	if delayMs := s.history.GetBudgetDelayMs(request.command.Signer, stream, s.header.TimeMs); delayMs > 0 {
+	if delayMs := s.history.GetBudgetDelayMs(s.getEventAccount(request), stream, s.header.TimeMs); delayMs > 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"%q has exhausted its budget in the event stream %s, which limits the rate of its commands: retry in %d ms",
 			request.signer.name, formatStream(stream), delayMs)
@@ -106,8 +112,12 @@ func (s *State) revokesKey(operation *api.Operation) bool {
 }
 
 // recordCommandEvents appends one event for each operation of an applied command, or one for a rejected command.
+// A dry run has none, like a read.
 func (s *State) recordCommandEvents(request *request, result *api.Result) {
-	events, signer := request.events, request.command.Signer
+	if request.isDryRun() {
+		return
+	}
+	events, signer := request.events, s.getEventAccount(request)
 	if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 		var operation *api.Operation
 		if operations := request.command.Body.Operations; len(operations) > 0 {
@@ -138,11 +148,11 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 }
 
 // isEventVisible limits an operator with a prefix to its own commands and to events about its services and secrets.
-func isEventVisible(event *api.Event, reader *api.Operator) bool {
-	if reader.ServicePrefix == "" || event.Signer == reader.Name {
+func isEventVisible(event *api.Event, reader authority) bool {
+	if reader.scope.Prefix == "" || event.Signer == reader.operator.Name {
 		return true
 	}
-	return (isServiceEvent(event) || strings.HasPrefix(event.Action, "secret.")) && strings.HasPrefix(event.Target, reader.ServicePrefix)
+	return (isServiceEvent(event) || strings.HasPrefix(event.Action, "secret.")) && reader.scope.Covers(event.Target)
 }
 
 func isServiceEvent(event *api.Event) bool {

@@ -47,7 +47,9 @@ func TestEventsHaveOldAndNewValues(t *testing.T) {
 	c := newCluster(t)
 	update := buildDeploy("web", 3)
 	update.GetDeployService().Spec.Task.Image, update.GetDeployService().Spec.Task.Env = "web:2", []string{"PASSWORD=hunter2"}
-	image, digest := buildDeploy("web", 1).GetDeployService().Spec.Task.Image, sha256.Sum256([]byte("PASSWORD=hunter2"))
+	image := buildDeploy("web", 1).GetDeployService().Spec.Task.Image
+	rotation := update.CloneVT()
+	rotation.GetDeployService().Spec.Task.Env = []string{"PASSWORD=hunter3"}
 	drain := &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{
 		Name: "w1", Availability: new(api.Availability_AVAILABILITY_DRAIN), AddLabels: []*api.Label{{Key: "disk", Value: "ssd"}},
 	}}}
@@ -59,7 +61,8 @@ func TestEventsHaveOldAndNewValues(t *testing.T) {
 		{buildScale("web", 0), "replicas 5 -> 0"},
 		{buildScale("web", 0), ""},
 		{update, fmt.Sprintf("replicas 0 -> 3, revision 1 -> 2, image %s -> web:2", image)},
-		{buildRemoveService("web"), fmt.Sprintf("env.PASSWORD sha256:%x -> none", digest[:4])},
+		{rotation, "env.PASSWORD hidden -> hidden"},
+		{buildRemoveService("web"), "env.PASSWORD hidden -> none"},
 		{buildAddWorker("w1"), "availability none -> active, region none -> east"},
 		{drain, "availability active -> drain, label.disk none -> ssd"},
 		{c.buildPutSecret("db", "a"), "version none -> 1"},
@@ -101,7 +104,10 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	// Every segment has both keys, so this search counts its events in several pages before it lists them.
 	require.Equal(t, api.MaxQueryEvents, len(c.listEvents("root", &api.Query{Change: "replicas=1", Limit: 1 << 30})), "events of a search in several pages")
 	c.applyOperations(buildScale("web", 4))
+	// The last command has overdrawn the budget, which a key with a prefix regains at 2 KiB/s.
 	c.jumpTime(20_000)
+	c.expectResult("thief", codeQuota, "exhausted its budget", buildScale(name, 1))
+	c.jumpTime(31 * 20_000)
 	c.expectResult("thief", codeApplied, "", buildScale(name, 1))
 }
 

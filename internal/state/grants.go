@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -18,14 +16,37 @@ const MaxGrants = 1024
 
 // The invariant of this file: a service's grant covers every container spec that the service runs or may start.
 
+// permissionRules holds the permissions of one feature level.
+type permissionRules struct {
+	normalize   func(permissions []string) ([]string, error)
+	listMissing func(task *api.TaskSpec, granted []string) []string
+}
+
+var currentPermissionRules = permissionRules{spec.NormalizePermissions, spec.ListMissingPermissions}
+
+// listUncovered returns the permissions beyond granted that the containers of a service use, or may start with.
+func (r permissionRules) listUncovered(services *query.Reader, name string, granted []string) (missing []string) {
+	for _, task := range services.ListActiveTaskSpecs(name) {
+		if task.IsContainer() {
+			missing = append(missing, r.listMissing(task, granted)...)
+		}
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
+}
+
 func (s *State) updateGrant(operation *api.UpdateGrant) error {
 	name := operation.GetService()
 	if err := spec.ValidateName("service", name); err != nil {
 		return err
 	}
+	rules := currentPermissionRules
+	if s.IsBelowLevel3() {
+		rules = level2PermissionRules
+	}
 	grant, exists := s.grants.Get(name)
-	permissions, addErr := spec.NormalizePermissions(slices.Concat(grant.GetPermissions(), operation.AddPermissions))
-	removed, removeErr := spec.NormalizePermissions(operation.RemovePermissions)
+	permissions, addErr := rules.normalize(slices.Concat(grant.GetPermissions(), operation.AddPermissions))
+	removed, removeErr := rules.normalize(operation.RemovePermissions)
 	if err := cmp.Or(addErr, removeErr); err != nil {
 		return err
 	}
@@ -35,7 +56,7 @@ func (s *State) updateGrant(operation *api.UpdateGrant) error {
 			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no permission %q", name, permission)
 		}
 	}
-	if missing := listMissingPermissions(s.Fleet(), name, permissions); len(missing) > 0 {
+	if missing := rules.listUncovered(s.Fleet(), name, permissions); len(missing) > 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"service %q still uses %s; update or remove the service first", name, strings.Join(missing, " "))
 	}
@@ -50,54 +71,14 @@ func (s *State) updateGrant(operation *api.UpdateGrant) error {
 	return nil
 }
 
-func listMissingPermissions(services *query.Reader, name string, granted []string) (missing []string) {
-	for _, task := range services.ListActiveTaskSpecs(name) {
-		if task.IsContainer() {
-			missing = append(missing, spec.ListMissingPermissions(task.GetContainer(), granted)...)
-		}
-	}
-	slices.Sort(missing)
-	return slices.Compact(missing)
-}
-
-func (s *State) checkDeployGrant(commandID certificate.Hash, deploy *api.DeployService) error {
-	if deploy.GetSpec().GetTask().GetContainer() == nil {
-		return nil
-	}
-	return s.checkGrant(deploy.Spec.Name, []*api.Revision{{Spec: deploy.Spec}}, func(trial *orchestrator.Orchestrator) (uint64, error) {
-		return trial.DeployService(commandID, deploy, s.resolveSecret)
-	})
-}
-
-func (s *State) checkRollbackGrant(commandID certificate.Hash, rollback *api.RollbackService) error {
-	return s.checkGrant(rollback.Name, s.Fleet().ListRevisions(rollback.Name), func(trial *orchestrator.Orchestrator) (uint64, error) {
-		return trial.RollbackService(commandID, rollback, s.resolveSecret)
-	})
-}
-
-// checkGrant rejects an operation after which the service with name would exceed its grant. The orchestrator chooses the
-// runtime and one of the candidates, so if any of them has a setting beyond the grant, apply is tried on a fork.
-func (s *State) checkGrant(name string, candidates []*api.Revision, apply func(*orchestrator.Orchestrator) (uint64, error)) error {
-	grant, _ := s.grants.Get(name)
-	exceedsGrant := func(candidate *api.Revision) bool {
-		return len(spec.ListMissingPermissions(candidate.GetSpec().GetTask().GetContainer(), grant.GetPermissions())) > 0
-	}
-	if !slices.ContainsFunc(candidates, exceedsGrant) {
-		return nil
-	}
-	trial := s.orchestrator.Fork()
-	_, err := apply(trial)
-	if missing := listMissingPermissions(query.NewReader(trial.Store()), name, grant.GetPermissions()); err == nil && len(missing) > 0 {
-		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
-			"service %q needs an administrator's grant: quorate grant add %s %s", name, name, strings.Join(missing, " "))
-	}
-	return err
-}
-
-func (s *State) queryGrants(reader *api.Operator, query *api.Query, result *api.QueryResult) {
+// queryGrants lists the grants of the services in scope.
+func (s *State) queryGrants(scope spec.Scope, query *api.Query, result *api.QueryResult) {
 	result.Grants, result.NextPageToken = fillPage(func(yield func(string, *api.Grant) bool) {
-		for name, grant := range s.grants.Ascend(max(string(query.PageToken), reader.ServicePrefix, query.Service)) {
-			if !strings.HasPrefix(name, reader.ServicePrefix) || query.Service != "" && name != query.Service || !yield(name, grant) {
+		for name, grant := range s.grants.Ascend(max(string(query.PageToken), scope.Prefix, query.Service)) {
+			if !strings.HasPrefix(name, scope.Prefix) || (query.Service != "" && name != query.Service) {
+				return
+			}
+			if scope.Covers(name) && !yield(name, grant) {
 				return
 			}
 		}

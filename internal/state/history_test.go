@@ -51,6 +51,22 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 
 func (g *historyGenerator) drawOneIn(count int) bool { return g.random.IntN(count) == 0 }
 
+// getStackName returns a stack that the prefix "web" may deploy to at the cluster's level.
+func (g *historyGenerator) getStackName() string {
+	if g.state.IsBelowLevel3() {
+		return "shop"
+	}
+	return "web"
+}
+
+// drawServiceName returns a name that the prefix "web" covers at the cluster's level, unless it is an invalid one.
+func (g *historyGenerator) drawServiceName(count int) string {
+	if g.state.IsBelowLevel3() {
+		return g.drawName("web", count)
+	}
+	return g.drawName("web-", count)
+}
+
 func (g *historyGenerator) drawName(prefix string, count int) string {
 	if g.drawOneIn(30) {
 		return drawElement(g.random, unusualText...)
@@ -90,7 +106,7 @@ func (g *historyGenerator) drawUpdatePolicy(actionCount int32) *api.UpdatePolicy
 
 func (g *historyGenerator) drawServiceSpec(name string) *api.ServiceSpec {
 	spec := &api.ServiceSpec{
-		Name: name, Stack: drawElement(g.random, "", "shop"), Global: name == "web0", MaxDisruptions: g.random.Uint32N(3),
+		Name: name, Stack: drawElement(g.random, "", g.getStackName()), Global: name == "web0" || name == "web-0", MaxDisruptions: g.random.Uint32N(3),
 		Task:   &api.TaskSpec{Image: g.drawName("image", 6), CpuMillis: drawElement[uint32](g.random, 0, 10, 500), StopGracePeriodMs: g.drawOptional(0, 100)},
 		Update: g.drawUpdatePolicy(3), Rollback: g.drawUpdatePolicy(2), Placement: &api.Placement{},
 		Restart: &api.RestartPolicy{
@@ -129,7 +145,7 @@ func (g *historyGenerator) drawServiceSpec(name string) *api.ServiceSpec {
 }
 
 func (g *historyGenerator) drawFleetOperation() *api.Operation {
-	service, worker := g.drawName("web", 6), g.drawName("w", g.workerCount)
+	service, worker := g.drawServiceName(6), g.drawName("w", g.workerCount)
 	switch choice := g.random.IntN(20); {
 	case choice < 7:
 		deploy := &api.DeployService{Spec: g.drawServiceSpec(service)}
@@ -262,7 +278,7 @@ func (g *historyGenerator) drawReports() (reports []Report) {
 
 func (g *historyGenerator) drawQuery() []byte {
 	query := &api.Query{
-		Kind: api.QueryKind(g.random.IntN(14)), Service: drawElement(g.random, "", g.drawName("web", 6)), CommandId: g.lastCommandID[:],
+		Kind: api.QueryKind(g.random.IntN(14)), Service: drawElement(g.random, "", g.drawServiceName(6)), CommandId: g.lastCommandID[:],
 		Worker: drawElement(g.random, "", "", g.drawName("w", g.workerCount)), Limit: drawElement[uint32](g.random, 2, 30), OmitTasks: g.maxReplicas > 100,
 	}
 	if g.drawOneIn(4) {

@@ -39,7 +39,7 @@ func (s *State) migrateLevel1Events() {
 }
 
 // selectLevel1Events returns the events that query asks for, oldest first.
-func (s *State) selectLevel1Events(reader *api.Operator, query *api.Query) []*api.Event {
+func (s *State) selectLevel1Events(reader authority, query *api.Query) []*api.Event {
 	isSelected := func(event *api.Event) bool {
 		return isEventVisible(event, reader) &&
 			(len(query.CommandId) == 0 || slices.Equal(event.CommandId, query.CommandId)) &&
@@ -78,7 +78,7 @@ func (s *State) selectLevel1Events(reader *api.Operator, query *api.Query) []*ap
 }
 
 // listLevel1Events yields the selected events from the query's page token on. A token is a big-endian event number.
-func (s *State) listLevel1Events(reader *api.Operator, query *api.Query) iter.Seq2[string, *api.Event] {
+func (s *State) listLevel1Events(reader authority, query *api.Query) iter.Seq2[string, *api.Event] {
 	return func(yield func(string, *api.Event) bool) {
 		for _, event := range s.selectLevel1Events(reader, query) {
 			token := string(binary.BigEndian.AppendUint64(nil, event.Number))

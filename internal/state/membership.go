@@ -198,7 +198,7 @@ func (s *State) retireManagerKeys() {
 
 // setFeatureLevel consults the reports and never the FeatureLevel constant, which differs between the replicas
 // during an upgrade. It needs all four, because the manager that is left behind must stop.
-func (s *State) setFeatureLevel(level uint32) error {
+func (s *State) setFeatureLevel(request *request, level uint32) error {
 	if level < s.membership.FeatureLevel {
 		return fmt.Errorf("feature level %d is below the cluster's level %d, which never falls", level, s.membership.FeatureLevel)
 	}
@@ -208,10 +208,14 @@ func (s *State) setFeatureLevel(level uint32) error {
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
-	wasLevel1 := s.IsLevel1()
+	wasLevel1, wasBelowLevel3 := s.IsLevel1(), s.IsBelowLevel3()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
 	s.orchestrator.RaiseFeatureLevel(level)
+	if wasBelowLevel3 && !s.IsBelowLevel3() {
+		s.getStore().RecountPrefixes()
+		s.migrateLevel2Access(request)
+	}
 	if wasLevel1 && !s.IsLevel1() {
 		s.fitQuotasToUsage()
 	}

@@ -29,6 +29,13 @@ func (r *request) recordVersion(version uint64, err error) error {
 	return err
 }
 
+// addEvent records a consequence of the operation in execution.
+func (r *request) addEvent(class eventClass, action, target, message string) {
+	r.events = append(r.events, queuedEvent{class, &api.Event{
+		Signer: r.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: action, Target: target, Message: message,
+	}})
+}
+
 // operationDefinition is all that the state machine knows about one kind of operation, whose message has the type M.
 // The functions are listed in the order in which they run. Only apply is required.
 type operationDefinition[M any] struct {
@@ -45,7 +52,7 @@ type operationDefinition[M any] struct {
 	// getTarget returns the name of the object that the operation changes. The default is "".
 	getTarget func(M) string
 	// authorize checks an operator that has the role. By default, the target must have the operator's prefix.
-	authorize func(*api.Operator, M) error
+	authorize func(authority, M) error
 	// checkPrecondition rejects the operation in a state of the cluster that does not allow it.
 	checkPrecondition func(*State, *request) error
 	// apply validates the message and then writes its changes. If it returns an error, it has changed nothing.
@@ -70,6 +77,8 @@ const (
 	flagRevisesStoredSpecs
 	// flagRevokesAccess makes the managers check the keys of their open streams again.
 	flagRevokesAccess
+	// flagProducesSpecs makes applyAdmittedOperation check the specs of the services that the operation has revised.
+	flagProducesSpecs
 )
 
 // defineOperation fills in the defaults of typed, and converts it to a definition that takes the api.Operation from
@@ -79,7 +88,7 @@ func defineOperation[T any](getMessage func(*api.Operation) *T, typed operationD
 		typed.getTarget = func(*T) string { return "" }
 	}
 	if typed.authorize == nil {
-		typed.authorize = func(operator *api.Operator, message *T) error { return checkPrefix(operator, typed.getTarget(message)) }
+		typed.authorize = func(signer authority, message *T) error { return signer.checkName(typed.getTarget(message)) }
 	}
 	if typed.checkPrecondition == nil {
 		typed.checkPrecondition = func(*State, *request) error { return nil }
@@ -94,8 +103,8 @@ func defineOperation[T any](getMessage func(*api.Operation) *T, typed operationD
 		matches:   func(operation *api.Operation) bool { return getMessage(operation) != nil },
 		getTarget: func(operation *api.Operation) string { return typed.getTarget(getMessage(operation)) },
 		summarize: func(operation *api.Operation) string { return typed.summarize(getMessage(operation)) },
-		authorize: func(operator *api.Operator, operation *api.Operation) error {
-			return typed.authorize(operator, getMessage(operation))
+		authorize: func(signer authority, operation *api.Operation) error {
+			return typed.authorize(signer, getMessage(operation))
 		},
 		apply: func(s *State, r *request, operation *api.Operation) error {
 			return typed.apply(s, r, getMessage(operation))
@@ -152,7 +161,7 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	}
 	request.accessRevoked = request.accessRevoked || definition.flags&flagRevokesAccess != 0
 	if event.Message = definition.summarize(operation); listOldFields != nil {
-		event.Changes = listChanges(listOldFields(), definition.captureFields(s, target)())
+		event.Changes = listChanges(listOldFields(), definition.captureFields(s, target)(), s.IsBelowLevel3())
 	}
 	return nil
 }
@@ -163,7 +172,7 @@ func (s *State) admitOperation(request *request, definition *operationDefinition
 	if s.membership.EpochEnded {
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "no operation may follow replacement.complete")
 	}
-	if err := authorizeOperation(request.signer, definition, operation); err != nil {
+	if err := s.getAuthority(request.signer.operator).checkOperation(request.signer.name, definition, operation); err != nil {
 		return err
 	}
 	if err := s.checkApproved(request, operation); err != nil {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,11 +39,15 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			captureFields: (*State).captureReplicaCount,
 		}),
 		defineOperation((*api.Operation).GetDeployService, operationDefinition[*api.DeployService]{
-			action: "service.deploy", featureLevel: 1, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks,
+			action: "service.deploy", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
+			flags:     flagStartsTasks | flagProducesSpecs,
 			getTarget: func(deploy *api.DeployService) string { return deploy.GetSpec().GetName() },
-			authorize: authorizeDeploy,
+			// The early check keeps a rejection from revealing whether another team's secret exists.
+			authorize: func(signer authority, deploy *api.DeployService) error {
+				return signer.checkSpecNames(deploy.GetSpec())
+			},
 			apply: func(s *State, r *request, deploy *api.DeployService) error {
-				if err := s.checkDeployGrant(r.command.ID, deploy); err != nil {
+				if err := cmp.Or(s.checkExpectedRevision(deploy), s.checkLevel2DeployGrant(r.command.ID, deploy)); err != nil {
 					return err
 				}
 				return r.recordVersion(s.orchestrator.DeployService(r.command.ID, deploy, s.resolveSecret))
@@ -52,10 +57,10 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetRollbackService, operationDefinition[*api.RollbackService]{
 			action: "service.rollback", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
-			flags:     flagStartsTasks | flagRevisesStoredSpecs,
+			flags:     flagStartsTasks | flagRevisesStoredSpecs | flagProducesSpecs,
 			getTarget: (*api.RollbackService).GetName,
 			apply: func(s *State, r *request, rollback *api.RollbackService) error {
-				if err := s.checkRollbackGrant(r.command.ID, rollback); err != nil {
+				if err := s.checkLevel2RollbackGrant(r.command.ID, rollback); err != nil {
 					return err
 				}
 				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, s.resolveSecret)
@@ -130,7 +135,7 @@ func defineSecretOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetPutSecret, operationDefinition[*api.PutSecret]{
 			action: "secret.put", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
-			flags:     flagStartsTasks | flagRevisesStoredSpecs,
+			flags:     flagStartsTasks | flagRevisesStoredSpecs | flagProducesSpecs,
 			getTarget: (*api.PutSecret).GetName,
 			checkPrecondition: func(s *State, r *request) error {
 				// This code makes a client wait for the reconfiguration, and seal the secret for the next manager set.
@@ -206,10 +211,16 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 			action: "command.cancel", featureLevel: 2, role: roleScaler, class: eventClassRoutine,
 			getTarget: func(cancel *api.CancelCommand) string { return formatID(cancel.CommandId) },
 			// No prefix applies to a command ID. cancelCommand limits an operator to its own commands.
-			authorize: func(*api.Operator, *api.CancelCommand) error { return nil },
+			authorize: func(authority, *api.CancelCommand) error { return nil },
 			apply: func(s *State, r *request, cancel *api.CancelCommand) error {
 				return s.cancelCommand(r, cancel.CommandId)
 			},
+		}),
+		defineOperation((*api.Operation).GetDryRun, operationDefinition[*api.DryRun]{
+			action: "command.dry-run", featureLevel: 3, role: roleScaler, class: eventClassRoutine,
+			authorize: func(authority, *api.DryRun) error { return nil },
+			// checkCommandOutcome rejects the command.
+			apply: func(_ *State, r *request, _ *api.DryRun) error { return r.checkDryRunPosition() },
 		}),
 	}
 }
@@ -275,7 +286,7 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetSetFeatureLevel, operationDefinition[*api.SetFeatureLevel]{
 			action: "cluster.feature-level", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
 			getTarget: func(set *api.SetFeatureLevel) string { return formatNumber(set.Level) },
-			apply:     func(s *State, _ *request, set *api.SetFeatureLevel) error { return s.setFeatureLevel(set.Level) },
+			apply:     func(s *State, r *request, set *api.SetFeatureLevel) error { return s.setFeatureLevel(r, set.Level) },
 		}),
 	}
 }

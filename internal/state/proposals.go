@@ -70,9 +70,7 @@ func (s *State) findProposal(id []byte) (*api.Proposal, error) {
 
 func (s *State) discardProposal(request *request, proposal *api.Proposal, reason string) {
 	s.proposals.Delete(string(proposal.Id))
-	request.events = append(request.events, queuedEvent{eventClassAccess, &api.Event{
-		Signer: request.signer.name, Code: api.ResultCode_RESULT_CODE_APPLIED, Action: "proposal.discard", Target: fmt.Sprintf("%x", proposal.Id), Message: reason,
-	}})
+	request.addEvent(eventClassAccess, "proposal.discard", fmt.Sprintf("%x", proposal.Id), reason)
 }
 
 // checkNotProposed keeps a join token or a worker, which need no approval, from taking a key or an operator's name that an

@@ -85,18 +85,18 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	case api.QueryKind_QUERY_KIND_JOIN_TOKENS:
 		result.JoinTokens, result.NextPageToken = fillPage(s.joinTokens.byName.Ascend(string(query.PageToken)), query.Limit)
 	case api.QueryKind_QUERY_KIND_SECRETS:
-		return result, s.querySecrets(operator, query, result)
+		return result, s.querySecrets(s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_GRANTS:
-		s.queryGrants(operator, query, result)
+		s.queryGrants(s.getAuthority(operator).scope, query, result)
 	case api.QueryKind_QUERY_KIND_PROPOSALS:
 		return result, s.queryProposals(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
 		if !s.IsLevel1() {
-			return result, s.queryEvents(archive, operator, query, result)
+			return result, s.queryEvents(archive, s.getAuthority(operator), query, result)
 		}
-		result.Events, result.NextPageToken = fillPage(s.listLevel1Events(operator, query), 0)
+		result.Events, result.NextPageToken = fillPage(s.listLevel1Events(s.getAuthority(operator), query), 0)
 	case api.QueryKind_QUERY_KIND_TASK_HISTORY:
-		return result, s.queryTaskHistory(archive, operator, query, result)
+		return result, s.queryTaskHistory(archive, s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_EVENT_HISTORY:
 		result.EventHistory = s.describeHistory()
 	case api.QueryKind_QUERY_KIND_COMMAND:
@@ -141,9 +141,9 @@ func (s *State) describeCluster() *api.ClusterInfo {
 	return info
 }
 
-func (s *State) querySecrets(reader *api.Operator, query *api.Query, result *api.QueryResult) error {
+func (s *State) querySecrets(reader authority, query *api.Query, result *api.QueryResult) error {
 	if query.Secret != "" {
-		if err := checkPrefix(reader, query.Secret); err != nil {
+		if err := reader.checkName(query.Secret); err != nil {
 			return err
 		}
 		stored, found := s.secrets.Get(query.Secret)
@@ -154,8 +154,11 @@ func (s *State) querySecrets(reader *api.Operator, query *api.Query, result *api
 		return nil
 	}
 	result.Secrets, result.NextPageToken = fillPage(func(yield func(string, *api.SecretInfo) bool) {
-		for name, stored := range s.secrets.Ascend(max(string(query.PageToken), reader.ServicePrefix)) {
-			if !strings.HasPrefix(name, reader.ServicePrefix) || !yield(name, s.describeSecret(name, stored)) {
+		for name, stored := range s.secrets.Ascend(max(string(query.PageToken), reader.scope.Prefix)) {
+			if !strings.HasPrefix(name, reader.scope.Prefix) {
+				return
+			}
+			if reader.scope.Covers(name) && !yield(name, s.describeSecret(name, stored)) {
 				return
 			}
 		}

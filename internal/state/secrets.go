@@ -153,6 +153,12 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 		return err
 	}
 	existing, exists := s.secrets.Get(name)
+	if !s.IsBelowLevel3() {
+		stack, previousStack := api.GetLabel(labels, api.StackLabel), api.GetLabel(existing.GetLabels(), api.StackLabel)
+		if err := s.getAuthority(request.signer.operator).checkStack(stack, previousStack); err != nil {
+			return err
+		}
+	}
 	used, unused := s.partitionVersions(name, existing.GetVersions())
 	totalBytes := s.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext))
 	switch {

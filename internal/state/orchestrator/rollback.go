@@ -35,6 +35,20 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 	return s.Version, nil
 }
 
+// DiscardFallback makes the unfinished update of a service pause if it fails, instead of rolling back.
+func (o *Orchestrator) DiscardFallback(name string) {
+	s, err := o.store.FindServiceByName(name)
+	if err != nil {
+		return
+	}
+	s = o.store.EditService(s.GetIndex())
+	next := *s.Config
+	next.Fallback = nil
+	o.store.SetConfig(s, &next)
+	o.store.UpdateFootprint(s, false)
+	o.store.Queues.Enqueue(s)
+}
+
 // preferWorkingSecrets returns a resolver that selects the secret versions of the newest revision that succeeded, so
 // that a rollback also undoes a secret update that failed. Other secrets resolve to their newest versions.
 func preferWorkingSecrets(c *store.ServiceConfig, newest SecretResolver) SecretResolver {

@@ -2,9 +2,9 @@ package query
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -12,7 +12,7 @@ import (
 
 func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 	info := &api.ServiceInfo{
-		Spec: s.Config.Spec.CloneVT(), Version: s.Version, Revision: s.Config.Number,
+		Id: s.ID, Spec: s.Config.Spec.CloneVT(), Version: s.Version, Revision: s.Config.Number,
 		CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
 		DesiredTasks: s.GetDesiredCount(), PendingTasks: s.GetPendingCount(), PendingReason: q.scheduler.ExplainPending(s),
 		RolloutState: s.Rollout.State, RolloutMessage: s.Rollout.Message,
@@ -69,11 +69,11 @@ func describePendingTask(s *store.Service, slotNumber uint32, cause *api.Cause, 
 	}
 }
 
-func (q *Reader) describeWorker(w *store.Worker, servicePrefix string) *api.WorkerInfo {
+func (q *Reader) describeWorker(w *store.Worker, scope spec.Scope) *api.WorkerInfo {
 	return &api.WorkerInfo{
 		Spec: w.Spec, Index: w.Index, Availability: w.Availability, Down: w.Down,
 		ReservedCpuMillis: w.Reserved.CPUMillis, ReservedMemoryMib: w.Reserved.MemoryMiB, LacksLease: w.LacksLease, HasDuplicateAgent: w.HasDuplicateAgent,
-		TaskCount: w.AssignedCount, Message: q.explainWorker(w, servicePrefix), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
+		TaskCount: w.AssignedCount, Message: q.explainWorker(w, scope), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
 	}
 }
 
@@ -85,13 +85,21 @@ func (q *Reader) describeEndpoint(t *store.Task) *api.Endpoint {
 	w := q.store.GetWorkerOf(t.ID)
 	return &api.Endpoint{
 		Service: t.Template.ServiceName, TaskId: t.ID, Worker: w.Spec.GetName(), Region: w.Spec.GetRegion(),
-		Address: w.Spec.GetAddress(), Ports: t.Template.Spec.GetPorts(),
+		Address: w.Spec.GetAddress(), Ports: t.Template.Spec.GetPorts(), TaskAddress: formatTaskAddress(t),
+		HasOwnNetwork: t.Template.Spec.IsContainer() && !t.Template.Spec.GetContainer().GetHostNetwork(),
 	}
 }
 
-// explainWorker says what keeps tasks on a worker that is draining or down. It names only the services whose names
-// start with servicePrefix.
-func (q *Reader) explainWorker(w *store.Worker, servicePrefix string) string {
+// formatTaskAddress returns the address of a container on its service networks, or "" if it is on none.
+func formatTaskAddress(t *store.Task) string {
+	if t.Address == 0 || len(t.Template.Spec.GetNetworks()) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d.%d.%d.%d", byte(t.Address>>24), byte(t.Address>>16), byte(t.Address>>8), byte(t.Address))
+}
+
+// explainWorker says what keeps tasks on a worker that is draining or down. It names only the services in scope.
+func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	switch {
 	case w.AssignedCount == 0 || w.KeepsTasks():
 		return explainCondition(w)
@@ -107,7 +115,7 @@ func (q *Reader) explainWorker(w *store.Worker, servicePrefix string) string {
 	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.
 	var example *store.Task
 	for _, t := range w.Tasks {
-		if s := q.store.FindService(t.Template.ServiceID); !t.IsStopping() && !s.Removed && strings.HasPrefix(s.GetName(), servicePrefix) {
+		if s := q.store.FindService(t.Template.ServiceID); !t.IsStopping() && !s.Removed && scope.Covers(s.GetName()) {
 			if example = t; s.GetSlot(t.Slot).PredecessorID == t.ID {
 				break
 			}

@@ -38,19 +38,19 @@ const PageTokenHeaderBytes = 1 + 8
 // pageBuilder builds the response to one query.
 type pageBuilder struct {
 	*Reader
-	query         *api.Query
-	servicePrefix string
-	start         pagePosition
-	result        *api.QueryResult
+	query  *api.Query
+	scope  spec.Scope
+	start  pagePosition
+	result *api.QueryResult
 	// remainingItems and remainingBytes are the room left on the page.
 	remainingItems, remainingBytes int
 }
 
 // Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS or ENDPOINTS, for a reader who sees only the
-// services whose names start with servicePrefix. The result must not be modified.
+// services that servicePrefix covers. The result must not be modified.
 func (q *Reader) Query(query *api.Query, servicePrefix string) *api.QueryResult {
 	page := &pageBuilder{
-		Reader: q, query: query, servicePrefix: servicePrefix, result: &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED},
+		Reader: q, query: query, scope: q.store.GetScope(servicePrefix), result: &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED},
 		remainingItems: int(min(cmp.Or(query.GetLimit(), maxPageItems), maxPageItems)), remainingBytes: maxPageBytes,
 	}
 	if rejected, isRejected := errors.AsType[*rejection.Error](page.build()); isRejected {
@@ -67,9 +67,9 @@ func (p *pageBuilder) build() error {
 	}
 	var removed *store.Service
 	if name := p.query.GetService(); name != "" || p.query.GetKind() == api.QueryKind_QUERY_KIND_SERVICE {
-		if !strings.HasPrefix(name, p.servicePrefix) {
+		if !p.scope.Covers(name) {
 			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
-				"service %s does not start with the reader's prefix %q", spec.Quote(name), p.servicePrefix)
+				"service %s does not start with the reader's prefix %q", spec.Quote(name), p.scope.Prefix)
 		}
 		// The tasks of a removed service stay visible until they have exited.
 		if _, err := p.store.FindServiceByName(name); err != nil {
@@ -123,8 +123,9 @@ func addItem[T api.Message](p *pageBuilder, items *[]T, item T) {
 	p.remainingBytes -= item.SizeVT()
 }
 
-func (p *pageBuilder) selectsName(name string) bool {
-	return strings.HasPrefix(name, p.servicePrefix) && strings.HasPrefix(name, p.query.GetServicePrefix()) && cmp.Or(p.query.GetService(), name) == name
+// isInRange is true for one contiguous range of names, which holds all selected services.
+func (p *pageBuilder) isInRange(name string) bool {
+	return strings.HasPrefix(name, p.scope.Prefix) && strings.HasPrefix(name, p.query.GetServicePrefix()) && cmp.Or(p.query.GetService(), name) == name
 }
 
 func (p *pageBuilder) selects(s *store.Service) bool {
@@ -135,14 +136,14 @@ func (p *pageBuilder) selects(s *store.Service) bool {
 		target, _ := s.FindRollbackTarget(0)
 		consumer = target.GetSpec()
 	}
-	return p.selectsName(s.GetName()) && cmp.Or(p.query.GetStack(), stack) == stack &&
+	return p.isInRange(s.GetName()) && p.scope.Covers(s.GetName()) && cmp.Or(p.query.GetStack(), stack) == stack &&
 		(secret == "" || slices.ContainsFunc(consumer.GetTask().GetSecrets(), isSecret))
 }
 
 // visitServices calls visit for the selected services in name order, until it returns false for a full page.
 func (p *pageBuilder) visitServices(visit func(s *store.Service, start pagePosition) bool) {
-	for name, index := range p.store.ServicesByName.Ascend(max(p.start.name, p.servicePrefix, p.query.GetServicePrefix(), p.query.GetService())) {
-		if !p.selectsName(name) {
+	for name, index := range p.store.ServicesByName.Ascend(max(p.start.name, p.scope.Prefix, p.query.GetServicePrefix(), p.query.GetService())) {
+		if !p.isInRange(name) {
 			return
 		}
 		start := pagePosition{name: name}
@@ -286,7 +287,7 @@ func (p *pageBuilder) addNamedWorkers(names []string) error {
 			break
 		}
 		w := p.store.Workers.Get(index)
-		info := p.describeWorker(w, p.servicePrefix)
+		info := p.describeWorker(w, p.scope)
 		info.StoppingTaskCount = new(uint32(len(w.Tasks)) - w.AssignedCount)
 		addItem(p, &p.result.Workers, info)
 	}
@@ -296,14 +297,14 @@ func (p *pageBuilder) addNamedWorkers(names []string) error {
 // addWorkers lists the selected worker, or all workers in name order if it is nil.
 func (p *pageBuilder) addWorkers(selected *store.Worker) {
 	if selected != nil {
-		addItem(p, &p.result.Workers, p.describeWorker(selected, p.servicePrefix))
+		addItem(p, &p.result.Workers, p.describeWorker(selected, p.scope))
 		return
 	}
 	for name, index := range p.store.WorkersByName.Ascend(p.start.name) {
 		if !p.reserve(pagePosition{name: name}) {
 			return
 		}
-		addItem(p, &p.result.Workers, p.describeWorker(p.store.Workers.Get(index), p.servicePrefix))
+		addItem(p, &p.result.Workers, p.describeWorker(p.store.Workers.Get(index), p.scope))
 	}
 }
 

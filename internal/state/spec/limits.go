@@ -24,8 +24,8 @@ const (
 
 	// maxListLength bounds each list of a ContainerSpec, a task's networks and a network's aliases.
 	maxListLength = 64
-	// maxPermissionCount bounds the permissions of one grant.
-	maxPermissionCount = 64
+	// maxPermissionCount bounds the permissions of one grant. It exceeds what one spec can need.
+	maxPermissionCount = 512
 	// minMemoryLimitBytes is the lowest memory limit that Docker Engine accepts.
 	minMemoryLimitBytes = 6 << 20
 	// minCPULimitMillis is the kernel's lowest quota, 1 ms, in the engine's period of 100 ms.

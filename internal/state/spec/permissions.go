@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -21,6 +22,10 @@ const (
 	permissionBindReadOnly   = "bind-read-only:"
 	permissionExternalVolume = "external-volume:"
 	permissionVolumeDriver   = "volume-driver:"
+	permissionSysctl         = "sysctl:"
+	permissionUlimit         = "ulimit:"
+	permissionPort           = "port:"
+	permissionLongStop       = "long-stop"
 
 	allCapabilities = "ALL"
 )
@@ -65,13 +70,18 @@ func NormalizePermissions(permissions []string) ([]string, error) {
 	return slices.Compact(normalized), nil
 }
 
-func normalizePermission(permission string) (string, error) {
+// splitPermission returns the kind of permission, with its colon if it has one, and the argument.
+func splitPermission(permission string) (kind, argument string) {
 	kind, argument, hasArgument := strings.Cut(permission, ":")
 	if hasArgument {
 		kind += ":"
 	}
-	switch kind {
-	case permissionPrivileged, permissionHostNetwork, permissionHostPID, permissionHostIPC:
+	return kind, argument
+}
+
+func normalizePermission(permission string) (string, error) {
+	switch kind, argument := splitPermission(permission); kind {
+	case permissionPrivileged, permissionHostNetwork, permissionHostPID, permissionHostIPC, permissionLongStop:
 		return kind, nil
 	case permissionCapability:
 		return kind + normalizeCapability(argument), checkCapability(argument)
@@ -81,16 +91,33 @@ func normalizePermission(permission string) (string, error) {
 		return permission, ValidateName("volume", argument)
 	case permissionVolumeDriver:
 		return permission, checkWord("volume driver", argument, maxImageLength)
+	case permissionSysctl:
+		return permission, checkWord("sysctl", argument, maxLabelKeyLength)
+	case permissionUlimit:
+		return permission, checkUlimit(&api.Ulimit{Name: argument})
+	case permissionPort:
+		return normalizePortPermission(argument)
 	}
-	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, capability:NAME, "+
-		"bind:PATH, bind-read-only:PATH, external-volume:NAME or volume-driver:NAME", Quote(permission))
+	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, long-stop, "+
+		"capability:NAME, bind:PATH, bind-read-only:PATH, external-volume:NAME, volume-driver:NAME, sysctl:NAME, "+
+		"ulimit:NAME or port:NUMBER[/udp]", Quote(permission))
 }
 
-// ListMissingPermissions returns the sorted permissions that container needs and that the normalized granted does not
-// cover.
+func normalizePortPermission(argument string) (string, error) {
+	numberText, protocol, _ := strings.Cut(argument, "/")
+	number, err := strconv.ParseUint(numberText, 10, 16)
+	if err != nil || number == 0 || !slices.Contains([]string{"", "tcp", "udp"}, protocol) {
+		return "", fmt.Errorf("port %s is invalid: expected 1 to %d, optionally with /tcp or /udp", Quote(argument), maxPortNumber)
+	}
+	return permissionPort + formatPort(uint32(number), &api.Port{Protocol: protocol}), nil
+}
+
+// ListMissingPermissions returns the sorted permissions that task needs as a container, and that the normalized granted
+// does not cover.
 //
 // A host path covers no path below it: a container that can write there could replace that path with a symbolic link.
-func ListMissingPermissions(container *api.ContainerSpec, granted []string) (missing []string) {
+func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []string) {
+	container := task.GetContainer()
 	// requireAny records the first of alternatives, unless one of them is granted.
 	requireAny := func(isNeeded bool, alternatives ...string) {
 		if isNeeded && !slices.ContainsFunc(alternatives, func(permission string) bool { return slices.Contains(granted, permission) }) {
@@ -116,6 +143,19 @@ func ListMissingPermissions(container *api.ContainerSpec, granted []string) (mis
 		requireAny(isLocal && len(mount.GetVolumeOptions()) > 0, permissionVolumeDriver+"local")
 		requireAny(!isLocal, permissionVolumeDriver+mount.GetVolumeDriver())
 	}
+	for _, sysctl := range container.GetSysctls() {
+		requireAny(!slices.Contains(safeSysctls, sysctl.GetKey()), permissionSysctl+sysctl.GetKey())
+	}
+	for _, limit := range container.GetUlimits() {
+		requireAny(!isSafeUlimit(limit), permissionUlimit+limit.GetName())
+	}
+	for _, port := range task.GetPorts() {
+		// A container on the host's network can already listen on every port.
+		if number := cmp.Or(port.GetIngress(), port.GetPublished()); isReservedPort(number) && !container.GetHostNetwork() {
+			requireAny(true, permissionPort+formatPort(number, port))
+		}
+	}
+	requireAny(uint64(task.GetStopDelayMs())+uint64(task.GetStopGracePeriodMs()) > maxSafeStopMs, permissionLongStop)
 	slices.Sort(missing)
 	return slices.Compact(missing)
 }

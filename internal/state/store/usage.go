@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
@@ -108,9 +109,11 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 			length++
 		}
 		if length == len(prefix) {
-			sum.add(&s.footprint, -1)
-			sum.add(&next, 1)
-			st.prefixUsages.Set(prefix, sum)
+			if st.GetScope(prefix).Covers(s.GetName()) {
+				sum.add(&s.footprint, -1)
+				sum.add(&next, 1)
+				st.prefixUsages.Set(prefix, sum)
+			}
 			length--
 		}
 		name = name[:length]
@@ -134,19 +137,39 @@ func (st *Store) TrackPrefix(prefix string, delta int) {
 	}
 }
 
+// GetScope returns the names that prefix covers at the store's feature level.
+func (st *Store) GetScope(prefix string) spec.Scope {
+	return spec.Scope{Prefix: prefix, MatchesPartialParts: st.IsBelowLevel3()}
+}
+
+// RecountPrefixes recomputes the usage of each tracked prefix, after GetScope has changed.
+func (st *Store) RecountPrefixes() {
+	var prefixes []string
+	for prefix := range st.prefixUsages.All() {
+		prefixes = append(prefixes, prefix)
+	}
+	for _, prefix := range prefixes {
+		sum, _ := st.prefixUsages.Get(prefix)
+		sum.usageSum = st.sumFootprints(prefix)
+		st.prefixUsages.Set(prefix, sum)
+	}
+}
+
 func (st *Store) sumFootprints(prefix string) (sum usageSum) {
 	for _, names := range [...]*table.Map[string, uint32]{&st.ServicesByName, &st.removedServices} {
 		for name, index := range names.Ascend(prefix) {
 			if !strings.HasPrefix(name, prefix) {
 				break
 			}
-			sum.add(&st.Services.Get(index).footprint, 1)
+			if s := st.Services.Get(index); st.GetScope(prefix).Covers(s.GetName()) {
+				sum.add(&s.footprint, 1)
+			}
 		}
 	}
 	return sum
 }
 
-// GetUsage returns the usage of the services whose names start with prefix, which is empty or tracked. A global service
+// GetUsage returns the usage of the services in the scope of prefix, which is empty or tracked. A global service
 // counts once for each worker.
 func (st *Store) GetUsage(prefix string) Usage {
 	sum := st.Totals.usage

@@ -1,0 +1,28 @@
+package spec
+
+import "strings"
+
+// nameSeparators are the characters between the parts of a name.
+const nameSeparators = "-_."
+
+// Scope is the set of names that an operator's prefix covers. The zero value covers every name.
+type Scope struct {
+	Prefix string
+	// MatchesPartialParts lets Prefix end inside a part of a name, as it does below feature level 3.
+	MatchesPartialParts bool
+}
+
+// Covers reports whether name starts with the whole parts of the prefix: "team" covers "team" and "team-web", but
+// not "team2".
+func (s Scope) Covers(name string) bool {
+	remainder, hasPrefix := strings.CutPrefix(name, s.Prefix)
+	if !hasPrefix || s.MatchesPartialParts || s.Prefix == "" || remainder == "" {
+		return hasPrefix
+	}
+	return isSeparator(s.Prefix[len(s.Prefix)-1]) || isSeparator(remainder[0])
+}
+
+// CoversStack reports whether s covers the names of all services of stack, which start with the stack's name and "_".
+func (s Scope) CoversStack(stack string) bool { return s.Covers(stack + "_") }
+
+func isSeparator(character byte) bool { return strings.IndexByte(nameSeparators, character) >= 0 }
