@@ -238,7 +238,7 @@ func TestQuerySelectsServicesByPrefixAndSecret(t *testing.T) {
 		{"", "shop_", "", "shop_db shop_web"},
 		{"", "", "password", "blog_web shop_web"},
 		{"shop", "", "password", "shop_web"},
-		{"shop_w", "shop_", "", "shop_web"},
+		{"shop_web", "shop_", "", "shop_web"},
 		{"blog", "shop_", "", ""},
 	} {
 		var names []string
