@@ -1,8 +1,5 @@
 package state
 
-// minParallelCommands is the number of commands whose records are worth waking another processor. It affects no result.
-const minParallelCommands = 64
-
 // Limits and intervals of the state machine. They are part of its behavior: changing one needs a new feature level.
 const (
 	// MaxOperations is the largest number of operations in a command.

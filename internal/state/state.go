@@ -112,7 +112,7 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 		s.orchestrator.PrepareRestore()
 	}
 	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.
-	s.finishBlock(clusterID, true)
+	s.finishBlock(clusterID, true, false, &Effects{})
 	// No manager of a restored cluster has the archive of the old one.
 	s.history.ExpireAllSegments()
 	return s, nil

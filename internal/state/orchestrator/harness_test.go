@@ -121,7 +121,7 @@ func (s *simulation) executeBlock(parent *Orchestrator, apply func(*Orchestrator
 	next, hasher := parent.Fork(), sha256.New()
 	next.BeginBlock(s.height+1, s.timeMs)
 	next = apply(next)
-	effects := next.endBlock(hasher, s.budget)
+	effects := next.endBlock(nil, hasher, s.budget)
 	return next, effects, certificate.Hash(hasher.Sum(nil))
 }
 

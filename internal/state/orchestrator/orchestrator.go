@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -88,11 +89,13 @@ func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 	}
 }
 
-// EndBlock fires the timers, reconciles within the block's budget, updates the assignments tree, and writes a
-// self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
-func (o *Orchestrator) EndBlock(hasher io.Writer) Effects { return o.endBlock(hasher, &blockBudget) }
+// EndBlock fires the timers, and reconciles within the block's budget. It adds jobs that update the assignments tree,
+// and write a self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
+func (o *Orchestrator) EndBlock(jobs *parallel.Group, hasher io.Writer) Effects {
+	return o.endBlock(jobs, hasher, &blockBudget)
+}
 
-func (o *Orchestrator) endBlock(hasher io.Writer, available *budget) Effects {
+func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, available *budget) Effects {
 	o.work.budget = available
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
@@ -100,7 +103,7 @@ func (o *Orchestrator) endBlock(hasher io.Writer, available *budget) Effects {
 	o.fireTimers()
 	o.reconcileServices()
 
-	effects := Effects{ChangedWorkers: o.store.SealBlock(hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
+	effects := Effects{ChangedWorkers: o.store.SealBlock(jobs, hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
 	o.scheduler.ReleaseMemory()
 	o.signer, o.rollouts.preparedTasks = "", nil
 	o.effects, o.work = effectRecorder{store: o.store}, workQueue{store: o.store}

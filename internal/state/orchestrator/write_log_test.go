@@ -21,12 +21,12 @@ func TestSmallDeployDoesNotLogALargeFallbackAgain(t *testing.T) {
 		}
 	}
 	deployTask(&api.TaskSpec{Image: "large", Env: []string{"A=" + strings.Repeat("x", 100<<10)}})
-	o.EndBlock(io.Discard)
+	o.EndBlock(nil, io.Discard)
 	o = o.Fork()
 	o.BeginBlock(2, 1)
 	deployTask(&api.TaskSpec{Image: "small"})
 	var written bytes.Buffer
-	if o.EndBlock(&written); written.Len() > 1<<10 {
+	if o.EndBlock(nil, &written); written.Len() > 1<<10 {
 		t.Errorf("the block of the deploy logged %d bytes, expected at most 1 KiB", written.Len())
 	}
 }

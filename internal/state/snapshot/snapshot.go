@@ -208,10 +208,11 @@ func (l *loader) loadTask(w *store.Worker, record *statepb.TaskRecord) error {
 
 // checkAllSlots runs checkSlots in parallel, because its cache misses are a fifth of the work of a load.
 func (l *loader) checkAllSlots() error {
+	const slotsPerUs = 4
 	var errs [4]error
-	var finishes [len(errs)]func()
+	var jobs parallel.Group
 	for partition := range uint32(len(errs)) {
-		finishes[partition] = parallel.Start(l.store.Workers.Len() >= store.MinParallelWorkers, func() {
+		jobs.Add(l.store.CountReplicas()/len(errs)/slotsPerUs, func() {
 			for index, s := range l.store.Services.Ascend(0) {
 				if index%uint32(len(errs)) == partition && errs[partition] == nil {
 					errs[partition] = l.checkSlots(s)
@@ -219,9 +220,7 @@ func (l *loader) checkAllSlots() error {
 			}
 		})
 	}
-	for _, finish := range finishes {
-		finish()
-	}
+	jobs.Wait()
 	return cmp.Or(errs[:]...)
 }
 

@@ -29,9 +29,13 @@ const (
 	routesPerLeaf = 32
 )
 
-// MinParallelWorkers is the number of changed assignments whose hashing is worth waking another processor. It affects
-// no result.
-const MinParallelWorkers = 64
+// Estimates of the work of sealing a block, by which it is divided among processors. They affect no result.
+const (
+	pathCostUs       = 3
+	hashedTasksPerUs = 12
+	logRecordsPerUs  = 6
+	maxTreeJobCostUs = 40
+)
 
 // maxFingerprintedTasks is the number of tasks of a worker above which a lookup is a binary search.
 const maxFingerprintedTasks = 32

@@ -1,47 +1,45 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
-// merkleNode is an immutable node of the assignments tree, which has a leaf for every possible worker index.
-// A subtree without workers is nil, and has the zero hash.
-type merkleNode struct {
-	children [2]*merkleNode
+// merkleTree is an immutable subtree of a tree that has a leaf for every possible index. A subtree without leaves is
+// the zero value. A node holds the hashes of its children, so an update reads nothing outside the changed paths.
+type merkleTree struct {
+	// children is nil for a leaf.
+	children *[2]merkleTree
 	hash     certificate.Hash
 }
 
-func (n *merkleNode) getHash() certificate.Hash {
-	if n == nil {
-		return certificate.Hash{}
+var noChildren [2]merkleTree
+
+func (t merkleTree) getChildren() *[2]merkleTree {
+	if t.children == nil {
+		return &noChildren
 	}
-	return n.hash
+	return t.children
 }
 
-func (n *merkleNode) getChild(side uint32) *merkleNode {
-	if n == nil {
-		return nil
+func joinTrees(left, right merkleTree) merkleTree {
+	if left.hash.IsZero() && right.hash.IsZero() {
+		return merkleTree{}
 	}
-	return n.children[side]
+	return merkleTree{children: &[2]merkleTree{left, right}, hash: certificate.HashNode(left.hash, right.hash)}
 }
 
-func joinMerkleNodes(left, right *merkleNode) *merkleNode {
-	if left == nil && right == nil {
-		return nil
-	}
-	return &merkleNode{children: [2]*merkleNode{left, right}, hash: certificate.HashNode(left.getHash(), right.getHash())}
-}
-
-// proveLeaf returns the path from the leaf at index to n, a subtree of height, with capacity for one more sibling.
-func (n *merkleNode) proveLeaf(height int, index uint32) *api.MerkleProof {
+// proveLeaf returns the path from the leaf at index to t, a subtree of height, with capacity for one more sibling.
+func (t merkleTree) proveLeaf(height int, index uint32) *api.MerkleProof {
 	const hashSize = len(certificate.Hash{})
 	path := &api.MerkleProof{Index: uint64(index), Siblings: make([]byte, height*hashSize, (height+1)*hashSize)}
 	for height--; height >= 0; height-- {
 		side := index >> height & 1
-		sibling := n.getChild(side ^ 1).getHash()
-		copy(path.Siblings[height*hashSize:], sibling[:])
-		n = n.getChild(side)
+		children := t.getChildren()
+		copy(path.Siblings[height*hashSize:], children[side^1].hash[:])
+		t = children[side]
 	}
 	return path
 }
@@ -52,12 +50,23 @@ func extendPath(path *api.MerkleProof, side uint64, sibling certificate.Hash) {
 	path.Siblings = append(path.Siblings, sibling[:]...)
 }
 
-// replaceLeaf returns a copy of n, a subtree of height, in which the leaf at index has hash.
-func (n *merkleNode) replaceLeaf(height, index uint32, hash certificate.Hash) *merkleNode {
-	if height == 0 {
-		return &merkleNode{hash: hash}
+// replaceLeaves returns a copy of t, a subtree of height, in which the leaves at the sorted indexes have the results of
+// hashLeaf. The zero hash deletes a leaf.
+func (t merkleTree) replaceLeaves(height uint32, indexes []uint32, hashLeaf func(uint32) certificate.Hash) merkleTree {
+	if len(indexes) == 0 {
+		return t
 	}
-	children, side := [2]*merkleNode{n.getChild(0), n.getChild(1)}, index>>(height-1)&1
-	children[side] = children[side].replaceLeaf(height-1, index, hash)
-	return joinMerkleNodes(children[0], children[1])
+	if height == 0 {
+		return merkleTree{hash: hashLeaf(indexes[0])}
+	}
+	children, halves := t.getChildren(), splitIndexes(indexes, height-1)
+	left := children[0].replaceLeaves(height-1, halves[0], hashLeaf)
+	right := children[1].replaceLeaves(height-1, halves[1], hashLeaf)
+	return joinTrees(left, right)
+}
+
+// splitIndexes divides the sorted indexes of a node between its children, which have childHeight.
+func splitIndexes(indexes []uint32, childHeight uint32) [2][]uint32 {
+	split, _ := slices.BinarySearch(indexes, (indexes[0]>>childHeight|1)<<childHeight)
+	return [2][]uint32{indexes[:split], indexes[split:]}
 }

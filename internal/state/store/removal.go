@@ -20,7 +20,7 @@ type removals struct {
 
 	// Derived.
 	indexByKey table.Map[string, uint32]
-	tree       *merkleNode
+	tree       merkleTree
 }
 
 func (r *removals) fork() removals {
@@ -45,7 +45,9 @@ func (r *removals) setKey(index uint32, key certificate.PublicKey) {
 	}
 	r.keys.Set(index, &key)
 	r.indexByKey.Set(string(key[:]), index)
-	r.tree = r.tree.replaceLeaf(removalIndexBits, index, certificate.HashLeaf(encodeFinalAssignment(key)))
+	r.tree = r.tree.replaceLeaves(removalIndexBits, []uint32{index}, func(uint32) certificate.Hash {
+		return certificate.HashLeaf(encodeFinalAssignment(key))
+	})
 }
 
 func (r *removals) WriteSnapshot(writer *table.Writer) {

@@ -128,7 +128,7 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 	}
 	s.Slots.Set(number-1, next)
 	st.Block.Cost += SlotWriteCost
-	st.Log.logSlot(s.ID, number, &after)
+	st.Log.logSlot(s.ID, number, next)
 }
 
 func (s *Service) indexSlot(number uint32, sl *Slot, delta int) {

@@ -137,6 +137,7 @@ func (st *Store) MarkAssignmentChanged(w *Worker) {
 		w.changedIn, w.ChangeCounter = st.Block.serial, max(w.ChangeCounter+1, st.Block.Height)
 		st.Block.changedWorkers = append(st.Block.changedWorkers, w.Index)
 		st.Block.SearchCost += len(w.Tasks) / 2
+		st.Block.hashedTaskCount += len(w.Tasks)
 	}
 }
 

@@ -247,8 +247,8 @@ var verificationBugs = []plantedBug{
 		test:        "internal/state TestEachLevelTreatsEveryLaterFieldAsUnknown",
 	},
 	{
-		name: "level 2 evicts no result", file: "internal/state/execute.go",
-		original:    "effects.EvictedResults = next.sessions.evictResults()",
+		name: "level 2 evicts no result", file: "internal/state/seal.go",
+		original:    "effects.EvictedResults = s.sessions.evictResults()",
 		replacement: "",
 		test:        "internal/state TestExitedClientsDoNotLockTheirKeyOut",
 	},

@@ -63,7 +63,7 @@ func (r *orchestratorRun) runBlock(apply func()) {
 	r.current = &block{Block: &history.Block{Height: uint64(len(r.blocks) + 1)}, committedAt: clock.Time(r.timeMs * 1000)}
 	r.orchestrator.BeginBlock(r.current.Height, r.timeMs)
 	apply()
-	for _, change := range r.orchestrator.EndBlock(io.Discard).TaskChanges {
+	for _, change := range r.orchestrator.EndBlock(nil, io.Discard).TaskChanges {
 		r.current.Changes = append(r.current.Changes, history.NewChange(change, r.indexes))
 		r.pendingStatusUpdates[change.TaskID] = &statepb.TaskStatusUpdate{TaskId: change.TaskID, Started: change.Start, Healthy: change.Start, Exited: !change.Start}
 	}

@@ -1,0 +1,152 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/orchestrator"
+	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// Only decisions depend on each other. Sealing is the rest of a block: storing results and events, encoding and
+// hashing. It runs as jobs on other processors, in part while the fleet is still being reconciled.
+
+// Estimates of the time that sealing takes, by which it is divided among processors. They affect no result.
+const (
+	commandSealCostUs = 6
+	taskChangesPerUs  = 2
+)
+
+// hashedTable is the part of table.Table that does not depend on its type parameters.
+type hashedTable interface {
+	Flush(hasher io.Writer)
+	WriteSnapshot(writer *table.Writer)
+}
+
+// listTables returns the tables outside the fleet in the order of the state hash and of snapshots.
+func (s *State) listTables() []hashedTable {
+	tables := []hashedTable{
+		&s.retiredKeys, &s.operators.byName, &s.joinTokens.byName, &s.sessions.sessions, &s.sessions.results,
+		&s.secrets, &s.payloads,
+		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
+		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
+		&s.grants, &s.cancellations, &s.proposals, &s.byteUsages,
+	}
+	if s.IsLevel1() {
+		return tables[:level1TableCount]
+	}
+	return tables
+}
+
+// sealBuffers is the memory that sealing reuses from earlier blocks.
+type sealBuffers struct {
+	// hasher batches the many small writes of a block for SHA-256.
+	hasher bufio.Writer
+	// tableWrites is computed before the bytes that precede it in the hash.
+	tableWrites bytes.Buffer
+}
+
+var sealBufferPool = sync.Pool{New: func() any { return new(sealBuffers) }}
+
+// finishBlock runs the fleet's reconciliation, completes effects, and sets the state hash: SHA-256 of a tag, the parent's
+// hash, the fleet's writes, the header, the membership if it changed, and the writes to each table. From feature level 2,
+// certificate.HashState combines that with the heads of the event streams.
+func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, timeAdvanced bool, effects *Effects) {
+	hasher, buffers := sha256.New(), sealBufferPool.Get().(*sealBuffers)
+	defer sealBufferPool.Put(buffers)
+	buffered, tableWrites := &buffers.hasher, &buffers.tableWrites
+	buffered.Reset(hasher)
+	// A hash never fails to write.
+	_, _ = buffered.Write(append(append(buffered.AvailableBuffer(), "quorate/state/v1\x00"...), parentHash[:]...))
+
+	// The fleet adds only workload events, so the tables before theirs are finished while it reconciles.
+	var jobs parallel.Group
+	tables := s.listTables()
+	earlyCount := slices.Index(tables, hashedTable(&s.events[eventClassWorkload]))
+	commandCostUs := len(effects.Results) * commandSealCostUs
+	storeCommandEvents := sync.OnceFunc(s.storeEvents)
+	jobs.Add(commandCostUs, func() {
+		storeCommandEvents()
+		s.finishSessions(timeAdvanced, effects)
+		flushTables(tables[:earlyCount], tableWrites)
+	})
+	jobs.Add(len(effects.Results), effects.encodeResults)
+	fleetEffects := s.orchestrator.EndBlock(&jobs, buffered)
+	effects.ChangedWorkers, effects.TaskChanges = fleetEffects.ChangedWorkers, fleetEffects.TaskChanges
+	jobs.Add(len(effects.TaskChanges)/taskChangesPerUs, func() {
+		storeCommandEvents()
+		s.storeFleetEvents(fleetEffects)
+	})
+	jobs.Wait()
+
+	var membership *statepb.Membership
+	if membershipChanged {
+		membership = s.membership
+	}
+	for _, message := range [...]api.Message{s.header, membership} {
+		prefix := binary.AppendUvarint(buffered.AvailableBuffer(), uint64(message.SizeVT()))
+		_, _ = buffered.Write(api.AppendEncoded(prefix, message))
+	}
+	_, _ = tableWrites.WriteTo(buffered)
+	flushTables(tables[earlyCount:], buffered)
+	if !s.IsLevel1() {
+		effects.SealedSegments = s.history.EndBlock(buffered)
+	}
+	_ = buffered.Flush()
+	hasher.Sum(s.hash[:0])
+	if !s.IsLevel1() {
+		s.writesHash = s.hash
+		s.hash = certificate.HashState(s.describeHistory())
+	}
+}
+
+func flushTables(tables []hashedTable, hasher io.Writer) {
+	for _, rows := range tables {
+		rows.Flush(hasher)
+	}
+}
+
+// finishSessions stores the results of the block, and deletes those that have expired or exceed their signer's share.
+func (s *State) finishSessions(timeAdvanced bool, effects *Effects) {
+	s.sessions.applyResultWrites()
+	sessionRows := 2 * len(effects.Results)
+	if timeAdvanced {
+		sessionRows += sessionSweepRows
+	}
+	s.sessions.sweepExpired(s.header.TimeMs, sessionRows)
+	if !s.IsLevel1() {
+		effects.EvictedResults = s.sessions.evictResults()
+	}
+	s.sessions.applyIndexWrites()
+}
+
+// encodeResults derives EncodedResults and ResultsTree from Results.
+func (e *Effects) encodeResults() {
+	if len(e.Results) == 0 {
+		return
+	}
+	e.EncodedResults = make([][]byte, len(e.Results))
+	for index, result := range e.Results {
+		e.EncodedResults[index] = api.Encode(result)
+	}
+	e.ResultsTree = certificate.NewMerkleTree(e.EncodedResults)
+}
+
+func (s *State) storeFleetEvents(effects orchestrator.Effects) {
+	for _, event := range effects.Events {
+		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
+	}
+	s.storeEvents()
+	if !s.IsLevel1() {
+		s.writeTaskEvents(effects.TaskChanges)
+	}
+}
