@@ -28,7 +28,8 @@ func (c *AccessChange) ToOperation() *Operation {
 func (o *Operation) ToAccessChange() *AccessChange {
 	switch o.GetKind().(type) {
 	case *Operation_AddOperator, *Operation_RemoveOperator, *Operation_UpdateOperator, *Operation_SuspendOperator, *Operation_UpdateGrant,
-		*Operation_BeginReplacement, *Operation_CancelReplacement, *Operation_SetFeatureLevel, *Operation_SetApprovalThreshold:
+		*Operation_BeginReplacement, *Operation_CancelReplacement, *Operation_SetFeatureLevel, *Operation_SetApprovalThreshold,
+		*Operation_UpdateNetwork:
 		change := &AccessChange{}
 		_ = change.UnmarshalVT(Encode(o)) // See ToOperation.
 		return change

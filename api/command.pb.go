@@ -345,6 +345,7 @@ type Operation struct {
 	//	*Operation_ApproveProposal
 	//	*Operation_WithdrawProposal
 	//	*Operation_DryRun
+	//	*Operation_UpdateNetwork
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -666,6 +667,15 @@ func (x *Operation) GetDryRun() *DryRun {
 	return nil
 }
 
+func (x *Operation) GetUpdateNetwork() *UpdateNetwork {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_UpdateNetwork); ok {
+			return x.UpdateNetwork
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -794,6 +804,10 @@ type Operation_DryRun struct {
 	DryRun *DryRun `protobuf:"bytes,60,opt,name=dry_run,json=dryRun,proto3,oneof"`
 }
 
+type Operation_UpdateNetwork struct {
+	UpdateNetwork *UpdateNetwork `protobuf:"bytes,70,opt,name=update_network,json=updateNetwork,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -855,6 +869,8 @@ func (*Operation_ApproveProposal) isOperation_Kind() {}
 func (*Operation_WithdrawProposal) isOperation_Kind() {}
 
 func (*Operation_DryRun) isOperation_Kind() {}
+
+func (*Operation_UpdateNetwork) isOperation_Kind() {}
 
 // DeployService creates a service or replaces its spec.
 type DeployService struct {
@@ -1567,6 +1583,7 @@ type AccessChange struct {
 	//	*AccessChange_UpdateOperator
 	//	*AccessChange_SuspendOperator
 	//	*AccessChange_SetApprovalThreshold
+	//	*AccessChange_UpdateNetwork
 	Kind          isAccessChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1690,6 +1707,15 @@ func (x *AccessChange) GetSetApprovalThreshold() *SetApprovalThreshold {
 	return nil
 }
 
+func (x *AccessChange) GetUpdateNetwork() *UpdateNetwork {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_UpdateNetwork); ok {
+			return x.UpdateNetwork
+		}
+	}
+	return nil
+}
+
 type isAccessChange_Kind interface {
 	isAccessChange_Kind()
 }
@@ -1730,6 +1756,10 @@ type AccessChange_SetApprovalThreshold struct {
 	SetApprovalThreshold *SetApprovalThreshold `protobuf:"bytes,42,opt,name=set_approval_threshold,json=setApprovalThreshold,proto3,oneof"`
 }
 
+type AccessChange_UpdateNetwork struct {
+	UpdateNetwork *UpdateNetwork `protobuf:"bytes,70,opt,name=update_network,json=updateNetwork,proto3,oneof"`
+}
+
 func (*AccessChange_AddOperator) isAccessChange_Kind() {}
 
 func (*AccessChange_RemoveOperator) isAccessChange_Kind() {}
@@ -1747,6 +1777,8 @@ func (*AccessChange_UpdateOperator) isAccessChange_Kind() {}
 func (*AccessChange_SuspendOperator) isAccessChange_Kind() {}
 
 func (*AccessChange_SetApprovalThreshold) isAccessChange_Kind() {}
+
+func (*AccessChange_UpdateNetwork) isAccessChange_Kind() {}
 
 // CreateProposal stores changes for other administrators to approve. The proposal's ID is that of the command.
 type CreateProposal struct {
@@ -2787,7 +2819,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/spec.proto\"G\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc7\x02\n" +
@@ -2804,7 +2836,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\x82\x11\n" +
+	"operations\"\xc6\x11\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2840,7 +2872,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fcreate_proposal\x18+ \x01(\v2\x1a.quorate.v1.CreateProposalH\x00R\x0ecreateProposal\x12H\n" +
 	"\x10approve_proposal\x18, \x01(\v2\x1b.quorate.v1.ApproveProposalH\x00R\x0fapproveProposal\x12K\n" +
 	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposal\x12-\n" +
-	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRunB\x06\n" +
+	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
+	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetworkB\x06\n" +
 	"\x04kind\"\xef\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -2884,7 +2917,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fSuspendOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x14SetApprovalThreshold\x12\x1c\n" +
-	"\tthreshold\x18\x01 \x01(\rR\tthreshold\"\xa9\x05\n" +
+	"\tthreshold\x18\x01 \x01(\rR\tthreshold\"\xed\x05\n" +
 	"\fAccessChange\x129\n" +
 	"\fadd_operator\x18\n" +
 	" \x01(\v2\x14.quorate.v1.OperatorH\x00R\vaddOperator\x12E\n" +
@@ -2895,7 +2928,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrant\x12E\n" +
 	"\x0fupdate_operator\x18( \x01(\v2\x1a.quorate.v1.UpdateOperatorH\x00R\x0eupdateOperator\x12H\n" +
 	"\x10suspend_operator\x18) \x01(\v2\x1b.quorate.v1.SuspendOperatorH\x00R\x0fsuspendOperator\x12X\n" +
-	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThresholdB\x06\n" +
+	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThreshold\x12B\n" +
+	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetworkB\x06\n" +
 	"\x04kind\"D\n" +
 	"\x0eCreateProposal\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.quorate.v1.AccessChangeR\achanges\"!\n" +
@@ -3035,15 +3069,16 @@ var file_api_command_proto_goTypes = []any{
 	(*Result)(nil),               // 37: quorate.v1.Result
 	(*Operator)(nil),             // 38: quorate.v1.Operator
 	(*JoinToken)(nil),            // 39: quorate.v1.JoinToken
-	(*ServiceSpec)(nil),          // 40: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 41: quorate.v1.WorkerSpec
-	(Availability)(0),            // 42: quorate.v1.Availability
-	(*Label)(nil),                // 43: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 44: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 45: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 46: quorate.v1.SecretShares
-	(*Manager)(nil),              // 47: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 48: quorate.v1.KeyOffer
+	(*UpdateNetwork)(nil),        // 40: quorate.v1.UpdateNetwork
+	(*ServiceSpec)(nil),          // 41: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 42: quorate.v1.WorkerSpec
+	(Availability)(0),            // 43: quorate.v1.Availability
+	(*Label)(nil),                // 44: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 45: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 46: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 47: quorate.v1.SecretShares
+	(*Manager)(nil),              // 48: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 49: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -3078,38 +3113,40 @@ var file_api_command_proto_depIdxs = []int32{
 	20, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
 	21, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
 	35, // 31: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	40, // 32: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 33: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	41, // 34: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	41, // 35: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	42, // 36: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	43, // 37: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	44, // 38: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	38, // 39: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	14, // 40: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	27, // 41: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	30, // 42: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	32, // 43: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	33, // 44: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	15, // 45: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	16, // 46: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	17, // 47: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	18, // 48: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	18, // 49: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 50: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	45, // 51: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	46, // 52: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	43, // 53: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	46, // 54: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	47, // 55: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	48, // 56: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 57: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	36, // 58: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	40, // 32: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	41, // 33: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 34: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	42, // 35: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	42, // 36: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	43, // 37: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	44, // 38: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	45, // 39: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	38, // 40: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	14, // 41: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	27, // 42: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	30, // 43: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	32, // 44: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	33, // 45: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	15, // 46: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	16, // 47: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	17, // 48: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	40, // 49: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	18, // 50: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	18, // 51: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 52: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	46, // 53: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	47, // 54: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	44, // 55: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	47, // 56: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	48, // 57: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	49, // 58: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 59: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	36, // 60: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3118,6 +3155,7 @@ func file_api_command_proto_init() {
 		return
 	}
 	file_api_certificate_proto_init()
+	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_command_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_DeployService)(nil),
@@ -3151,6 +3189,7 @@ func file_api_command_proto_init() {
 		(*Operation_ApproveProposal)(nil),
 		(*Operation_WithdrawProposal)(nil),
 		(*Operation_DryRun)(nil),
+		(*Operation_UpdateNetwork)(nil),
 	}
 	file_api_command_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_command_proto_msgTypes[13].OneofWrappers = []any{}
@@ -3164,6 +3203,7 @@ func file_api_command_proto_init() {
 		(*AccessChange_UpdateOperator)(nil),
 		(*AccessChange_SuspendOperator)(nil),
 		(*AccessChange_SetApprovalThreshold)(nil),
+		(*AccessChange_UpdateNetwork)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

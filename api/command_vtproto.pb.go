@@ -385,6 +385,15 @@ func (m *Operation_DryRun) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_UpdateNetwork) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_UpdateNetwork)(nil)
+	}
+	r := new(Operation_UpdateNetwork)
+	r.UpdateNetwork = m.UpdateNetwork.CloneVT()
+	return r
+}
+
 func (m *DeployService) CloneVT() *DeployService {
 	if m == nil {
 		return (*DeployService)(nil)
@@ -732,6 +741,15 @@ func (m *AccessChange_SetApprovalThreshold) CloneVT() isAccessChange_Kind {
 	}
 	r := new(AccessChange_SetApprovalThreshold)
 	r.SetApprovalThreshold = m.SetApprovalThreshold.CloneVT()
+	return r
+}
+
+func (m *AccessChange_UpdateNetwork) CloneVT() isAccessChange_Kind {
+	if m == nil {
+		return (*AccessChange_UpdateNetwork)(nil)
+	}
+	r := new(AccessChange_UpdateNetwork)
+	r.UpdateNetwork = m.UpdateNetwork.CloneVT()
 	return r
 }
 
@@ -2032,6 +2050,31 @@ func (this *Operation_DryRun) EqualVT(thatIface isOperation_Kind) bool {
 	return true
 }
 
+func (this *Operation_UpdateNetwork) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_UpdateNetwork)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateNetwork, that.UpdateNetwork; p != q {
+		if p == nil {
+			p = &UpdateNetwork{}
+		}
+		if q == nil {
+			q = &UpdateNetwork{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *DeployService) EqualVT(that *DeployService) bool {
 	if this == that {
 		return true
@@ -2583,6 +2626,31 @@ func (this *AccessChange_SetApprovalThreshold) EqualVT(thatIface isAccessChange_
 		}
 		if q == nil {
 			q = &SetApprovalThreshold{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *AccessChange_UpdateNetwork) EqualVT(thatIface isAccessChange_Kind) bool {
+	that, ok := thatIface.(*AccessChange_UpdateNetwork)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UpdateNetwork, that.UpdateNetwork; p != q {
+		if p == nil {
+			p = &UpdateNetwork{}
+		}
+		if q == nil {
+			q = &UpdateNetwork{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3891,6 +3959,27 @@ func (m *Operation_DryRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_UpdateNetwork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_UpdateNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateNetwork != nil {
+		size, err := m.UpdateNetwork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *DeployService) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4737,6 +4826,27 @@ func (m *AccessChange_SetApprovalThreshold) MarshalToSizedBufferVT(dAtA []byte) 
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *AccessChange_UpdateNetwork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessChange_UpdateNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UpdateNetwork != nil {
+		size, err := m.UpdateNetwork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6129,6 +6239,18 @@ func (m *Operation_DryRun) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_UpdateNetwork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateNetwork != nil {
+		l = m.UpdateNetwork.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *DeployService) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6473,6 +6595,18 @@ func (m *AccessChange_SetApprovalThreshold) SizeVT() (n int) {
 	_ = l
 	if m.SetApprovalThreshold != nil {
 		l = m.SetApprovalThreshold.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *AccessChange_UpdateNetwork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UpdateNetwork != nil {
+		l = m.UpdateNetwork.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -8516,6 +8650,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_DryRun{DryRun: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateNetwork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_UpdateNetwork); ok {
+				if err := oneof.UpdateNetwork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateNetwork{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_UpdateNetwork{UpdateNetwork: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10308,6 +10483,47 @@ func (m *AccessChange) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &AccessChange_SetApprovalThreshold{SetApprovalThreshold: v}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateNetwork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*AccessChange_UpdateNetwork); ok {
+				if err := oneof.UpdateNetwork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UpdateNetwork{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &AccessChange_UpdateNetwork{UpdateNetwork: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -944,7 +944,9 @@ type ClusterInfo struct {
 	// The number of administrators that an AccessChange needs. From feature level 2.
 	ApprovalThreshold uint32 `protobuf:"varint,40,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
 	// The operator that reads. From feature level 2.
-	Reader        *Operator `protobuf:"bytes,41,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader *Operator `protobuf:"bytes,41,opt,name=reader,proto3" json:"reader,omitempty"`
+	// From feature level 3.
+	Network       *NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1047,13 @@ func (x *ClusterInfo) GetApprovalThreshold() uint32 {
 func (x *ClusterInfo) GetReader() *Operator {
 	if x != nil {
 		return x.Reader
+	}
+	return nil
+}
+
+func (x *ClusterInfo) GetNetwork() *NetworkSettings {
+	if x != nil {
+		return x.Network
 	}
 	return nil
 }
@@ -2148,8 +2157,11 @@ type WorkerInfo struct {
 	LacksEngine bool `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	// The tasks that were told to stop and have not exited. Set only in the result of a query with workers.
 	StoppingTaskCount *uint32 `protobuf:"varint,30,opt,name=stopping_task_count,json=stoppingTaskCount,proto3,oneof" json:"stopping_task_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature level 3.
+	Tunnel        *WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Problem       *WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerInfo) Reset() {
@@ -2271,6 +2283,20 @@ func (x *WorkerInfo) GetStoppingTaskCount() uint32 {
 		return *x.StoppingTaskCount
 	}
 	return 0
+}
+
+func (x *WorkerInfo) GetTunnel() *WorkerTunnel {
+	if x != nil {
+		return x.Tunnel
+	}
+	return nil
+}
+
+func (x *WorkerInfo) GetProblem() *WorkerProblem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
 }
 
 // SecretInfo describes a secret without its value.
@@ -2963,7 +2989,7 @@ var File_api_query_proto protoreflect.FileDescriptor
 const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/query.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x0eapi/spec.proto\"\xef\x05\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xef\x05\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3013,7 +3039,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
 	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
 	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
-	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\xc7\x03\n" +
+	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\xfe\x03\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -3024,7 +3050,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x05fleet\x18\a \x01(\v2\x18.quorate.v1.FleetSummaryR\x05fleet\x12#\n" +
 	"\rcommand_count\x18\b \x01(\x04R\fcommandCount\x12-\n" +
 	"\x12approval_threshold\x18( \x01(\rR\x11approvalThreshold\x12,\n" +
-	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\"t\n" +
+	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\x125\n" +
+	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"t\n" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -3126,7 +3153,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
 	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
-	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xa1\x04\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\x88\x05\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -3143,7 +3170,9 @@ const file_api_query_proto_rawDesc = "" +
 	"lacksLease\x12.\n" +
 	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
 	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x123\n" +
-	"\x13stopping_task_count\x18\x1e \x01(\rH\x00R\x11stoppingTaskCount\x88\x01\x01B\x16\n" +
+	"\x13stopping_task_count\x18\x1e \x01(\rH\x00R\x11stoppingTaskCount\x88\x01\x01\x120\n" +
+	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
+	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblemB\x16\n" +
 	"\x14_stopping_task_count\"\xce\x01\n" +
 	"\n" +
 	"SecretInfo\x12\x12\n" +
@@ -3328,13 +3357,16 @@ var file_api_query_proto_goTypes = []any{
 	(*Grant)(nil),               // 33: quorate.v1.Grant
 	(*Proposal)(nil),            // 34: quorate.v1.Proposal
 	(*ManagerSet)(nil),          // 35: quorate.v1.ManagerSet
-	(*Manager)(nil),             // 36: quorate.v1.Manager
-	(*ServiceSpec)(nil),         // 37: quorate.v1.ServiceSpec
-	(Runtime)(0),                // 38: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 39: quorate.v1.WorkerSpec
-	(Availability)(0),           // 40: quorate.v1.Availability
-	(*Label)(nil),               // 41: quorate.v1.Label
-	(*Port)(nil),                // 42: quorate.v1.Port
+	(*NetworkSettings)(nil),     // 36: quorate.v1.NetworkSettings
+	(*Manager)(nil),             // 37: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 38: quorate.v1.ServiceSpec
+	(Runtime)(0),                // 39: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 40: quorate.v1.WorkerSpec
+	(Availability)(0),           // 41: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 42: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 43: quorate.v1.WorkerProblem
+	(*Label)(nil),               // 44: quorate.v1.Label
+	(*Port)(nil),                // 45: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
@@ -3358,41 +3390,44 @@ var file_api_query_proto_depIdxs = []int32{
 	10, // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
 	11, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
 	30, // 20: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
-	36, // 21: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	35, // 22: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	37, // 23: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 24: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	14, // 25: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	37, // 26: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 27: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 28: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 29: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	15, // 30: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	38, // 31: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	19, // 32: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 33: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	38, // 34: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 35: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	17, // 36: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 37: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	39, // 38: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	40, // 39: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	41, // 40: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	22, // 41: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	29, // 42: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 43: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	24, // 44: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	17, // 45: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 46: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	25, // 47: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	25, // 48: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	26, // 49: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	42, // 50: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	36, // 21: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
+	37, // 22: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	35, // 23: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	38, // 24: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 25: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	14, // 26: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	38, // 27: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 28: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 29: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 30: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	15, // 31: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	39, // 32: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	19, // 33: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 34: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	39, // 35: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 36: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	17, // 37: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 38: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	40, // 39: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	41, // 40: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	42, // 41: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	43, // 42: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	44, // 43: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	22, // 44: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	29, // 45: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 46: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	24, // 47: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	17, // 48: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 49: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	25, // 50: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	25, // 51: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	26, // 52: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	45, // 53: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }
@@ -3402,6 +3437,7 @@ func file_api_query_proto_init() {
 	}
 	file_api_certificate_proto_init()
 	file_api_command_proto_init()
+	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

@@ -180,6 +180,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.CommandCount = m.CommandCount
 	r.ApprovalThreshold = m.ApprovalThreshold
 	r.Reader = m.Reader.CloneVT()
+	r.Network = m.Network.CloneVT()
 	if rhs := m.RecoveryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -480,6 +481,8 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
 	r.LacksEngine = m.LacksEngine
+	r.Tunnel = m.Tunnel.CloneVT()
+	r.Problem = m.Problem.CloneVT()
 	if rhs := m.StoppingTaskCount; rhs != nil {
 		tmpVal := *rhs
 		r.StoppingTaskCount = &tmpVal
@@ -1084,6 +1087,9 @@ func (this *ClusterInfo) EqualVT(that *ClusterInfo) bool {
 	if !this.Reader.EqualVT(that.Reader) {
 		return false
 	}
+	if !this.Network.EqualVT(that.Network) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1577,6 +1583,12 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 		return false
 	}
 	if p, q := this.StoppingTaskCount, that.StoppingTaskCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.Tunnel.EqualVT(that.Tunnel) {
+		return false
+	}
+	if !this.Problem.EqualVT(that.Problem) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2398,6 +2410,18 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Network != nil {
+		size, err := m.Network.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Reader != nil {
 		size, err := m.Reader.MarshalToSizedBufferVT(dAtA[:i])
@@ -3367,6 +3391,30 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Problem != nil {
+		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.Tunnel != nil {
+		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.StoppingTaskCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StoppingTaskCount))
 		i--
@@ -4304,6 +4352,10 @@ func (m *ClusterInfo) SizeVT() (n int) {
 		l = m.Reader.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Network != nil {
+		l = m.Network.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4732,6 +4784,14 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	}
 	if m.StoppingTaskCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.StoppingTaskCount))
+	}
+	if m.Tunnel != nil {
+		l = m.Tunnel.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Problem != nil {
+		l = m.Problem.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6557,6 +6617,42 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 				m.Reader = &Operator{}
 			}
 			if err := m.Reader.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Network", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Network == nil {
+				m.Network = &NetworkSettings{}
+			}
+			if err := m.Network.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9317,6 +9413,78 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoppingTaskCount = &v
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tunnel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Tunnel == nil {
+				m.Tunnel = &WorkerTunnel{}
+			}
+			if err := m.Tunnel.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Problem", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Problem == nil {
+				m.Problem = &WorkerProblem{}
+			}
+			if err := m.Problem.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,22 +3,35 @@ package state
 import (
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // copyConditions returns the conditions of a report that are within the limits, without unknown fields.
-func copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
+func (s *State) copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
+	maxBytes := statepb.MaxConditionBytes
+	if s.IsBelowLevel3() {
+		maxBytes = statepb.Level2MaxConditionBytes
+	}
 	for _, condition := range conditions[:min(len(conditions), statepb.MaxReportConditions)] {
-		if condition != nil && condition.SizeVT() <= statepb.MaxConditionBytes {
+		if condition != nil && condition.SizeVT() <= maxBytes {
 			copies = append(copies, &statepb.WorkerCondition{
 				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
 				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
-				LacksEngine: condition.LacksEngine,
+				LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
 			})
 		}
 	}
 	return copies
+}
+
+func copyTunnel(tunnel *api.WorkerTunnel) *api.WorkerTunnel {
+	if tunnel == nil {
+		return nil
+	}
+	return &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port}
 }
 
 // applyConditions applies each condition that the recent reports of two managers hold.

@@ -283,6 +283,13 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 			action: "replacement.cancel", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
 			apply: func(s *State, _ *request, _ *api.CancelReplacement) error { return s.cancelReplacement() },
 		}),
+		defineOperation((*api.Operation).GetUpdateNetwork, operationDefinition[*api.UpdateNetwork]{
+			action: "network.update", featureLevel: 3, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, _ *request, update *api.UpdateNetwork) error {
+				return s.orchestrator.UpdateNetwork(update)
+			},
+			summarize: func(update *api.UpdateNetwork) string { return strings.Join(update.FormatChanges(), ", ") },
+		}),
 		defineOperation((*api.Operation).GetSetFeatureLevel, operationDefinition[*api.SetFeatureLevel]{
 			action: "cluster.feature-level", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
 			getTarget: func(set *api.SetFeatureLevel) string { return formatNumber(set.Level) },

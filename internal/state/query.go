@@ -131,6 +131,7 @@ func (s *State) describeCluster() *api.ClusterInfo {
 		Managers: s.membership.Managers, TimeMs: s.header.TimeMs, RecoveryKey: s.membership.RecoveryKey,
 		Replacement: s.membership.Replacement, FeatureLevel: s.membership.FeatureLevel,
 		Fleet: s.Fleet().Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
+		Network: s.Fleet().GetNetwork(),
 	}
 	for index := range uint32(certificate.ManagerCount) {
 		reporter, _ := s.witnesses.reporters.Get(index)

@@ -68,7 +68,7 @@ func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 		reporter := &statepb.Reporter{
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
 			UnresponsiveWorkers: s.sortWorkerList(body.UnresponsiveWorkers), ResponsiveWorkers: s.sortWorkerList(body.ResponsiveWorkers),
-			FeatureLevel: body.FeatureLevel, WorkerConditions: copyConditions(body.WorkerConditions),
+			FeatureLevel: body.FeatureLevel, WorkerConditions: s.copyConditions(body.WorkerConditions),
 		}
 		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
 		accepted, reporters = append(accepted, report), append(reporters, reporter)

@@ -47,7 +47,7 @@ func classifyWorker(worker *api.WorkerInfo) state {
 	switch {
 	case worker.Down:
 		return state{"down", "bad"}
-	case worker.LacksLease, worker.LacksEngine, worker.HasDuplicateAgent:
+	case worker.LacksLease, worker.LacksEngine, worker.HasDuplicateAgent, worker.Problem != nil:
 		return state{"impaired", "warning"}
 	case isDrain && worker.TaskCount > 0:
 		return state{"draining", "accent"}

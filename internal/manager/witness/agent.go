@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/query"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -35,6 +37,10 @@ type agentObservation struct {
 	leaseLostAt time.Time
 	// reachedQuorumAt is the last scan at which the worker was not known to lack a lease by its own fault.
 	reachedQuorumAt time.Time
+
+	// tunnel and problem become part of condition at feature level 3.
+	tunnel  *api.WorkerTunnel
+	problem *api.WorkerProblem
 
 	condition statepb.WorkerCondition
 	// isConditionReported is set while condition differs from the state, and conditionAppliedAt is when that last ended.
@@ -69,7 +75,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 	if now.Before(o.previousLeaseEndsAt) {
 		return ErrDuplicateAgent
 	}
-	o.instanceID, o.boundAt = instanceID, now
+	o.instanceID, o.boundAt, o.tunnel = instanceID, now, agent.GetTunnel()
 	o.condition = statepb.WorkerCondition{WorkerKey: o.key[:], LacksEngine: o.condition.LacksEngine}
 	if agent != nil {
 		o.condition.CpuMillis, o.condition.MemoryMib = agent.CpuMillis, agent.MemoryMib
@@ -90,7 +96,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 		o.leaseLostAt = now
 	}
 	o.lastSeenAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
-	o.condition.LacksEngine = heartbeat.GetLacksEngine()
+	o.condition.LacksEngine, o.problem = heartbeat.GetLacksEngine(), spec.NormalizeProblem(heartbeat.GetProblem())
 	o.hasLateReply = time.Duration(heartbeat.GetReplyDelayMs())*time.Millisecond >= lateReplyDelay
 	return nil
 }
@@ -98,6 +104,9 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 // findNewCondition returns the condition of the worker with index if a report should carry it, and otherwise nil.
 func (o *agentObservation) findNewCondition(workers *query.Reader, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
 	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
+	if workers.GetNetwork() != nil {
+		o.condition.Tunnel, o.condition.Problem = o.tunnel, o.problem
+	}
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {
 		o.conditionAppliedAt = now

@@ -50,8 +50,8 @@ const (
 	missingLeaseTimeout = 3 * time.Second
 	// minConditionInterval is the shortest time from one change of a worker's condition to the report of the next.
 	minConditionInterval = time.Second
-	// maxAgentDescriptionBytes keeps the resulting condition within statepb.MaxConditionBytes.
-	maxAgentDescriptionBytes = statepb.MaxConditionBytes - 38
+	// maxAgentDescriptionBytes keeps the resulting condition within the limit of every feature level.
+	maxAgentDescriptionBytes = statepb.Level2MaxConditionBytes - 38
 
 	// maxScanGap is the longest time between two calls of ScanWorkers that does not restart the grace period.
 	// After a longer gap the manager was paused or not ready, so the missing heartbeats may be its own fault.

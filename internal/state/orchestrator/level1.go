@@ -17,6 +17,10 @@ const (
 
 // RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and EndBlock.
 func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
+	if o.store.IsBelowLevel3() && level >= 3 {
+		o.store.UnblockServices()
+		defer o.store.MigrateLevel2Directory()
+	}
 	wasLevel1 := o.store.IsLevel1()
 	if o.store.FeatureLevel = level; !wasLevel1 || o.store.IsLevel1() {
 		return

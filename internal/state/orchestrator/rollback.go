@@ -31,7 +31,7 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 	s = o.store.EditService(s.GetIndex())
 	o.revisions.rollBack(s, next, o.acceptCommand(commandID))
 	o.revisions.incrementVersion(s)
-	o.store.Trees.PublishService(s)
+	o.store.PublishService(s)
 	return s.Version, nil
 }
 

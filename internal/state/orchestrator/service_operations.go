@@ -40,7 +40,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	cause := o.acceptCommand(commandID)
 	if existing == nil {
 		created := o.createService(next, replicas, cause)
-		o.store.Trees.PublishService(created)
+		o.store.PublishService(created)
 		return created.Version, nil
 	}
 	s := o.store.EditService(existing.GetIndex())
@@ -56,7 +56,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	o.work.scheduleService(s, cause)
 	// A later deploy in this block must see the ingress ports.
-	o.store.Trees.PublishService(s)
+	o.store.PublishService(s)
 	return s.Version, nil
 }
 

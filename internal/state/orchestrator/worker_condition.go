@@ -15,7 +15,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 		return
 	}
 	w := o.store.EditWorker(index)
-	next, name := w.ApplyCondition(condition), w.Spec.GetName()
+	next, name := o.store.ApplyCondition(w, condition), w.Spec.GetName()
 	if next.Spec != w.Spec {
 		next.Relabeled = true
 		o.effects.emitEvent("worker.reconfigured", name, stable.Sprintf("cpu_millis %d, memory_mib %d, address %q",
@@ -33,7 +33,10 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	if next.ReconcileCause == nil {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: name}
 	}
+	previousProblem := w.Problem
 	o.store.SetWorkerStatus(w, next)
+	o.emitProblemEvent(w, previousProblem)
+	o.finishTunnelUpgrade()
 	w.ReserveResources(store.Resources{}, 0)
 	o.store.WorkerSets.PublishLoad(w)
 }

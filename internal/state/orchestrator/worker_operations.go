@@ -120,6 +120,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.store.MarkAssignmentChanged(w)
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
+	o.finishTunnelUpgrade()
 	return w.Index, nil
 }
 

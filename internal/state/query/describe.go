@@ -74,6 +74,7 @@ func (q *Reader) describeWorker(w *store.Worker, scope spec.Scope) *api.WorkerIn
 		Spec: w.Spec, Index: w.Index, Availability: w.Availability, Down: w.Down,
 		ReservedCpuMillis: w.Reserved.CPUMillis, ReservedMemoryMib: w.Reserved.MemoryMiB, LacksLease: w.LacksLease, HasDuplicateAgent: w.HasDuplicateAgent,
 		TaskCount: w.AssignedCount, Message: q.explainWorker(w, scope), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
+		Tunnel: w.Tunnel, Problem: w.Problem,
 	}
 }
 
@@ -137,6 +138,8 @@ func explainCondition(w *store.Worker) string {
 		return store.MissingLeaseMessage
 	case w.LacksEngine:
 		return store.MissingEngineMessage
+	case w.Problem != nil:
+		return w.Problem.Message
 	case !w.GetCapacity().Covers(w.Reserved):
 		return "the tasks reserve more CPU or memory than the worker now has"
 	}

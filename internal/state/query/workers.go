@@ -73,3 +73,6 @@ func (q *Reader) IsRemovedWorker(key certificate.PublicKey) bool {
 func (q *Reader) NeedsCondition(index uint32, condition *statepb.WorkerCondition) bool {
 	return q.store.NeedsCondition(index, condition)
 }
+
+// GetNetwork returns the settings of the service networks. It is nil below feature level 3.
+func (q *Reader) GetNetwork() *api.NetworkSettings { return q.store.Network }

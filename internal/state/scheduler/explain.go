@@ -18,6 +18,8 @@ var shortageDescriptions = [shortageKindCount]string{
 	ShortagePort:         "host port in use",
 	ShortageReplicaLimit: "maximum replicas per worker reached",
 	ShortageTaskLimit:    "task limit reached",
+	ShortageAddress:      "no free address",
+	ShortageProblem:      "a problem that `node ls` describes",
 }
 
 // ExplainPending says why the pending tasks of a service fit on no worker. It is empty if there are none.

@@ -17,6 +17,8 @@ const (
 	ShortagePort
 	ShortageReplicaLimit
 	ShortageTaskLimit
+	ShortageAddress
+	ShortageProblem
 	shortageKindCount
 )
 
@@ -38,6 +40,10 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 		return ShortageReplicaLimit
 	case len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < requested.Demand.SpecKiB:
 		return ShortageTaskLimit
+	case len(w.Tasks) >= store.HostNumberCount && store.NeedsAddress(requested.Spec) && !sc.store.IsBelowLevel3():
+		return ShortageAddress
+	case w.IsBlockedByProblem(requested):
+		return ShortageProblem
 	}
 	return ShortageNone
 }

@@ -2,8 +2,10 @@ package store
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -16,13 +18,18 @@ const (
 
 // GetSubnet returns the first address of the subnet of a container worker.
 func (st *Store) GetSubnet(workerIndex uint32) uint32 {
-	return directory.TaskRange + (st.subnetOffset+workerIndex)%MaxWorkers*directory.SubnetSize
+	return directory.GetSubnet(st.Network.GetAddressRange(), workerIndex, st.subnetOffset)
+}
+
+// NeedsAddress reports whether a task of taskSpec takes an address of its worker's subnet.
+func NeedsAddress(taskSpec *api.TaskSpec) bool {
+	return taskSpec.IsContainer() && !taskSpec.GetContainer().GetHostNetwork()
 }
 
 // AllocateAddress returns the address of a new task, or 0 if it needs none or the subnet is full. It takes the addresses
 // in turn, so that an outdated endpoint does not lead to another task.
 func (st *Store) AllocateAddress(workerIndex uint32, taskSpec *api.TaskSpec) uint32 {
-	if !taskSpec.IsContainer() || taskSpec.GetContainer().GetHostNetwork() {
+	if !NeedsAddress(taskSpec) {
 		return 0
 	}
 	w := st.EditWorker(workerIndex)
@@ -43,26 +50,84 @@ func runsContainers(workerSpec *api.WorkerSpec) bool {
 	return workerSpec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER
 }
 
-// publishRoute updates the directory after the spec of w, which was previous, has been written.
-func (st *Store) publishRoute(w *Worker, previous *api.WorkerSpec) {
-	if previous == w.Spec || !runsContainers(previous) && !runsContainers(w.Spec) {
+// ListContainerWorkers iterates over the workers that run containers, in the order of their indexes.
+func (st *Store) ListContainerWorkers() iter.Seq[*Worker] {
+	return func(yield func(*Worker) bool) {
+		indexes, _ := st.WorkerSets.ByTerm.Get(spec.ContainerTerm)
+		for index := range indexes.All() {
+			if !yield(st.Workers.Get(index)) {
+				return
+			}
+		}
+	}
+}
+
+// FindServiceInPreviousRange returns the name of a service with a task outside its worker's current subnet, or "".
+func (st *Store) FindServiceInPreviousRange() string {
+	for w := range st.ListContainerWorkers() {
+		subnet := st.GetSubnet(w.Index)
+		for _, t := range w.Tasks {
+			if t.Address != 0 && t.Address/directory.SubnetSize != subnet/directory.SubnetSize {
+				return t.Template.ServiceName
+			}
+		}
+	}
+	return ""
+}
+
+// SetNetwork replaces the settings, and publishes them with the routes that follow from them.
+func (st *Store) SetNetwork(settings *api.NetworkSettings) {
+	if st.Network.EqualVT(settings) {
+		return
+	}
+	st.Network = settings
+	nextGroup := uint32(0)
+	for w := range st.ListContainerWorkers() {
+		if group := w.Index / routesPerLeaf; group >= nextGroup {
+			st.publishRouteGroup(group)
+			nextGroup = group + 1
+		}
+	}
+}
+
+// publishRoute updates the directory after the status of w, which was previous, has been written.
+func (st *Store) publishRoute(w *Worker, previous *WorkerStatus) {
+	hasChanged := previous.Spec != w.Spec || previous.Tunnel != w.Tunnel || previous.Down != w.Down
+	if !hasChanged || (!runsContainers(previous.Spec) && !runsContainers(w.Spec)) {
 		return
 	}
 	if key := w.Spec.GetKey(); st.subnetOffset == 0 && len(key) >= 2 {
 		st.subnetOffset = MaxWorkers + uint32(binary.BigEndian.Uint16(key))
 	}
+	st.publishRouteGroup(w.Index / routesPerLeaf)
+}
+
+func (st *Store) publishRouteGroup(group uint32) {
 	var record workerpb.DirectoryRoutes
-	group := w.Index / routesPerLeaf
 	for index, member := range st.Workers.Ascend(group * routesPerLeaf) {
 		if index/routesPerLeaf != group {
 			break
 		}
-		if key := member.Spec.GetKey(); runsContainers(member.Spec) {
-			record.Routes = append(record.Routes, &workerpb.DirectoryRoute{
-				Subnet: st.GetSubnet(index), Address: member.Spec.GetAddress(), KeyPrefix: key[:min(len(key), directory.KeyPrefixLength)],
-			})
+		if runsContainers(member.Spec) {
+			record.Routes, record.Settings = append(record.Routes, st.describeRoute(member)), st.Network
 		}
 	}
-	routes := st.Trees.Directory.FindNested(directory.RoutesScope).Set(directory.EncodeID(uint64(group)), api.Encode(&record), nil)
+	routes := st.Trees.Directory.FindNested(directory.RoutesScope)
+	routes = routes.Set(directory.EncodeID(uint64(group)), api.Encode(&record), nil)
 	st.Trees.Directory = st.Trees.Directory.Set(directory.RoutesScope, nil, routes)
+}
+
+func (st *Store) describeRoute(w *Worker) *workerpb.DirectoryRoute {
+	key := w.Spec.GetKey()
+	route := &workerpb.DirectoryRoute{
+		Subnet: st.GetSubnet(w.Index), Address: w.Spec.GetAddress(), KeyPrefix: key[:min(len(key), directory.KeyPrefixLength)],
+		Tunnel: w.Tunnel, IsDown: w.Down && !st.IsBelowLevel3(),
+	}
+	if st.Network.GetHasPreviousAddressRange() {
+		previous := directory.GetSubnet(st.Network.PreviousAddressRange, w.Index, st.subnetOffset)
+		if previous != route.Subnet {
+			route.PreviousSubnet = previous
+		}
+	}
+	return route
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -47,46 +48,94 @@ func (t *Template) listNames() (names []directory.Selection) {
 	return names
 }
 
-// updateEndpoint records the new version of the task with id, which is nil after its exit.
-func (s *Service) updateEndpoint(id uint64, t *Task) {
-	var value []byte
-	if t != nil && t.IsReady() {
-		if ports := listIngressPorts(t.Template.Spec); len(ports)+len(t.Template.Spec.GetNetworks()) > 0 {
-			value = api.AppendEncoded([]byte{}, &workerpb.DirectoryEndpoint{Address: t.Address, IsFallback: !t.IsServing(), IngressPorts: ports})
+// listInternalNames returns directory.InternalName for each network that t, which may be nil, declares internal.
+func (t *Template) listInternalNames() (names []directory.Selection) {
+	if t == nil || !t.Spec.IsContainer() {
+		return nil
+	}
+	for _, network := range t.Spec.GetNetworks() {
+		if network.GetInternal() {
+			names = append(names, directory.Selection{Scope: network.GetName(), Name: directory.InternalName})
 		}
 	}
-	if p := &s.publication; value != nil || (p.endpoints != nil && (t == nil || t.Failing)) {
-		p.endpoints = p.endpoints.Set(directory.EncodeID(id), value, nil)
+	return names
+}
+
+// publishEndpoint records next, the new version of the task subject of s. next is nil after the task's exit.
+func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
+	taskSpec := subject.Template.Spec
+	ports := listIngressPorts(taskSpec)
+	if len(ports)+len(taskSpec.GetNetworks()) == 0 {
+		return
+	}
+	var endpoint workerpb.DirectoryEndpoint
+	hasOwnName := subject.Address != 0 && !st.IsBelowLevel3()
+	if hasOwnName {
+		workerName := st.GetWorkerOf(subject.ID).Spec.GetName()
+		endpoint.Hostname = spec.ExpandHostname(
+			taskSpec.GetContainer().GetHostname(), subject.Template.ServiceName, workerName, subject.ID, subject.GetPublicSlot())
+	}
+	var value []byte
+	if next != nil && (next.IsReady() || (hasOwnName && !next.Held)) {
+		endpoint.Address, endpoint.IngressPorts = next.Address, ports
+		endpoint.IsFallback, endpoint.IsUnready = !next.IsServing(), !next.IsReady()
+		endpoint.IsLeaving = hasOwnName && (next.IsStopping() || next.Lost || next.Failing)
+		value = api.AppendEncoded([]byte{}, &endpoint)
+	}
+	key := directory.EncodeID(subject.ID)
+	s.publication.endpoints = s.publication.endpoints.Set(key, value, nil)
+	if endpoint.Hostname == "" {
+		return
+	}
+	for _, network := range taskSpec.GetNetworks() {
+		st.Trees.writeHostname(directory.Selection{Scope: network.GetName(), Name: endpoint.Hostname}, key, value)
+		st.Block.SearchCost += SlotWriteCost
 	}
 }
 
+// writeHostname sets the endpoint of the task with key under its host name. A nil value deletes it.
+func (tr *trees) writeHostname(name directory.Selection, key string, value []byte) {
+	hostsKey := directory.EncodeID(directory.HostsID)
+	names := tr.Directory.FindNested(name.Scope)
+	services := names.FindNested(name.Name)
+	services = services.Set(hostsKey, nil, services.FindNested(hostsKey).Set(key, value, nil))
+	tr.Directory = tr.Directory.Set(name.Scope, nil, names.Set(name.Name, nil, services))
+}
+
 // PublishService writes the endpoints of s to the directory, under the names of its current spec.
-func (tr *trees) PublishService(s *Service) {
+func (st *Store) PublishService(s *Service) {
 	p, current := &s.publication, s.Config.Template
 	if s.Removed {
 		current = nil
 	}
+	if current == p.template && p.endpoints == p.publishedEndpoints {
+		return
+	}
+	key := directory.EncodeID(s.ID)
 	if current != p.template {
 		names := current.listNames()
 		if !slices.Equal(names, p.names) {
-			tr.writeNames(s, nil, nil)
+			st.Trees.writeNames(key, p.names, nil, nil)
+		}
+		if !st.IsBelowLevel3() {
+			// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
+			internalKey := directory.EncodeID(directory.HostsID) + key
+			st.Trees.writeNames(internalKey, p.template.listInternalNames(), nil, nil)
+			st.Trees.writeNames(internalKey, current.listInternalNames(), []byte{}, nil)
 		}
 		p.template, p.names = current, names
-	} else if p.endpoints == p.publishedEndpoints {
-		return
 	}
 	p.publishedEndpoints = p.endpoints
-	tr.writeNames(s, []byte{}, p.endpoints)
+	st.Trees.writeNames(key, p.names, []byte{}, p.endpoints)
 }
 
-func (tr *trees) writeNames(s *Service, value []byte, endpoints *directory.Node) {
+func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value []byte, endpoints *directory.Node) {
 	var names *directory.Node
-	all := s.publication.names
 	for index, name := range all {
 		if index == 0 || all[index-1].Scope != name.Scope {
 			names = tr.Directory.FindNested(name.Scope)
 		}
-		names = names.Set(name.Name, nil, names.FindNested(name.Name).Set(directory.EncodeID(s.ID), value, endpoints))
+		names = names.Set(name.Name, nil, names.FindNested(name.Name).Set(serviceKey, value, endpoints))
 		if index == len(all)-1 || all[index+1].Scope != name.Scope {
 			tr.Directory = tr.Directory.Set(name.Scope, nil, names)
 		}
@@ -116,5 +165,51 @@ func (st *Store) CheckDirectoryNames(existing *Service, next *api.ServiceSpec) e
 			}
 		}
 	}
+	if st.IsBelowLevel3() {
+		return nil
+	}
+	return st.checkHostPorts(existing, next)
+}
+
+// checkHostPorts rejects a spec that would publish one port both in host mode and, for another service, as an ingress
+// port. It accepts the ports that existing, which may be nil, has already.
+func (st *Store) checkHostPorts(existing *Service, next *api.ServiceSpec) error {
+	current := &Template{}
+	if existing != nil {
+		current = existing.Config.Template
+	}
+	ingressPorts := st.Trees.Directory.FindNested(directory.IngressScope)
+	for _, port := range spec.ListPortTerms(next.GetTask()) {
+		for leaf := range ingressPorts.FindNested(port).ListLeaves() {
+			owner := st.FindService(directory.DecodeID(leaf.Key))
+			if owner != existing && !owner.Removed && !slices.Contains(current.Ports, port) {
+				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+					"service %q: host port %s is the ingress port of service %q", next.GetName(), port, owner.GetName())
+			}
+		}
+	}
+	for _, ingress := range listIngressPorts(next.GetTask()) {
+		port := directory.FormatIngressName(ingress)
+		if ingressPorts.FindNested(port) != nil {
+			continue
+		}
+		if owner := st.findHostPortOwner(port, current.ServiceID); owner != "" {
+			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+				"service %q: ingress port %s is a host port of service %q", next.GetName(), port, owner)
+		}
+	}
 	return nil
+}
+
+// findHostPortOwner returns the name of a service other than exceptID that has an assigned task with port, or "".
+func (st *Store) findHostPortOwner(port spec.Term, exceptID uint64) string {
+	workers, _ := st.WorkerSets.ByTerm.Get(port)
+	for index := range workers.All() {
+		for _, t := range st.Workers.Get(index).Tasks {
+			if t.Template.ServiceID != exceptID && !t.IsStopping() && slices.Contains(t.Template.Ports, port) {
+				return t.Template.ServiceName
+			}
+		}
+	}
+	return ""
 }

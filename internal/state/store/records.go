@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -15,7 +17,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		QueueSequence: st.Queues.Sequence, EvictionCredit: st.EvictionCredit, BusyBlocks: st.Level1BusyBlocks,
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
-		SubnetOffset: st.subnetOffset,
+		SubnetOffset: st.subnetOffset, Network: st.Network,
 	}
 }
 
@@ -25,6 +27,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.TaskSequence, st.ServiceSequence, st.Queues.Sequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
 	st.Level1BusyBlocks, st.BusyUntilClockMs, st.RemovedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
 	st.Trees.Removals.count, st.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
+	st.Network = cmp.Or(record.GetNetwork(), st.Network)
 	st.Recovery = Recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
 
@@ -34,6 +37,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 		Index: w.Index, Spec: w.Spec, Availability: w.Availability, Down: w.Down, Evicted: w.Evicted, DrainCause: w.DrainCause,
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
+		Tunnel: w.Tunnel, Problem: w.Problem,
 	}
 }
 
@@ -43,6 +47,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		Spec: record.GetSpec(), Availability: record.GetAvailability(), Down: record.GetDown(), Evicted: record.GetEvicted(), DrainCause: record.GetDrainCause(),
 		ReconcileCause: record.GetReviewCause(), Relabeled: record.GetRelabeled(), EvictionClockMs: record.GetEvictionClockMs(),
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
+		Tunnel: record.GetTunnel(), Problem: record.GetProblem(),
 	}
 }
 

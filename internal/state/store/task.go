@@ -115,7 +115,7 @@ func (st *Store) WriteTask(previous, next *Task) {
 	if next == nil || after.assigned < before.assigned {
 		st.MarkFreed(w)
 	}
-	s.updateEndpoint(subject.ID, next)
+	st.publishEndpoint(s, subject, next)
 	st.Log.logTask(subject.ID, next)
 }
 

@@ -23,7 +23,7 @@ type waitGroup struct {
 // makeWaitKey encodes all that decides whether a task fits on a worker. Keys sort by CPU demand.
 // A service with several revisions gets groups of its own, because it may be woken for one that it does not need, and
 // would then not queue the next member.
-func makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string {
+func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string {
 	key := binary.BigEndian.AppendUint32(nil, r.Template.Demand.CPUMillis)
 	key = binary.BigEndian.AppendUint32(key, r.Template.Demand.MemoryMiB)
 	key = binary.BigEndian.AppendUint32(key, r.Template.Demand.SpecKiB)
@@ -38,6 +38,9 @@ func makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string {
 	}
 	for _, port := range r.Template.Ports {
 		key = append(append(key, '\n'), port...)
+	}
+	if r.Template.Spec.IsContainer() && !st.IsBelowLevel3() {
+		key = append(key, '\n', byte(spec.GetBlockingScope(r.Template.Spec)))
 	}
 	return string(key)
 }
@@ -55,7 +58,7 @@ func (st *Store) SetBlocked(s *Service, blocked bool) {
 
 // updateWaitGroup adds a blocked service to the group of r, or takes another one out and queues the next member.
 func (st *Store) updateWaitGroup(s *Service, r *ParsedRevision) {
-	key, next := makeWaitKey(r, len(s.Config.Retained) > 0), &waitGroup{revision: r}
+	key, next := st.makeWaitKey(r, len(s.Config.Retained) > 0), &waitGroup{revision: r}
 	if group, found := st.WaitGroups.Get(key); found {
 		next.members = group.members.Fork()
 	} else {

@@ -48,6 +48,9 @@ type WorkerStatus struct {
 	Relabeled bool
 	// These are the flags of the last confirmed statepb.WorkerCondition.
 	LacksLease, LacksEngine, HasDuplicateAgent bool
+	// Tunnel and Problem are of that condition too. They are immutable, and may be nil.
+	Tunnel  *api.WorkerTunnel
+	Problem *api.WorkerProblem
 }
 
 // IsDraining reports whether an operator has asked for all tasks to leave the worker.
@@ -106,7 +109,7 @@ func (st *Store) InsertWorker(index uint32, status WorkerStatus) *Worker {
 
 // SetWorkerStatus writes the status of a worker and updates the indexes. The zero status deletes the worker.
 func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
-	previousSpec := w.Spec
+	previous := w.WorkerStatus
 	if next.Spec != w.Spec {
 		st.indexWorkerSpec(w, false)
 		w.Spec, w.Terms = next.Spec, spec.ListWorkerTerms(next.Spec)
@@ -124,7 +127,7 @@ func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
 	if next.Spec == nil {
 		st.Workers.Set(w.Index, nil)
 	}
-	st.publishRoute(w, previousSpec)
+	st.publishRoute(w, &previous)
 	st.Log.logWorker(w)
 }
 

@@ -1,14 +1,24 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// ApplyCondition returns w after condition. It ignores a capacity and address that would make the spec invalid.
-func (w WorkerStatus) ApplyCondition(condition *statepb.WorkerCondition) WorkerStatus {
+// ApplyCondition returns the status of worker after condition. It ignores a capacity and address that would make the
+// spec invalid, and a tunnel that is invalid or has the key of another worker.
+func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerCondition) WorkerStatus {
+	w := worker.WorkerStatus
+	if problem := spec.NormalizeProblem(condition.GetProblem()); !problem.EqualVT(w.Problem) {
+		w.Problem = problem
+	}
+	if tunnel := condition.GetTunnel(); tunnel != nil && !tunnel.EqualVT(w.Tunnel) && st.isTunnelUsable(worker, tunnel) {
+		w.Tunnel = tunnel
+	}
 	w.LacksLease, w.LacksEngine, w.HasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()
 	current := w.Spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
@@ -30,7 +40,29 @@ func (w WorkerStatus) ApplyCondition(condition *statepb.WorkerCondition) WorkerS
 // NeedsCondition reports whether condition would change the worker with index.
 func (st *Store) NeedsCondition(index uint32, condition *statepb.WorkerCondition) bool {
 	w := st.Workers.Get(index)
-	return w != nil && w.ApplyCondition(condition) != w.WorkerStatus
+	return w != nil && st.ApplyCondition(w, condition) != w.WorkerStatus
+}
+
+// isTunnelUsable keeps a compromised worker from redirecting the traffic of another one by stating that one's key.
+func (st *Store) isTunnelUsable(w *Worker, tunnel *api.WorkerTunnel) bool {
+	if spec.ValidateTunnel(tunnel) != nil {
+		return false
+	}
+	for _, other := range st.Workers.Ascend(0) {
+		if other.Index != w.Index && bytes.Equal(other.Tunnel.GetPublicKey(), tunnel.PublicKey) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsBlockedByProblem reports whether the problem of w, if it has one, keeps new tasks of template away.
+func (w *WorkerStatus) IsBlockedByProblem(template *Template) bool {
+	if w.Problem == nil {
+		return false
+	}
+	scope := spec.GetBlockingScope(template.Spec)
+	return scope != api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED && w.Problem.Scope >= scope
 }
 
 // The descriptions of the conditions, for events and queries.

@@ -34,17 +34,11 @@ const (
 	endpointLevel
 )
 
-// Addresses come from 240.0.0.0/4, which Linux routes and which neither the Internet nor private networks use.
 const (
-	// TaskRange is the first address of the workers' subnets, and TaskRangeBits the length of their common prefix.
-	TaskRange     = 240 << 24
-	TaskRangeBits = 6
-	// ServiceRange and ServiceRangeBits are the same for the virtual addresses of services.
-	ServiceRange     = 244 << 24
-	ServiceRangeBits = 8
-	// SubnetBits is the prefix length of a worker's subnet, and SubnetSize its number of addresses.
-	SubnetBits = 22
-	SubnetSize = 1 << (32 - SubnetBits)
+	// InternalName is a name of a network. Its services, which have no endpoints there, declare the network internal.
+	InternalName = "/internal"
+	// HostsID takes the position of a service's ID under a host name. Its endpoints are the tasks with that name.
+	HostsID = 0
 	// KeyPrefixLength is the length of workerpb.DirectoryRoute.KeyPrefix.
 	KeyPrefixLength = 12
 )
@@ -85,11 +79,6 @@ func EncodeID(id uint64) string { return string(binary.AppendUvarint(nil, id)) }
 func DecodeID(key string) uint64 {
 	id, _ := binary.Uvarint([]byte(key))
 	return id
-}
-
-// GetServiceAddress returns the virtual address of a service. The low bits of the IDs of existing services differ.
-func GetServiceAddress(serviceID uint64) uint32 {
-	return ServiceRange | uint32(serviceID%(1<<(32-ServiceRangeBits)))
 }
 
 // FormatIngressName returns the name of port in IngressScope.

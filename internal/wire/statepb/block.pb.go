@@ -251,11 +251,14 @@ type WorkerCondition struct {
 	// The manager has refused a second agent with the worker's key.
 	HasDuplicateAgent bool `protobuf:"varint,3,opt,name=has_duplicate_agent,json=hasDuplicateAgent,proto3" json:"has_duplicate_agent,omitempty"`
 	// What the agent states. A zero or absent value keeps what the state has.
-	CpuMillis     uint32       `protobuf:"varint,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     uint32       `protobuf:"varint,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Address       string       `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	Runtime       *api.Runtime `protobuf:"varint,7,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
-	LacksEngine   bool         `protobuf:"varint,8,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	CpuMillis   uint32       `protobuf:"varint,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib   uint32       `protobuf:"varint,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Address     string       `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Runtime     *api.Runtime `protobuf:"varint,7,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	LacksEngine bool         `protobuf:"varint,8,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	// From feature level 3. An absent tunnel keeps what the state has.
+	Tunnel        *api.WorkerTunnel  `protobuf:"bytes,9,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Problem       *api.WorkerProblem `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +347,20 @@ func (x *WorkerCondition) GetLacksEngine() bool {
 		return x.LacksEngine
 	}
 	return false
+}
+
+func (x *WorkerCondition) GetTunnel() *api.WorkerTunnel {
+	if x != nil {
+		return x.Tunnel
+	}
+	return nil
+}
+
+func (x *WorkerCondition) GetProblem() *api.WorkerProblem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
 }
 
 // TaskStatusUpdate is everything that has happened to a task. Each flag, once set, stays set.
@@ -528,7 +545,7 @@ var File_internal_wire_statepb_block_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/block.proto\x12\n" +
-	"quorate.v1\x1a\x11api/command.proto\x1a\x0eapi/spec.proto\"t\n" +
+	"quorate.v1\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"t\n" +
 	"\aPayload\x122\n" +
 	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"\\\n" +
@@ -544,7 +561,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x12responsive_workers\x18\x05 \x03(\rR\x11responsiveWorkers\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
-	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\xbc\x02\n" +
+	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\xa3\x03\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
@@ -557,7 +574,10 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"memory_mib\x18\x05 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x122\n" +
 	"\aruntime\x18\a \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x12!\n" +
-	"\flacks_engine\x18\b \x01(\bR\vlacksEngineB\n" +
+	"\flacks_engine\x18\b \x01(\bR\vlacksEngine\x120\n" +
+	"\x06tunnel\x18\t \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
+	"\aproblem\x18\n" +
+	" \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblemB\n" +
 	"\n" +
 	"\b_runtime\"\xe4\x01\n" +
 	"\x10TaskStatusUpdate\x12\x17\n" +
@@ -597,6 +617,8 @@ var file_internal_wire_statepb_block_proto_goTypes = []any{
 	(*Gossip)(nil),            // 5: quorate.v1.Gossip
 	(*api.SignedCommand)(nil), // 6: quorate.v1.SignedCommand
 	(api.Runtime)(0),          // 7: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),  // 8: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil), // 9: quorate.v1.WorkerProblem
 }
 var file_internal_wire_statepb_block_proto_depIdxs = []int32{
 	1, // 0: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
@@ -604,13 +626,15 @@ var file_internal_wire_statepb_block_proto_depIdxs = []int32{
 	4, // 2: quorate.v1.Report.status_updates:type_name -> quorate.v1.TaskStatusUpdate
 	3, // 3: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
 	7, // 4: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	1, // 5: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	6, // 6: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 5: quorate.v1.WorkerCondition.tunnel:type_name -> quorate.v1.WorkerTunnel
+	9, // 6: quorate.v1.WorkerCondition.problem:type_name -> quorate.v1.WorkerProblem
+	1, // 7: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	6, // 8: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_block_proto_init() }

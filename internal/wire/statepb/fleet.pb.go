@@ -47,7 +47,9 @@ type FleetRecord struct {
 	RemovalCount uint64 `protobuf:"varint,23,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
 	// clusters on one machine get different subnets. 0 until then.
-	SubnetOffset  uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
+	SubnetOffset uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
+	// From feature level 3.
+	Network       *api.NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *FleetRecord) GetSubnetOffset() uint32 {
 	return 0
 }
 
+func (x *FleetRecord) GetNetwork() *api.NetworkSettings {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
 type WorkerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -201,6 +210,9 @@ type WorkerRecord struct {
 	LacksEngine       bool       `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	// Where the search for the next task's address begins.
 	AddressCursor uint32 `protobuf:"varint,30,opt,name=address_cursor,json=addressCursor,proto3" json:"address_cursor,omitempty"`
+	// From feature level 3.
+	Tunnel        *api.WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Problem       *api.WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +343,20 @@ func (x *WorkerRecord) GetAddressCursor() uint32 {
 		return x.AddressCursor
 	}
 	return 0
+}
+
+func (x *WorkerRecord) GetTunnel() *api.WorkerTunnel {
+	if x != nil {
+		return x.Tunnel
+	}
+	return nil
+}
+
+func (x *WorkerRecord) GetProblem() *api.WorkerProblem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
 }
 
 // TemplateRecord is a task spec of one service.
@@ -1365,7 +1391,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xc9\x04\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\x80\x05\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1381,7 +1407,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
-	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\"\xb2\x04\n" +
+	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x125\n" +
+	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"\x99\x05\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1399,7 +1426,9 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"lacksLease\x12.\n" +
 	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
 	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x12%\n" +
-	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\"_\n" +
+	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\x120\n" +
+	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
+	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
@@ -1532,38 +1561,44 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*RolloutRecord)(nil),        // 8: quorate.v1.RolloutRecord
 	(*ScanRecord)(nil),           // 9: quorate.v1.ScanRecord
 	(*ServiceHistoryRecord)(nil), // 10: quorate.v1.ServiceHistoryRecord
-	(*api.WorkerSpec)(nil),       // 11: quorate.v1.WorkerSpec
-	(api.Availability)(0),        // 12: quorate.v1.Availability
-	(*api.Cause)(nil),            // 13: quorate.v1.Cause
-	(api.RolloutState)(0),        // 14: quorate.v1.RolloutState
-	(*api.Revision)(nil),         // 15: quorate.v1.Revision
-	(*api.TaskInfo)(nil),         // 16: quorate.v1.TaskInfo
+	(*api.NetworkSettings)(nil),  // 11: quorate.v1.NetworkSettings
+	(*api.WorkerSpec)(nil),       // 12: quorate.v1.WorkerSpec
+	(api.Availability)(0),        // 13: quorate.v1.Availability
+	(*api.Cause)(nil),            // 14: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),     // 15: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),    // 16: quorate.v1.WorkerProblem
+	(api.RolloutState)(0),        // 17: quorate.v1.RolloutState
+	(*api.Revision)(nil),         // 18: quorate.v1.Revision
+	(*api.TaskInfo)(nil),         // 19: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	11, // 0: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	12, // 1: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	13, // 2: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	13, // 3: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	2,  // 4: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	13, // 5: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	13, // 6: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	5,  // 7: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	7,  // 8: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	8,  // 9: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	9,  // 10: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	13, // 11: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	14, // 12: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	13, // 13: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	13, // 14: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	15, // 15: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	15, // 16: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	16, // 17: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	15, // 18: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	12, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	13, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	14, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	14, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	15, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	16, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	2,  // 7: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	14, // 8: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	14, // 9: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	5,  // 10: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	7,  // 11: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	8,  // 12: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	9,  // 13: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	14, // 14: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	17, // 15: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	14, // 16: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	14, // 17: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	18, // 18: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	18, // 19: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	19, // 20: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	18, // 21: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }

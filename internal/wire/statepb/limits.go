@@ -8,7 +8,9 @@ const (
 	MaxReportBytes = 512 << 10
 	// MaxReportConditions is the number of worker conditions that count in a Report, and MaxConditionBytes the largest one.
 	MaxReportConditions = 16
-	MaxConditionBytes   = 320
+	MaxConditionBytes   = 640
+	// Level2MaxConditionBytes replaces MaxConditionBytes below feature level 3.
+	Level2MaxConditionBytes = 320
 	// MaxPayloadCommands is the largest number of commands in a Payload.
 	MaxPayloadCommands = 4096
 	// MaxPayloadFields is the largest number of fields in all commands of a Payload together.

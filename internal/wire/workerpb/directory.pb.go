@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// DirectoryEndpoint is a task that has become ready.
+// DirectoryEndpoint is a task that has become ready or, from feature level 3, any container that is not held.
 type DirectoryEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a stand-in, which gets no traffic.
@@ -30,7 +30,13 @@ type DirectoryEndpoint struct {
 	// The task is stopping or its worker is down, so it gets new connections only if its service has no other endpoint.
 	IsFallback bool `protobuf:"varint,2,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
 	// The task's ports that have an ingress port.
-	IngressPorts  []*api.Port `protobuf:"bytes,3,rep,name=ingress_ports,json=ingressPorts,proto3" json:"ingress_ports,omitempty"`
+	IngressPorts []*api.Port `protobuf:"bytes,3,rep,name=ingress_ports,json=ingressPorts,proto3" json:"ingress_ports,omitempty"`
+	// The task gets no connections to its service. is_fallback is set too.
+	IsUnready bool `protobuf:"varint,4,opt,name=is_unready,json=isUnready,proto3" json:"is_unready,omitempty"`
+	// The task's own DNS name, if its spec has one.
+	Hostname string `protobuf:"bytes,5,opt,name=hostname,proto3" json:"hostname,omitempty"`
+	// The task has left its assignment or failed its health check, or its worker is down.
+	IsLeaving     bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,10 +92,33 @@ func (x *DirectoryEndpoint) GetIngressPorts() []*api.Port {
 	return nil
 }
 
+func (x *DirectoryEndpoint) GetIsUnready() bool {
+	if x != nil {
+		return x.IsUnready
+	}
+	return false
+}
+
+func (x *DirectoryEndpoint) GetHostname() string {
+	if x != nil {
+		return x.Hostname
+	}
+	return ""
+}
+
+func (x *DirectoryEndpoint) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
+}
+
 // DirectoryRoutes holds the routes to the container workers in one range of indexes.
 type DirectoryRoutes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routes        []*DirectoryRoute      `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Routes []*DirectoryRoute      `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// From feature level 3. All ranges of indexes have the same.
+	Settings      *api.NetworkSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +160,13 @@ func (x *DirectoryRoutes) GetRoutes() []*DirectoryRoute {
 	return nil
 }
 
+func (x *DirectoryRoutes) GetSettings() *api.NetworkSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // DirectoryRoute locates the subnet of one worker.
 type DirectoryRoute struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -138,9 +174,13 @@ type DirectoryRoute struct {
 	// WorkerSpec.address.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The first bytes of the worker's key.
-	KeyPrefix     []byte `protobuf:"bytes,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyPrefix []byte `protobuf:"bytes,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	// The subnet in NetworkSettings.previous_address_range, or 0.
+	PreviousSubnet uint32            `protobuf:"fixed32,4,opt,name=previous_subnet,json=previousSubnet,proto3" json:"previous_subnet,omitempty"`
+	Tunnel         *api.WorkerTunnel `protobuf:"bytes,5,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	IsDown         bool              `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DirectoryRoute) Reset() {
@@ -192,6 +232,27 @@ func (x *DirectoryRoute) GetKeyPrefix() []byte {
 		return x.KeyPrefix
 	}
 	return nil
+}
+
+func (x *DirectoryRoute) GetPreviousSubnet() uint32 {
+	if x != nil {
+		return x.PreviousSubnet
+	}
+	return 0
+}
+
+func (x *DirectoryRoute) GetTunnel() *api.WorkerTunnel {
+	if x != nil {
+		return x.Tunnel
+	}
+	return nil
+}
+
+func (x *DirectoryRoute) GetIsDown() bool {
+	if x != nil {
+		return x.IsDown
+	}
+	return false
 }
 
 // DirectoryRequest asks for the selections that differ from the worker's copies. If none does, it gets no response.
@@ -447,19 +508,28 @@ var File_internal_wire_workerpb_directory_proto protoreflect.FileDescriptor
 const file_internal_wire_workerpb_directory_proto_rawDesc = "" +
 	"\n" +
 	"&internal/wire/workerpb/directory.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/spec.proto\"\x85\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xdf\x01\n" +
 	"\x11DirectoryEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\aR\aaddress\x12\x1f\n" +
 	"\vis_fallback\x18\x02 \x01(\bR\n" +
 	"isFallback\x125\n" +
-	"\ringress_ports\x18\x03 \x03(\v2\x10.quorate.v1.PortR\fingressPorts\"E\n" +
+	"\ringress_ports\x18\x03 \x03(\v2\x10.quorate.v1.PortR\fingressPorts\x12\x1d\n" +
+	"\n" +
+	"is_unready\x18\x04 \x01(\bR\tisUnready\x12\x1a\n" +
+	"\bhostname\x18\x05 \x01(\tR\bhostname\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"~\n" +
 	"\x0fDirectoryRoutes\x122\n" +
-	"\x06routes\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryRouteR\x06routes\"a\n" +
+	"\x06routes\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryRouteR\x06routes\x127\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1b.quorate.v1.NetworkSettingsR\bsettings\"\xd5\x01\n" +
 	"\x0eDirectoryRoute\x12\x16\n" +
 	"\x06subnet\x18\x01 \x01(\aR\x06subnet\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
-	"key_prefix\x18\x03 \x01(\fR\tkeyPrefix\"H\n" +
+	"key_prefix\x18\x03 \x01(\fR\tkeyPrefix\x12'\n" +
+	"\x0fprevious_subnet\x18\x04 \x01(\aR\x0epreviousSubnet\x120\n" +
+	"\x06tunnel\x18\x05 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x12\x17\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\"H\n" +
 	"\x10DirectoryRequest\x124\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryQueryR\aqueries\"s\n" +
 	"\x0eDirectoryQuery\x12\x14\n" +
@@ -500,21 +570,25 @@ var file_internal_wire_workerpb_directory_proto_goTypes = []any{
 	(*DirectoryUpdate)(nil),       // 5: quorate.v1.DirectoryUpdate
 	(*DirectoryProof)(nil),        // 6: quorate.v1.DirectoryProof
 	(*api.Port)(nil),              // 7: quorate.v1.Port
-	(*api.CommitCertificate)(nil), // 8: quorate.v1.CommitCertificate
-	(*api.MerkleProof)(nil),       // 9: quorate.v1.MerkleProof
+	(*api.NetworkSettings)(nil),   // 8: quorate.v1.NetworkSettings
+	(*api.WorkerTunnel)(nil),      // 9: quorate.v1.WorkerTunnel
+	(*api.CommitCertificate)(nil), // 10: quorate.v1.CommitCertificate
+	(*api.MerkleProof)(nil),       // 11: quorate.v1.MerkleProof
 }
 var file_internal_wire_workerpb_directory_proto_depIdxs = []int32{
-	7, // 0: quorate.v1.DirectoryEndpoint.ingress_ports:type_name -> quorate.v1.Port
-	2, // 1: quorate.v1.DirectoryRoutes.routes:type_name -> quorate.v1.DirectoryRoute
-	4, // 2: quorate.v1.DirectoryRequest.queries:type_name -> quorate.v1.DirectoryQuery
-	8, // 3: quorate.v1.DirectoryUpdate.certificate:type_name -> quorate.v1.CommitCertificate
-	9, // 4: quorate.v1.DirectoryUpdate.path:type_name -> quorate.v1.MerkleProof
-	6, // 5: quorate.v1.DirectoryUpdate.proofs:type_name -> quorate.v1.DirectoryProof
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: quorate.v1.DirectoryEndpoint.ingress_ports:type_name -> quorate.v1.Port
+	2,  // 1: quorate.v1.DirectoryRoutes.routes:type_name -> quorate.v1.DirectoryRoute
+	8,  // 2: quorate.v1.DirectoryRoutes.settings:type_name -> quorate.v1.NetworkSettings
+	9,  // 3: quorate.v1.DirectoryRoute.tunnel:type_name -> quorate.v1.WorkerTunnel
+	4,  // 4: quorate.v1.DirectoryRequest.queries:type_name -> quorate.v1.DirectoryQuery
+	10, // 5: quorate.v1.DirectoryUpdate.certificate:type_name -> quorate.v1.CommitCertificate
+	11, // 6: quorate.v1.DirectoryUpdate.path:type_name -> quorate.v1.MerkleProof
+	6,  // 7: quorate.v1.DirectoryUpdate.proofs:type_name -> quorate.v1.DirectoryProof
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_directory_proto_init() }

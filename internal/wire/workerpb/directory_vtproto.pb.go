@@ -28,6 +28,9 @@ func (m *DirectoryEndpoint) CloneVT() *DirectoryEndpoint {
 	r := new(DirectoryEndpoint)
 	r.Address = m.Address
 	r.IsFallback = m.IsFallback
+	r.IsUnready = m.IsUnready
+	r.Hostname = m.Hostname
+	r.IsLeaving = m.IsLeaving
 	if rhs := m.IngressPorts; rhs != nil {
 		tmpContainer := make([]*api.Port, len(rhs))
 		for k, v := range rhs {
@@ -51,6 +54,7 @@ func (m *DirectoryRoutes) CloneVT() *DirectoryRoutes {
 		return (*DirectoryRoutes)(nil)
 	}
 	r := new(DirectoryRoutes)
+	r.Settings = m.Settings.CloneVT()
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*DirectoryRoute, len(rhs))
 		for k, v := range rhs {
@@ -76,6 +80,9 @@ func (m *DirectoryRoute) CloneVT() *DirectoryRoute {
 	r := new(DirectoryRoute)
 	r.Subnet = m.Subnet
 	r.Address = m.Address
+	r.PreviousSubnet = m.PreviousSubnet
+	r.Tunnel = m.Tunnel.CloneVT()
+	r.IsDown = m.IsDown
 	if rhs := m.KeyPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -221,6 +228,15 @@ func (this *DirectoryEndpoint) EqualVT(that *DirectoryEndpoint) bool {
 			}
 		}
 	}
+	if this.IsUnready != that.IsUnready {
+		return false
+	}
+	if this.Hostname != that.Hostname {
+		return false
+	}
+	if this.IsLeaving != that.IsLeaving {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -254,6 +270,9 @@ func (this *DirectoryRoutes) EqualVT(that *DirectoryRoutes) bool {
 			}
 		}
 	}
+	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -277,6 +296,15 @@ func (this *DirectoryRoute) EqualVT(that *DirectoryRoute) bool {
 		return false
 	}
 	if string(this.KeyPrefix) != string(that.KeyPrefix) {
+		return false
+	}
+	if this.PreviousSubnet != that.PreviousSubnet {
+		return false
+	}
+	if !this.Tunnel.EqualVT(that.Tunnel) {
+		return false
+	}
+	if this.IsDown != that.IsDown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -447,6 +475,33 @@ func (m *DirectoryEndpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaving {
+		i--
+		if m.IsLeaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Hostname) > 0 {
+		i -= len(m.Hostname)
+		copy(dAtA[i:], m.Hostname)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hostname)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.IsUnready {
+		i--
+		if m.IsUnready {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.IngressPorts) > 0 {
 		for iNdEx := len(m.IngressPorts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IngressPorts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -508,6 +563,16 @@ func (m *DirectoryRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Settings != nil {
+		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -552,6 +617,32 @@ func (m *DirectoryRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDown {
+		i--
+		if m.IsDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Tunnel != nil {
+		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.PreviousSubnet != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PreviousSubnet))
+		i--
+		dAtA[i] = 0x25
 	}
 	if len(m.KeyPrefix) > 0 {
 		i -= len(m.KeyPrefix)
@@ -824,6 +915,16 @@ func (m *DirectoryEndpoint) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsUnready {
+		n += 2
+	}
+	l = len(m.Hostname)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLeaving {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -839,6 +940,10 @@ func (m *DirectoryRoutes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Settings != nil {
+		l = m.Settings.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -860,6 +965,16 @@ func (m *DirectoryRoute) SizeVT() (n int) {
 	l = len(m.KeyPrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreviousSubnet != 0 {
+		n += 5
+	}
+	if m.Tunnel != nil {
+		l = m.Tunnel.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDown {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1049,6 +1164,78 @@ func (m *DirectoryEndpoint) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnready", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnready = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hostname", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hostname = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1131,6 +1318,42 @@ func (m *DirectoryRoutes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Routes = append(m.Routes, &DirectoryRoute{})
 			if err := m.Routes[len(m.Routes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Settings == nil {
+				m.Settings = &api.NetworkSettings{}
+			}
+			if err := m.Settings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1261,6 +1484,72 @@ func (m *DirectoryRoute) UnmarshalVT(dAtA []byte) error {
 				m.KeyPrefix = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSubnet", wireType)
+			}
+			m.PreviousSubnet = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousSubnet = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tunnel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Tunnel == nil {
+				m.Tunnel = &api.WorkerTunnel{}
+			}
+			if err := m.Tunnel.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -445,10 +445,11 @@ type AgentDescription struct {
 	// A hash of the machine's boot and the data directory's path. A restart of the agent keeps it, and a copy does not.
 	InstanceId uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// A zero value keeps what the cluster has.
-	CpuMillis     uint32       `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     uint32       `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Address       string       `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Runtime       *api.Runtime `protobuf:"varint,5,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	CpuMillis     uint32            `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib     uint32            `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Address       string            `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Runtime       *api.Runtime      `protobuf:"varint,5,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	Tunnel        *api.WorkerTunnel `protobuf:"bytes,6,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +517,13 @@ func (x *AgentDescription) GetRuntime() api.Runtime {
 		return *x.Runtime
 	}
 	return api.Runtime(0)
+}
+
+func (x *AgentDescription) GetTunnel() *api.WorkerTunnel {
+	if x != nil {
+		return x.Tunnel
+	}
+	return nil
 }
 
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
@@ -656,7 +664,8 @@ type Heartbeat struct {
 	// Bit i is set if manager i has not confirmed the epoch within the lease duration. With two bits, there is no lease.
 	UnresponsiveManagers uint32 `protobuf:"varint,5,opt,name=unresponsive_managers,json=unresponsiveManagers,proto3" json:"unresponsive_managers,omitempty"`
 	// The container engine does not respond.
-	LacksEngine   bool `protobuf:"varint,10,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	LacksEngine   bool               `protobuf:"varint,10,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	Problem       *api.WorkerProblem `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +740,13 @@ func (x *Heartbeat) GetLacksEngine() bool {
 		return x.LacksEngine
 	}
 	return false
+}
+
+func (x *Heartbeat) GetProblem() *api.WorkerProblem {
+	if x != nil {
+		return x.Problem
+	}
+	return nil
 }
 
 // HeartbeatReply confirms that epoch is current.
@@ -1091,7 +1107,7 @@ var File_internal_wire_workerpb_worker_proto protoreflect.FileDescriptor
 const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/wire/workerpb/worker.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x0eapi/spec.proto\x1a!internal/wire/statepb/block.proto\x1a&internal/wire/workerpb/directory.proto\"\x9c\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a!internal/wire/statepb/block.proto\x1a&internal/wire/workerpb/directory.proto\"\x9c\x01\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1130,7 +1146,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
 	"probeReply\x122\n" +
 	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\x12:\n" +
-	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\"\xcb\x01\n" +
+	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\"\xfd\x01\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1139,7 +1155,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x122\n" +
-	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01B\n" +
+	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x120\n" +
+	"\x06tunnel\x18\x06 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnelB\n" +
 	"\n" +
 	"\b_runtime\"\x98\x04\n" +
 	"\x0eWorkerResponse\x128\n" +
@@ -1152,7 +1169,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
-	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\xd8\x01\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\x8d\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1160,7 +1177,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\faccepts_push\x18\x04 \x01(\bR\vacceptsPush\x123\n" +
 	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\x12!\n" +
 	"\flacks_engine\x18\n" +
-	" \x01(\bR\vlacksEngine\"\x80\x01\n" +
+	" \x01(\bR\vlacksEngine\x123\n" +
+	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"\x80\x01\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -1220,9 +1238,11 @@ var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*api.RelayMessage)(nil),         // 16: quorate.v1.RelayMessage
 	(*DirectoryRequest)(nil),         // 17: quorate.v1.DirectoryRequest
 	(api.Runtime)(0),                 // 18: quorate.v1.Runtime
-	(*DirectoryUpdate)(nil),          // 19: quorate.v1.DirectoryUpdate
-	(*statepb.TaskStatusUpdate)(nil), // 20: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 21: quorate.v1.SecretPayload
+	(*api.WorkerTunnel)(nil),         // 19: quorate.v1.WorkerTunnel
+	(*DirectoryUpdate)(nil),          // 20: quorate.v1.DirectoryUpdate
+	(*api.WorkerProblem)(nil),        // 21: quorate.v1.WorkerProblem
+	(*statepb.TaskStatusUpdate)(nil), // 22: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 23: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
@@ -1236,21 +1256,23 @@ var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	5,  // 8: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
 	17, // 9: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
 	18, // 10: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	8,  // 11: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 12: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
-	11, // 13: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	16, // 14: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	12, // 15: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 16: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
-	19, // 17: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
-	20, // 18: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	21, // 19: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	21, // 20: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 11: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
+	8,  // 12: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 13: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
+	11, // 14: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	16, // 15: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	12, // 16: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 17: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
+	20, // 18: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	21, // 19: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
+	22, // 20: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	23, // 21: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	23, // 22: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }

@@ -190,6 +190,7 @@ func (m *AgentDescription) CloneVT() *AgentDescription {
 	r.CpuMillis = m.CpuMillis
 	r.MemoryMib = m.MemoryMib
 	r.Address = m.Address
+	r.Tunnel = m.Tunnel.CloneVT()
 	if rhs := m.Runtime; rhs != nil {
 		tmpVal := *rhs
 		r.Runtime = &tmpVal
@@ -252,6 +253,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.AcceptsPush = m.AcceptsPush
 	r.UnresponsiveManagers = m.UnresponsiveManagers
 	r.LacksEngine = m.LacksEngine
+	r.Problem = m.Problem.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -599,6 +601,9 @@ func (this *AgentDescription) EqualVT(that *AgentDescription) bool {
 	if p, q := this.Runtime, that.Runtime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.Tunnel.EqualVT(that.Tunnel) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -697,6 +702,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.LacksEngine != that.LacksEngine {
+		return false
+	}
+	if !this.Problem.EqualVT(that.Problem) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1286,6 +1294,16 @@ func (m *AgentDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tunnel != nil {
+		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Runtime != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Runtime))
 		i--
@@ -1487,6 +1505,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Problem != nil {
+		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.LacksEngine {
 		i--
@@ -2018,6 +2046,10 @@ func (m *AgentDescription) SizeVT() (n int) {
 	if m.Runtime != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Runtime))
 	}
+	if m.Tunnel != nil {
+		l = m.Tunnel.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2098,6 +2130,10 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.LacksEngine {
 		n += 2
+	}
+	if m.Problem != nil {
+		l = m.Problem.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3400,6 +3436,42 @@ func (m *AgentDescription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Runtime = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tunnel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Tunnel == nil {
+				m.Tunnel = &api.WorkerTunnel{}
+			}
+			if err := m.Tunnel.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3975,6 +4047,42 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksEngine = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Problem", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Problem == nil {
+				m.Problem = &api.WorkerProblem{}
+			}
+			if err := m.Problem.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

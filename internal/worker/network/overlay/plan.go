@@ -59,7 +59,7 @@ func listRoutes(view discovery.View) (routes []*workerpb.DirectoryRoute) {
 // listEndpoints returns the containers of a service, and those of them that get new connections.
 func listEndpoints(service *directory.Node) (all, preferred []*workerpb.DirectoryEndpoint) {
 	for endpoint := range listValues[workerpb.DirectoryEndpoint](service.Nested) {
-		if endpoint.Address != 0 {
+		if endpoint.Address != 0 && !endpoint.IsUnready {
 			if all = append(all, endpoint); !endpoint.IsFallback {
 				preferred = append(preferred, endpoint)
 			}
@@ -134,7 +134,7 @@ func listServices(selection directory.Selection, content *directory.Node) iter.S
 	return func(yield func(string, *directory.Node) bool) {
 		for name := range content.ListLeaves() {
 			for service := range name.Nested.ListLeaves() {
-				if !yield(name.Key, service) {
+				if directory.DecodeID(service.Key) != directory.HostsID && !yield(name.Key, service) {
 					return
 				}
 			}
@@ -143,7 +143,7 @@ func listServices(selection directory.Selection, content *directory.Node) iter.S
 }
 
 func getServiceAddress(service *directory.Node) netip.Addr {
-	return ConvertAddress(directory.GetServiceAddress(directory.DecodeID(service.Key)))
+	return ConvertAddress(directory.GetServiceAddress(nil, directory.DecodeID(service.Key)))
 }
 
 func listAddresses(endpoints []*workerpb.DirectoryEndpoint) (addresses []netip.Addr) {

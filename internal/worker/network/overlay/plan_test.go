@@ -28,8 +28,8 @@ func planEndpoints(port *api.Port, endpoints ...*workerpb.DirectoryEndpoint) *ru
 }
 
 func TestTrafficPrefersServingContainersAndNeverReachesStandIns(t *testing.T) {
-	serving, standIn := &workerpb.DirectoryEndpoint{Address: directory.TaskRange + 2}, &workerpb.DirectoryEndpoint{}
-	fallback := &workerpb.DirectoryEndpoint{Address: directory.TaskRange + 3, IsFallback: true}
+	serving, standIn := &workerpb.DirectoryEndpoint{Address: 240<<24 + 2}, &workerpb.DirectoryEndpoint{}
+	fallback := &workerpb.DirectoryEndpoint{Address: 240<<24 + 3, IsFallback: true}
 	for expected, endpoints := range map[string][]*workerpb.DirectoryEndpoint{
 		"[240.0.0.2]": {serving, fallback, standIn}, "[240.0.0.3]": {fallback, standIn}, "[]": {standIn},
 	} {
@@ -42,7 +42,7 @@ func TestTrafficPrefersServingContainersAndNeverReachesStandIns(t *testing.T) {
 func TestIngressLeavesAPortToItsListener(t *testing.T) {
 	listener := lo.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	plan := planEndpoints(&api.Port{Target: 80, Ingress: uint32(listener.Addr().(*net.TCPAddr).Port)}, &workerpb.DirectoryEndpoint{Address: directory.TaskRange + 2})
+	plan := planEndpoints(&api.Port{Target: 80, Ingress: uint32(listener.Addr().(*net.TCPAddr).Port)}, &workerpb.DirectoryEndpoint{Address: 240<<24 + 2})
 	if removed := lo.Must(plan.removeOccupiedPorts()); len(removed) != 1 || len(plan.Ingress) != 0 {
 		t.Errorf("the ports %v are removed, and %v remain", removed, plan.Ingress)
 	}

@@ -16,8 +16,6 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 const (
@@ -28,8 +26,8 @@ const (
 )
 
 var (
-	taskRange    = netip.PrefixFrom(ConvertAddress(directory.TaskRange), directory.TaskRangeBits)
-	serviceRange = netip.PrefixFrom(ConvertAddress(directory.ServiceRange), directory.ServiceRangeBits)
+	taskRange    = netip.PrefixFrom(ConvertAddress(240<<24), 6)
+	serviceRange = netip.PrefixFrom(ConvertAddress(244<<24), 8)
 )
 
 // rulesPlan is the input of rules.nft. It holds only addresses and numbers, and no text from a spec.

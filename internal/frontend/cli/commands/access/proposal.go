@@ -89,6 +89,8 @@ func describeChange(change *api.AccessChange, operators []*api.Operator, cluster
 		return []string{"cancel the manager replacement", "new manager: " + cluster.GetReplacement().GetNewcomer().GetName()}
 	case *api.AccessChange_SetFeatureLevel:
 		return []string{fmt.Sprintf("set the feature level to %d", kind.SetFeatureLevel.Level), fmt.Sprintf("now: %d", cluster.GetFeatureLevel())}
+	case *api.AccessChange_UpdateNetwork:
+		return append([]string{"change the service networks"}, kind.UpdateNetwork.FormatChanges()...)
 	case *api.AccessChange_SetApprovalThreshold:
 		return []string{fmt.Sprintf("set the approval threshold to %d", kind.SetApprovalThreshold.Threshold), fmt.Sprintf("now: %d", cluster.GetApprovalThreshold())}
 	default:

@@ -35,7 +35,7 @@ var nodeListing = listing.Definition[*api.WorkerInfo]{
 		"region":       listing.NewTextFilter(strings.EqualFold, func(node *api.WorkerInfo) string { return node.GetSpec().GetRegion() }),
 		"label":        listing.NewLabelFilter(getNodeLabels),
 		"node.label":   listing.NewLabelFilter(getNodeLabels),
-		"status":       listing.NewChoiceFilter("down ready", getNodeStatus),
+		"status":       listing.NewChoiceFilter("down impaired ready", getNodeStatus),
 		"availability": listing.NewChoiceFilter("active drain pause", func(node *api.WorkerInfo) string { return apijson.FormatEnum(node.Availability) }),
 		"role":         listing.NewChoiceFilter("manager worker", func(*api.WorkerInfo) string { return "worker" }),
 		"membership":   listing.NewChoiceFilter("accepted pending", func(*api.WorkerInfo) string { return "accepted" }),
@@ -46,8 +46,11 @@ var nodeListing = listing.Definition[*api.WorkerInfo]{
 func getNodeLabels(node *api.WorkerInfo) []*api.Label { return node.GetSpec().GetLabels() }
 
 func getNodeStatus(node *api.WorkerInfo) string {
-	if node.Down {
+	switch {
+	case node.Down:
 		return "down"
+	case node.Problem != nil:
+		return "impaired"
 	}
 	return "ready"
 }

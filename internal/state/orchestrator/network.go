@@ -1,0 +1,85 @@
+package orchestrator
+
+import (
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// UpdateNetwork changes the cluster's tunnel or address range. Running tasks keep their addresses.
+func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
+	next := o.store.Network.CloneVT()
+	switch update.Tunnel {
+	case api.TunnelKind_TUNNEL_KIND_UNSPECIFIED:
+	case api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN:
+		next.Tunnel = update.Tunnel
+	default:
+		return fmt.Errorf("tunnel kind %d is unknown", int32(update.Tunnel))
+	}
+	if update.AddressRange != nil && !update.AddressRange.EqualVT(next.AddressRange) {
+		if err := spec.ValidateAddressRange(update.AddressRange); err != nil {
+			return err
+		}
+		isInUse := o.store.WorkerSets.CountContainerWorkers() > 0
+		if isInUse {
+			if err := o.checkRangeChange(update.AddressRange); err != nil {
+				return err
+			}
+		}
+		next.HasPreviousAddressRange, next.PreviousAddressRange = isInUse, nil
+		if isInUse {
+			next.PreviousAddressRange = next.AddressRange
+		}
+		next.AddressRange = &api.AddressRange{Address: update.AddressRange.Address, PrefixLength: update.AddressRange.PrefixLength}
+	}
+	o.store.SetNetwork(next)
+	return nil
+}
+
+// checkRangeChange ensures that every task's address stays in one of two disjoint ranges.
+func (o *Orchestrator) checkRangeChange(next *api.AddressRange) error {
+	current := o.store.Network.AddressRange
+	if current != nil && spec.DoRangesOverlap(current, next) {
+		return fmt.Errorf("address range %s overlaps the current one, %s", next.FormatPrefix(), current.FormatPrefix())
+	}
+	if !o.store.Network.HasPreviousAddressRange {
+		return nil
+	}
+	if service := o.store.FindServiceInPreviousRange(); service != "" {
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+			"service %q still has a task in the previous address range %s; replace its tasks first",
+			service, o.store.Network.PreviousAddressRange.FormatPrefix())
+	}
+	return nil
+}
+
+// emitProblemEvent records a change of the problem of w from previous.
+func (o *Orchestrator) emitProblemEvent(w *store.Worker, previous *api.WorkerProblem) {
+	switch w.Problem {
+	case previous:
+	case nil:
+		o.effects.emitEvent("worker.problem-resolved", w.Spec.GetName(), previous.Message)
+	default:
+		o.effects.emitEvent("worker.problem", w.Spec.GetName(), w.Problem.Message)
+	}
+}
+
+// finishTunnelUpgrade ends the use of VXLAN in an upgraded cluster once no worker needs it. A worker that joins later
+// thus never opens the unauthenticated path.
+func (o *Orchestrator) finishTunnelUpgrade() {
+	if o.store.IsBelowLevel3() || o.store.Network.Tunnel != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED {
+		return
+	}
+	for w := range o.store.ListContainerWorkers() {
+		if w.Tunnel == nil {
+			return
+		}
+	}
+	next := o.store.Network.CloneVT()
+	next.Tunnel = api.TunnelKind_TUNNEL_KIND_WIREGUARD
+	o.store.SetNetwork(next)
+	o.effects.emitEvent("network.encrypted", "", "every container worker has a WireGuard key")
+}

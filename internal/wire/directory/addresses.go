@@ -1,0 +1,61 @@
+package directory
+
+import "github.com/quorate/quorate/api"
+
+// An api.AddressRange starts with the virtual addresses of services, and continues with one subnet for each worker
+// index. A nil range stands for the layout of feature level 2, which also holds the subnets that a range has no room for.
+
+const (
+	// SubnetBits is the prefix length of a worker's subnet.
+	SubnetBits = 22
+	// SubnetSize is its number of addresses.
+	SubnetSize = 1 << (32 - SubnetBits)
+	// ServiceRangeBits is the prefix length of the virtual addresses: one for each service index.
+	ServiceRangeBits = 15
+	serviceRangeSize = 1 << (32 - ServiceRangeBits)
+
+	// Feature level 2 uses 240.0.0.0/6 for subnets, and 244.0.0.0/8 for virtual addresses.
+	level2TaskRange        = 240 << 24
+	level2SubnetCount      = 1 << 16
+	level2ServiceRange     = 244 << 24
+	level2ServiceRangeBits = 8
+)
+
+// CountSubnets returns the number of workers that addressRange has room for.
+func CountSubnets(addressRange *api.AddressRange) uint32 {
+	if addressRange == nil {
+		return 0
+	}
+	return (1<<(32-addressRange.PrefixLength) - serviceRangeSize) / SubnetSize
+}
+
+// GetSubnet returns the first address of the subnet of the worker with workerIndex. level2Offset is
+// statepb.FleetRecord.SubnetOffset.
+func GetSubnet(addressRange *api.AddressRange, workerIndex, level2Offset uint32) uint32 {
+	if workerIndex >= CountSubnets(addressRange) {
+		return level2TaskRange + (level2Offset+workerIndex)%level2SubnetCount*SubnetSize
+	}
+	return addressRange.Address + serviceRangeSize + workerIndex*SubnetSize
+}
+
+// GetServiceRange returns the part of addressRange that holds virtual addresses.
+func GetServiceRange(addressRange *api.AddressRange) (address, prefixLength uint32) {
+	if addressRange == nil {
+		return level2ServiceRange, level2ServiceRangeBits
+	}
+	return addressRange.Address, ServiceRangeBits
+}
+
+// GetServiceAddress returns the virtual address of a service. The low bits of the IDs of existing services differ.
+func GetServiceAddress(addressRange *api.AddressRange, serviceID uint64) uint32 {
+	address, prefixLength := GetServiceRange(addressRange)
+	return address | uint32(serviceID%(1<<(32-prefixLength)))
+}
+
+// ListAddressRanges returns the ranges that may be in use under settings, which may be nil. The current one is first.
+func ListAddressRanges(settings *api.NetworkSettings) []*api.AddressRange {
+	if settings.GetHasPreviousAddressRange() {
+		return []*api.AddressRange{settings.AddressRange, settings.PreviousAddressRange}
+	}
+	return []*api.AddressRange{settings.GetAddressRange()}
+}
