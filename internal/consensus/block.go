@@ -28,11 +28,15 @@ type block struct {
 	parentLock *lock
 	// isLast means that the block is known to have no child in its view.
 	isLast bool
-	// source is the peer whose budget holds the block until it is valid.
+	// source is the peer that has delivered the block.
 	source                 int
 	isJournaled, isRelayed bool
-	// isUncertified is set until the block is valid, unless it has arrived as a final one.
-	isUncertified bool
+	// isLocal marks a block from the manager's disk, its own proposal or catch-up. It stays without a pin.
+	isLocal bool
+	// pinnedBy keeps a block that is not valid in memory. proposalVouchers is empty unless the block fills a slot.
+	pinnedBy, proposalVouchers voucherSet
+	// wasFetched is set if the block has arrived in a response.
+	wasFetched bool
 	// commit is set when the block commits through a certificate of its own.
 	commit *api.CommitCertificate
 
@@ -53,6 +57,12 @@ type block struct {
 
 func (b *block) isValid() bool { return b != nil && b.status == blockValid }
 
+// isVouchedFor reports whether the manager may send b to a peer: it has executed, journaled or proposed it, or a commit
+// certificate covers it.
+func (b *block) isVouchedFor() bool {
+	return b.isValid() || (b.status == blockPending && (b.isLocal || b.pinnedBy&commitVoucher != 0))
+}
+
 func (b *block) endsEpoch() bool { return b.execution.NextManagers != nil }
 
 // newRootBlock returns the block that root describes. The start of an epoch gets a hash that depends only on what
@@ -71,63 +81,6 @@ func newRootBlock(managers *certificate.Managers, root Root) *block {
 		next.View, next.commit, next.checkpointHash, next.isLast = 0, nil, next.hash, true
 	}
 	return next
-}
-
-// storeBlock keeps added within the budget of its source. A requested block displaces the source's others, except its
-// own descendants.
-func (c *Core) storeBlock(added *block, need demand) {
-	isNeeded, count := need != demandNone, &c.uncertifiedCounts[added.source]
-	exceedsCount := func() bool { return need != demandFinal && *count+c.root.View >= maxUncertifiedBlocksPerPeer+c.horizon }
-	cost, used := len(added.payload)+blockOverheadBytes, &c.pendingBytes[added.source]
-	if added.source != FromLog {
-		if exceedsBytes := *used+cost > maxPendingBytesPerPeer; isNeeded && (exceedsBytes || exceedsCount()) {
-			descendants := c.findDescendants(added)
-			for _, other := range c.blocks {
-				if other.source == added.source && !other.isValid() && !descendants[other.hash] && (exceedsBytes || other.isUncertified) {
-					c.discardBlock(other)
-				}
-			}
-		}
-		if exceedsCount() || *used+cost > maxPendingBytesPerPeer || !isNeeded && *used+cost > maxUnrequestedBytesPerPeer {
-			return
-		}
-	}
-	*used += cost
-	if added.isUncertified = need != demandFinal; added.isUncertified {
-		*count++
-	}
-	added.isLast, c.blocks[added.hash] = !added.header.IsOpen, added
-}
-
-// releaseBudget removes target, which is about to become valid or to be discarded, from the budget of its source.
-func (c *Core) releaseBudget(target *block) {
-	c.pendingBytes[target.source] -= len(target.payload) + blockOverheadBytes
-	if target.isUncertified {
-		c.uncertifiedCounts[target.source]--
-		target.isUncertified = false
-	}
-}
-
-// findDescendants returns the hashes of ancestor and of the held blocks that extend it.
-func (c *Core) findDescendants(ancestor *block) map[certificate.Hash]bool {
-	descendants := map[certificate.Hash]bool{ancestor.hash: true}
-	for _, candidate := range c.listUncommittedBlocks(func(held *block) bool { return !held.isValid() }) {
-		if descendants[candidate.header.ParentHash] {
-			descendants[candidate.hash] = true
-		}
-	}
-	return descendants
-}
-
-// discardBlock forgets obsolete, which may be nil.
-func (c *Core) discardBlock(obsolete *block) {
-	if obsolete == nil || c.blocks[obsolete.hash] != obsolete {
-		return
-	}
-	if !obsolete.isValid() {
-		c.releaseBudget(obsolete)
-	}
-	delete(c.blocks, obsolete.hash)
 }
 
 // listUncommittedBlocks returns the held blocks above the root that satisfy isSelected, parents before their children.

@@ -14,13 +14,13 @@ import (
 type certified struct {
 	reference
 	commit *api.CommitCertificate
-	// holders have signed or sent it.
-	holders PeerSet
+	// vouchers has commitVoucher, and the managers that are known to have signed or sent the certificate.
+	vouchers voucherSet
 }
 
 // acceptCommit records a verified commit certificate of this epoch.
 func (c *Core) acceptCommit(holders PeerSet, commit *api.CommitCertificate, checkpoint *certificate.Checkpoint) {
-	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, holders}
+	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, voucherSet(holders) | commitVoucher}
 	if !c.highestCommit.Reaches(accepted.Position) {
 		c.highestCommit, c.horizon = accepted, max(c.horizon, accepted.View+1)
 	}
@@ -102,7 +102,7 @@ func (c *Core) replaceRoot(chain []*block) {
 	c.root.uncommittedBytes = 0
 	for _, candidate := range c.blocks {
 		if candidate != c.root && c.root.Reaches(candidate.Position) {
-			c.discardBlock(candidate)
+			delete(c.blocks, candidate.hash)
 			candidate.execution = OpaqueExecution{}
 		}
 	}
@@ -111,7 +111,7 @@ func (c *Core) replaceRoot(chain []*block) {
 		if parent := c.blocks[candidate.header.ParentHash]; candidate.isValid() && parent.isValid() {
 			candidate.uncommittedBytes = parent.uncommittedBytes + len(candidate.payload)
 		} else {
-			c.discardBlock(candidate)
+			delete(c.blocks, candidate.hash)
 		}
 	}
 	if c.base == nil || c.blocks[c.base.hash] != c.base {

@@ -47,19 +47,17 @@ type Core struct {
 	journal  journalState
 
 	// root is the last committed block. blocks holds it and the later ones, and recent the last final ones, in order.
-	root         *block
-	blocks       map[certificate.Hash]*block
-	recent       []*block
-	recentBytes  int
-	pendingBytes [FromLog + 1]int
-	// uncertifiedCounts holds the number of blocks with isUncertified for each source.
-	uncertifiedCounts [FromLog + 1]uint64
+	root        *block
+	blocks      map[certificate.Hash]*block
+	recent      []*block
+	recentBytes int
+	pending     pendingBlocks
 	// plan is the chain that is being executed.
 	plan executionPlan
 	// commits holds the certificates above root, in order. highestCommit is the highest one, applied or not.
 	commits       []certified
 	highestCommit certified
-	fetches       map[certificate.Hash]*fetch
+	fetcher       fetcher
 
 	// view is the current view, which entry has justified on top of base. entry is nil if a commit within the view has.
 	view  uint64
@@ -107,7 +105,7 @@ func New(config Config) *Core {
 		statistics:  config.Statistics,
 		journal:     journalState{history: &peerpb.SigningHistory{Epoch: config.Signer.Managers.Epoch()}},
 		blocks:      map[certificate.Hash]*block{},
-		fetches:     map[certificate.Hash]*fetch{},
+		fetcher:     fetcher{self: config.Signer.Index, fetches: map[certificate.Hash]*fetch{}},
 	}
 	core.JumpTo(config.Root)
 	return core
@@ -119,7 +117,6 @@ func (c *Core) JumpTo(root Root) {
 	if next.commit != nil {
 		c.acceptCommit(0, next.commit, &next.checkpoint)
 	}
-	c.discardBlock(c.blocks[next.hash])
 	c.blocks[next.hash] = next
 	c.replaceRoot([]*block{next})
 	c.markLevel1Root()

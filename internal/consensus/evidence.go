@@ -15,15 +15,27 @@ func (c *Core) accusePeer(peer int, reason string) {
 	}
 }
 
+// buildEvidence returns two verified statements of one signer as evidence, without the epoch and the signer. It returns
+// nil if they do not conflict.
+func buildEvidence(first, second *api.SignedStatement) *api.Evidence {
+	evidence := &api.Evidence{FormatVersion: certificate.EvidenceVersion, First: first, Second: second}
+	_, err := certificate.CheckEvidence(evidence, func(uint32, certificate.Domain, []byte, []byte) bool { return true })
+	if err != nil {
+		return nil
+	}
+	return evidence
+}
+
 // checkStatements reports two verified statements of signer if they conflict, once for each signer and view.
 func (c *Core) checkStatements(current *round, signer int, first, second *api.SignedStatement) {
 	if current.accused.Contains(signer) {
 		return
 	}
-	evidence := &api.Evidence{FormatVersion: certificate.EvidenceVersion, Epoch: c.managers.Epoch(), Signer: uint32(signer), First: first, Second: second}
-	if _, err := certificate.CheckEvidence(evidence, func(uint32, certificate.Domain, []byte, []byte) bool { return true }); err != nil {
+	evidence := buildEvidence(first, second)
+	if evidence == nil {
 		return
 	}
+	evidence.Epoch, evidence.Signer = c.managers.Epoch(), uint32(signer)
 	current.accused |= SelectPeer(signer)
 	current.hasFaultyLeader = current.hasFaultyLeader || signer == peerpb.GetLeader(current.view)
 	c.output.Evidence = append(c.output.Evidence, evidence)

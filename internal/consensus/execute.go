@@ -19,7 +19,7 @@ type executionPlan struct {
 
 // selectBlock returns the next block to execute, or nil. Execution is lazy, so that a skipped leader cannot spend
 // anyone's time: a block is executed only if it is final, can get a vote or can end the current view, and only once
-// its whole chain is held. As a side effect, c.fetches learns what is missing.
+// its whole chain is held.
 func (c *Core) selectBlock() *block {
 	for len(c.plan.blocks) > 0 && c.plan.blocks[0].isValid() {
 		c.plan.blocks = c.plan.blocks[1:]
@@ -33,67 +33,93 @@ func (c *Core) selectBlock() *block {
 	return nil
 }
 
-func (c *Core) planExecution() executionPlan {
-	for _, missing := range c.fetches {
-		missing.isNeeded = false
+// planExecution returns the most urgent chain that can be executed. It visits every chain that may be needed, to pin
+// its blocks and to note the missing ones, and then drops all other pending blocks and fetches.
+func (c *Core) planExecution() (plan executionPlan) {
+	c.pending.unpinAll(max(c.horizon, c.root.View) - c.root.View)
+	c.fetcher.unmarkAll()
+	visitChain := func(target reference, vouchers voucherSet, reason *lock) {
+		isFinal := vouchers&commitVoucher != 0
+		length := c.pinChain(target, vouchers)
+		if length == 0 || len(plan.blocks) > 0 {
+			return
+		}
+		chain := c.listAncestors(target.hash, length)
+		if isFinal || c.isChainInWindow(chain) {
+			plan = executionPlan{blocks: chain, isFinal: isFinal, lock: reason}
+		}
 	}
 	if count := len(c.commits); count > 0 {
 		for _, target := range [...]*certified{&c.commits[0], &c.commits[count-1]} {
-			if chain := c.collectChain(target.reference, target.holders, true); len(chain) > 0 {
-				return executionPlan{blocks: chain, isFinal: true}
-			}
+			visitChain(target.reference, target.vouchers, nil)
 		}
 	}
-	for _, open := range c.listRecentRounds() {
+	// A view that the manager has left must not delay its votes in the current one.
+	for _, open := range slices.Backward(c.listRecentRounds()) {
 		if next := c.findVoteCandidate(open); next != nil {
-			if chain := c.collectChain(next.reference, next.holders, false); len(chain) > 0 {
-				return executionPlan{blocks: chain}
-			}
+			visitChain(next.reference, next.vouchers, nil)
 		}
 	}
 	for _, later := range c.listRoundsFrom(c.view) {
 		for candidate := range later.listLocks {
-			if chain := c.collectChain(candidate.reference, candidate.holders, false); len(chain) > 0 {
-				return executionPlan{blocks: chain, lock: candidate}
-			}
+			visitChain(candidate.reference, candidate.vouchers, candidate)
 		}
 	}
-	return executionPlan{}
+	c.pending.dropUnpinned(c.blocks, c.view)
+	c.needProposedBlocks()
+	c.fetcher.dropUnmarked()
+	return plan
 }
 
-// collectChain returns the blocks that must be executed to validate target, oldest first. It returns nil if there are
-// none, if one is missing or invalid, or if the chain is not final and exceeds the window.
-func (c *Core) collectChain(target reference, holders PeerSet, isFinal bool) []*block {
-	var chain []*block
-	next := c.blocks[target.hash]
-	for windowedCount := 0; !next.isValid(); next = c.blocks[target.hash] {
+// pinChain pins the blocks that must be executed to validate target, and returns their number. It returns 0 if one is
+// invalid, beyond the budgets of vouchers, or missing. A missing one is fetched.
+func (c *Core) pinChain(target reference, vouchers voucherSet) (length int) {
+	hasFetchedDescendant := false
+	for next := c.blocks[target.hash]; !next.isValid(); next = c.blocks[target.hash] {
 		if next == nil && !c.root.Reaches(target.Position) {
-			c.needBlock(target, holders, isFinal)
-			return nil
+			c.fetcher.needBlock(c.now, target, c.pending.filterSolvent(vouchers), hasFetchedDescendant)
+			return 0
+		}
+		if next != nil {
+			vouchers = c.pending.pinBlock(next, vouchers)
 		}
 		if next == nil || next.status == blockInvalid {
-			if isFinal {
-				c.output.Failure = fmt.Errorf("%w: the final block at height %d is invalid here, or does not extend the committed one", ErrDiverged, target.Height)
+			if vouchers&commitVoucher != 0 {
+				c.output.Failure = fmt.Errorf("%w: the final block at height %d is invalid here, or does not extend the committed one",
+					ErrDiverged, target.Height)
 			}
-			return nil
+			return 0
 		}
-		if !next.header.IsFirst() {
-			windowedCount++
+		if vouchers == 0 {
+			return 0
 		}
-		if !isFinal && windowedCount > maxSlotsAhead {
-			// The chain exceeds the window, whatever its remaining ancestors are.
-			return nil
-		}
-		chain, holders, target = append(chain, next), holders|SelectPeer(next.source), next.getParent()
+		hasFetchedDescendant = hasFetchedDescendant || next.wasFetched
+		target = next.getParent()
+		length++
 	}
-	slices.Reverse(chain)
-	byteCount := next.uncommittedBytes
-	for _, candidate := range chain {
-		if byteCount += len(candidate.payload); !isFinal && !c.isInWindow(candidate, byteCount) {
-			return nil
-		}
+	return length
+}
+
+// listAncestors returns the held chain of length blocks that ends with hash, oldest first.
+func (c *Core) listAncestors(hash certificate.Hash, length int) []*block {
+	chain := make([]*block, length)
+	for index := range slices.Backward(chain) {
+		chain[index] = c.blocks[hash]
+		hash = chain[index].header.ParentHash
 	}
 	return chain
+}
+
+// isChainInWindow reports whether the manager may execute chain, which extends a valid block, before it is final.
+func (c *Core) isChainInWindow(chain []*block) bool {
+	byteCount := c.blocks[chain[0].header.ParentHash].uncommittedBytes
+	for _, candidate := range chain {
+		byteCount += len(candidate.payload)
+		if !c.isInWindow(candidate, byteCount) {
+			return false
+		}
+	}
+	return true
 }
 
 // isInWindow reports whether candidate, which ends a chain of uncommittedBytes, is close enough to the root. An empty
@@ -112,11 +138,9 @@ func (c *Core) executeBlock(target *block) {
 		return
 	}
 	if err != nil {
-		c.pendingBytes[target.source] -= len(target.payload)
 		c.rejectBlock(target, err)
 		return
 	}
-	c.releaseBudget(target)
 	target.status, target.execution, target.uncommittedBytes = blockValid, execution, parent.uncommittedBytes+len(target.payload)
 	target.checkpoint = certificate.Checkpoint{
 		ClusterID: c.managers.ClusterID(), Epoch: c.managers.Epoch(), View: target.View, Height: target.Height,

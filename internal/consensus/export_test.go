@@ -8,10 +8,12 @@ import (
 
 // CountHeld returns the number of rounds and blocks that c holds, and the bytes of the payloads that wait for execution.
 func (c *Core) CountHeld() (rounds, blocks, pendingBytes int) {
-	for _, count := range c.pendingBytes {
-		pendingBytes += count
+	for _, held := range c.blocks {
+		if !held.isValid() {
+			pendingBytes += len(held.payload)
+		}
 	}
-	return len(c.rounds), len(c.blocks) + len(c.fetches), pendingBytes
+	return len(c.rounds), len(c.blocks) + len(c.fetcher.fetches), pendingBytes
 }
 
 // ListLockedBlocks returns the hashes of the blocks that have a lock in view, usable or not.

@@ -10,62 +10,120 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
+// fetcher tracks the blocks that are needed and not held, and decides whom to ask for each.
+type fetcher struct {
+	self    int
+	fetches map[certificate.Hash]*fetch
+}
+
 // fetch is a block that is needed and not held.
 type fetch struct {
 	reference
-	demand demand
-	// isNeeded is renewed by each search for a block to execute.
-	isNeeded bool
-	// holders have referred to the block, and requested have been asked for it in this attempt.
-	holders, requested    PeerSet
+	// vouchers and hasFetchedDescendant are renewed by each search for a block to execute.
+	vouchers             voucherSet
+	hasFetchedDescendant bool
+	// requested have been asked for the block in this attempt.
+	requested             PeerSet
 	neededAt, requestedAt time.Time
 	attemptCount          int
 }
 
-// serveRecord limits how often one block is sent to one peer.
-type serveRecord struct {
-	at       time.Time
-	interval time.Duration
-}
-
-func (c *Core) needBlock(target reference, holders PeerSet, isFinal bool) {
-	missing := c.fetches[target.hash]
-	if missing == nil {
-		missing = &fetch{reference: target, demand: demandJustified, neededAt: c.now}
-		c.fetches[target.hash] = missing
-	}
-	missing.isNeeded = true
-	missing.holders |= holders & AllManagers &^ SelectPeer(c.self)
-	if isFinal {
-		missing.reference, missing.demand = target, demandFinal
+func (f *fetcher) unmarkAll() {
+	for _, missing := range f.fetches {
+		missing.vouchers, missing.hasFetchedDescendant = 0, false
 	}
 }
 
-// requestBlocks asks for the blocks that selectBlock has missed, and for those that peers have voted for since.
-func (c *Core) requestBlocks() {
-	if current := c.findRound(c.view); current != nil {
-		for _, proposed := range current.slots {
-			if c.blocks[proposed.hash] == nil && proposed.Height <= c.root.Height+WindowBlocks && c.pendingBytes[c.getLeader()] < windowBytes {
-				c.needBlock(proposed.reference, proposed.holders, false)
-			}
-		}
-	}
-	maps.DeleteFunc(c.fetches, func(_ certificate.Hash, missing *fetch) bool { return !missing.isNeeded })
-	if len(c.fetches) == 0 {
+func (f *fetcher) dropUnmarked() {
+	maps.DeleteFunc(f.fetches, func(_ certificate.Hash, missing *fetch) bool { return missing.vouchers == 0 })
+}
+
+// needBlock notes that vouchers, which may be empty, assert a block that the manager lacks.
+func (f *fetcher) needBlock(now time.Time, target reference, vouchers voucherSet, hasFetchedDescendant bool) {
+	if vouchers == 0 {
 		return
 	}
-	// Blocks are in transit one after the other, so each also waits for the bytes before it.
-	byteCount := uint64(0)
-	for _, missing := range slices.SortedFunc(maps.Values(c.fetches), compareFetches) {
-		size, isKnown := c.findPayloadSize(missing.reference)
-		byteCount += size
+	missing := f.fetches[target.hash]
+	if missing == nil {
+		missing = &fetch{reference: target, neededAt: now}
+		f.fetches[target.hash] = missing
+	}
+	// A faulty child can misstate the position of its parent.
+	if vouchers&commitVoucher != 0 || (missing.vouchers&commitVoucher == 0 && target.Reaches(missing.Position)) {
+		missing.reference = target
+	}
+	missing.vouchers |= vouchers
+	missing.hasFetchedDescendant = missing.hasFetchedDescendant || hasFetchedDescendant
+}
+
+// listSorted returns the fetches by position.
+func (f *fetcher) listSorted() []*fetch {
+	return slices.SortedFunc(maps.Values(f.fetches), func(first, second *fetch) int {
+		if order := first.Compare(second.Position); order != 0 {
+			return order
+		}
+		return bytes.Compare(first.hash[:], second.hash[:])
+	})
+}
+
+// selectRecipients returns the peers to ask for missing now. Only vouchers are asked, so a faulty manager cannot make
+// honest ones exchange blocks. The exception is a block that this manager itself knows to be valid.
+func (f *fetcher) selectRecipients(missing *fetch, isLarge bool) PeerSet {
+	peers := AllManagers &^ SelectPeer(f.self)
+	holders := PeerSet(missing.vouchers) & peers
+	isKnownValid := missing.vouchers&^voucherSet(peers) != 0
+	if isKnownValid && (holders == 0 || missing.attemptCount > 0) {
+		holders = peers
+	}
+	if !isLarge {
+		return holders &^ missing.requested
+	}
+	// One of any two is honest. The leader comes first: if it has withheld the block, the other sends the only copy.
+	leader := peerpb.GetLeader(missing.View)
+	selected := missing.requested | holders&SelectPeer(leader)
+	for offset := range certificate.ManagerCount {
+		if selected.Count() < certificate.Witnesses {
+			selected |= holders & SelectPeer((leader+1+missing.attemptCount+offset)%certificate.ManagerCount)
+		}
+	}
+	return selected &^ missing.requested
+}
+
+// needProposedBlocks fetches the missing blocks of the current view in parallel, before it is their turn for a vote.
+func (c *Core) needProposedBlocks() {
+	current := c.findRound(c.view)
+	if current == nil {
+		return
+	}
+	for _, proposed := range current.slots {
+		if proposed.Height <= c.root.Height+WindowBlocks && c.blocks[proposed.hash] == nil {
+			c.fetcher.needBlock(c.now, proposed.reference, c.pending.filterSolvent(proposed.vouchers), false)
+		}
+	}
+}
+
+// requestBlocks asks for the blocks that selectBlock has missed.
+func (c *Core) requestBlocks() {
+	if len(c.fetcher.fetches) == 0 {
+		return
+	}
+	// A leader's blocks are in transit one after the other, so each also waits for the bytes before it in its view.
+	var view, byteCount uint64
+	for _, missing := range c.fetcher.listSorted() {
+		if missing.View != view {
+			view, byteCount = missing.View, 0
+		}
+		header := c.findHeader(missing.reference)
+		if header != nil {
+			byteCount += header.PayloadSize
+		}
 		transferTime := time.Duration(byteCount) * fetchDelayPerByte
 		delay := fetchDelay
 		if c.expectsBlocksOf(missing.View) {
 			delay += min(transferTime, maxServeInterval)
 		}
 		if c.isDue(missing.neededAt.Add(delay)) {
-			c.requestBlock(missing, transferTime, isKnown, size)
+			c.requestBlock(missing, header, transferTime)
 		}
 	}
 }
@@ -81,105 +139,61 @@ func (c *Core) expectsBlocksOf(view uint64) bool {
 	return !hasComplained && !current.hasEnoughComplaints() && len(current.formedLocks) == 0
 }
 
-func compareFetches(first, second *fetch) int {
-	if order := first.Compare(second.Position); order != 0 {
-		return order
-	}
-	return bytes.Compare(first.hash[:], second.hash[:])
-}
-
-func (c *Core) findPayloadSize(target reference) (size uint64, isKnown bool) {
+// findHeader returns the header of target if it fills a slot, or nil.
+func (c *Core) findHeader(target reference) *certificate.Header {
 	if current := c.findRound(target.View); current != nil {
 		if proposed := current.findSlot(target.Height); proposed != nil && proposed.hash == target.hash {
-			return proposed.header.PayloadSize, true
-		}
-	}
-	return 0, false
-}
-
-// requestBlock asks the holders of a small block at once, and those of a large one in turn. After a timeout every
-// peer counts as a holder.
-func (c *Core) requestBlock(missing *fetch, transferTime time.Duration, hasSlot bool, size uint64) {
-	timeout := min((minServeInterval+transferTime)<<min(missing.attemptCount, 4), maxServeInterval/2)
-	if missing.requestedAt.IsZero() {
-		missing.requestedAt = c.now
-	}
-	if c.isDue(missing.requestedAt.Add(timeout)) || missing.holders == 0 {
-		missing.holders, missing.requested, missing.requestedAt = AllManagers&^SelectPeer(c.self), 0, c.now
-		missing.attemptCount++
-		c.scheduleWake(c.now.Add(timeout))
-	}
-	recipients := missing.holders &^ missing.requested
-	if size > maxParallelFetchBytes {
-		// A leader that has not delivered its block may not serve it either.
-		if missing.requested&^SelectPeer(peerpb.GetLeader(missing.View)) != 0 {
-			return
-		}
-		recipients = selectHolder(recipients, peerpb.GetLeader(missing.View)+1+missing.attemptCount)
-	}
-	if recipients == 0 {
-		return
-	}
-	// The blocks of the current view are requested one by one, as their slots appear.
-	count := uint64(1)
-	if !hasSlot || missing.View != c.view {
-		count = c.countMissingAncestors(missing.Position) + 1
-	}
-	missing.requested |= recipients
-	c.sendMessage(recipients, &peerpb.PeerMessage{BlockRequest: missing.hash[:], RequestedBlockCount: uint32(min(count, maxFetchedBlocks))})
-}
-
-// selectHolder returns the first of holders from index start on.
-func selectHolder(holders PeerSet, start int) PeerSet {
-	for offset := range certificate.ManagerCount {
-		if peer := (start + offset) % certificate.ManagerCount; holders.Contains(peer) {
-			return SelectPeer(peer)
-		}
-	}
-	return 0
-}
-
-// countMissingAncestors returns the number of heights between target and the highest held block below it.
-func (c *Core) countMissingAncestors(target Position) uint64 {
-	highest := c.root.Height
-	for _, held := range c.blocks {
-		if held.isValid() && held.Height < target.Height && held.View <= target.View {
-			highest = max(highest, held.Height)
-		}
-	}
-	return max(target.Height, highest+1) - highest - 1
-}
-
-func (c *Core) findRecentBlock(hash certificate.Hash) *block {
-	for _, final := range slices.Backward(c.recent) {
-		if final.hash == hash {
-			return final
+			return &proposed.header
 		}
 	}
 	return nil
 }
 
-// serveBlocks sends a peer the block with hash and, up to count blocks in all, its ancestors.
-func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
-	var messages []*peerpb.Block
-	for byteCount := 0; len(messages) < int(min(max(count, 1), maxFetchedBlocks)) && byteCount < maxFetchedBytes; {
-		target := c.blocks[hash]
-		if target == nil || target == c.root {
-			target = c.findRecentBlock(hash)
-		}
-		if target == nil || target.status == blockInvalid || c.now.Sub(target.served[to].at) < target.served[to].interval {
-			break
-		}
-		target.served[to] = serveRecord{c.now, min(max(2*target.served[to].interval, minServeInterval), maxServeInterval)}
-		message := c.buildBlockMessage(target)
-		message.Justification = c.sendLaterPages(SelectPeer(to), message.Justification)
-		messages, byteCount, hash = append(messages, message), byteCount+message.SizeVT(), target.header.ParentHash
+// requestBlock asks the vouchers that it has not asked yet, and all again after a timeout. header may be nil.
+func (c *Core) requestBlock(missing *fetch, header *certificate.Header, transferTime time.Duration) {
+	timeout := min((minServeInterval+transferTime)<<min(missing.attemptCount, 4), maxServeInterval/2)
+	if missing.requestedAt.IsZero() {
+		missing.requestedAt = c.now
 	}
-	switch {
-	case len(messages) == 0:
-	case count == 0:
-		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{Block: messages[0]})
-	default:
-		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{FetchedBlocks: messages})
+	if c.isDue(missing.requestedAt.Add(timeout)) {
+		missing.requested, missing.requestedAt = 0, c.now
+		missing.attemptCount++
+		c.scheduleWake(c.now.Add(timeout))
 	}
+	isLarge := header != nil && header.PayloadSize > maxParallelFetchBytes
+	recipients := c.fetcher.selectRecipients(missing, isLarge)
+	if recipients == 0 {
+		return
+	}
+	missing.requested |= recipients
+	blockCount := min(c.countAncestorsToRequest(missing, header)+1, maxFetchedBlocks)
+	c.sendMessage(recipients, &peerpb.PeerMessage{BlockRequest: missing.hash[:], RequestedBlockCount: uint32(blockCount)})
+}
+
+// countAncestorsToRequest guesses how many ancestors of missing the manager lacks. A faulty leader can make the guess
+// too low, but only once for each chain: the next request asks for all of it.
+func (c *Core) countAncestorsToRequest(missing *fetch, header *certificate.Header) uint64 {
+	var parent *block
+	if header != nil {
+		parent = c.blocks[header.ParentHash]
+		parentFetch := c.fetcher.fetches[header.ParentHash]
+		isParentRequested := parentFetch != nil && missing.vouchers&^commitVoucher&^parentFetch.vouchers == 0
+		if parent.isValid() || isParentRequested {
+			return 0
+		}
+	}
+	if missing.hasFetchedDescendant {
+		// The heights repeat in the views after the end of an epoch.
+		return max(missing.Height, c.root.Height) - c.root.Height + max(missing.View, c.root.View) - c.root.View
+	}
+	if parent != nil {
+		return 0
+	}
+	highest := c.root.Height
+	for _, held := range c.blocks {
+		if held.isValid() && held.Height < missing.Height && held.View <= missing.View {
+			highest = max(highest, held.Height)
+		}
+	}
+	return max(missing.Height, highest+1) - highest - 1
 }

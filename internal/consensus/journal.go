@@ -138,7 +138,7 @@ func (c *Core) Restore(now time.Time, blocks []*peerpb.Block, records []*peerpb.
 	c.markLevel1Root()
 	for _, message := range blocks {
 		if decoded, err := decodeHeader(message.Header); err == nil && decoded.header.Epoch == c.managers.Epoch() {
-			c.reportInvalid(FromLog, c.receiveBlock(FromLog, message, demandJustified))
+			c.reportInvalid(FromLog, c.receiveLocalBlock(FromLog, message, journalVoucher))
 			if restored := c.blocks[decoded.hash]; restored != nil {
 				restored.isJournaled = true
 			}

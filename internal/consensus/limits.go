@@ -17,28 +17,25 @@ const (
 	maxViewsAhead = 16
 	// maxSlotsAhead is how far a header may be past the highest block that is known to be justified.
 	maxSlotsAhead = 2 * WindowBlocks
-	// maxPendingBytesPerPeer limits the blocks from one peer that wait for execution. Each counts with its payload and
-	// blockOverheadBytes.
-	maxPendingBytesPerPeer = 52 << 20
-	blockOverheadBytes     = 1 << 10
-	// maxUnrequestedBytesPerPeer is the part of that which blocks that nobody has asked for may fill.
-	maxUnrequestedBytesPerPeer = windowBytes + maxSlotsAhead*blockOverheadBytes
-	// maxUncertifiedBlocksPerPeer limits the number of those blocks that no commit certificate is known to cover. Each
-	// justified view since the last commit adds one, for its first block.
-	maxUncertifiedBlocksPerPeer = maxHeightsAhead + 2*maxSlotsAhead
+	// maxBlocksPerVoucher and maxBytesPerVoucher are the budget of one voucher for blocks that wait for execution. A
+	// chain that an honest manager vouches for fits one window.
+	maxBlocksPerVoucher = 3 * WindowBlocks
+	maxBytesPerVoucher  = 3 * windowBytes
 	// maxHeightsAhead is the lag past which a Core ignores proposals and votes, and only catches up.
-	maxHeightsAhead = 1024
+	maxHeightsAhead = 8 * WindowBlocks
 	// maxWaitingCommits limits the certificates that wait for their blocks. The lowest ones and the highest stay.
-	maxWaitingCommits = 1024
+	maxWaitingCommits = maxHeightsAhead
 	// maxRecentBlocks and maxRecentBytes limit the final blocks that stay available by hash.
 	maxRecentBlocks = 2 * WindowBlocks
 	maxRecentBytes  = 16 << 20
-	// maxFetchedBlocks and maxFetchedBytes end the response to a block request. One block may exceed the latter.
-	maxFetchedBlocks = 512
-	maxFetchedBytes  = 1 << 20
+	// These end the response to a block request, which one block may take past them. Two responses hold a window. The
+	// proofs are the headers and justifications.
+	maxFetchedBlocks       = 4 * WindowBlocks
+	maxFetchedPayloadBytes = windowBytes / 2
+	maxFetchedProofBytes   = 1 << 20
 	// maxSkipsPerMessage is the size of the pages in which a long run of skip certificates travels.
 	maxSkipsPerMessage = 32
-	// minServeInterval is how long after serving a block to a peer a Core may serve it again. It doubles each time, up
+	// minServeInterval is how long after serving a block to a peer twice a Core may serve it again. It doubles each time, up
 	// to maxServeInterval.
 	minServeInterval = 200 * time.Millisecond
 	maxServeInterval = 4 * time.Second

@@ -14,8 +14,9 @@ const lockVoteCount = 2
 type lock struct {
 	reference
 	// proof has the fields that certify the block.
-	proof   *peerpb.Justification
-	holders PeerSet
+	proof *peerpb.Justification
+	// vouchers have signed the block or a descendant, or sent the lock.
+	vouchers voucherSet
 	// isInvalid means that the block or an ancestor is invalid.
 	isInvalid bool
 }
@@ -60,20 +61,20 @@ func (c *Core) formCertificates(current *round) {
 		switch base, isDecided := selectBase([certificate.Quorum]*closingVote(three)); {
 		case !isDecided:
 		case !base.hash.IsZero():
-			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, holders: listHolders(three, base)})
+			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, vouchers: listVouchers(three, base)})
 		case current.skipCertificate == nil:
 			current.skipCertificate, c.horizon = &peerpb.SkipCertificate{Votes: votes}, max(c.horizon, current.view+1)
 		}
 	}
 }
 
-func listHolders(votes []*closingVote, target reference) (holders PeerSet) {
+func listVouchers(votes []*closingVote, target reference) (vouchers voucherSet) {
 	for _, closing := range votes {
 		if closing.anchor == target || slices.Contains(closing.chain, target) {
-			holders |= SelectPeer(int(closing.vote.Signer))
+			vouchers |= selectVoucher(int(closing.vote.Signer))
 		}
 	}
-	return holders
+	return vouchers
 }
 
 // formHeaderLock locks a last header, which may be nil, if two non-leaders have closed the view on it or on no block.
@@ -83,14 +84,14 @@ func (c *Core) formHeaderLock(current *round, signed *peerpb.SignedHeader) {
 	if signed == nil || err != nil {
 		return
 	}
-	proof, holders := &peerpb.Lock{Header: signed}, SelectPeer(peerpb.GetLeader(current.view))
+	proof, vouchers := &peerpb.Lock{Header: signed}, selectVoucher(peerpb.GetLeader(current.view))
 	for signer, closing := range current.closingVotes {
 		if closing == nil || signer == peerpb.GetLeader(current.view) {
 			continue
 		}
 		vote := closing.vote
 		if vote.Header != nil && certificate.HashHeader(vote.Header.Header) == last.hash {
-			holders |= SelectPeer(signer)
+			vouchers |= selectVoucher(signer)
 		} else if vote.Header != nil {
 			continue
 		}
@@ -98,7 +99,7 @@ func (c *Core) formHeaderLock(current *round, signed *peerpb.SignedHeader) {
 	}
 	if len(proof.Votes) >= lockVoteCount {
 		proof.Votes = proof.Votes[:lockVoteCount]
-		c.addLock(current, &lock{reference: last.reference, proof: &peerpb.Justification{Lock: proof}, holders: holders})
+		c.addLock(current, &lock{reference: last.reference, proof: &peerpb.Justification{Lock: proof}, vouchers: vouchers})
 	}
 }
 
@@ -108,9 +109,13 @@ func stripVote(vote *peerpb.Vote) *peerpb.Vote {
 }
 
 func (c *Core) addLock(current *round, added *lock) {
-	if !slices.ContainsFunc(current.formedLocks, func(known *lock) bool { return known.hash == added.hash }) {
-		current.formedLocks, c.horizon = append(current.formedLocks, added), max(c.horizon, current.view+1)
+	for _, known := range current.formedLocks {
+		if known.hash == added.hash {
+			known.vouchers |= added.vouchers
+			return
+		}
 	}
+	current.formedLocks, c.horizon = append(current.formedLocks, added), max(c.horizon, current.view+1)
 }
 
 // buildJustification returns the certificates that lead from base to view. The caller has checked that they exist.

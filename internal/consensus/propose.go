@@ -29,7 +29,10 @@ func (c *Core) proposeBlock() bool {
 	if !header.IsOpen {
 		header.RejoinNonce = c.selectRejoinNonce()
 	}
-	message := c.signer.SignProposal(header, payload, nil)
+	message := current.own.signProposal(&c.signer, header, payload)
+	if message == nil {
+		return false
+	}
 	current.own.lastProposal, _ = decodeHeader(message.Header)
 	c.timers.nextProposalAt = c.now.Add(c.getBlockInterval(parent))
 	c.timers.proposedAt[header.Height%WindowBlocks] = c.now
@@ -145,7 +148,7 @@ func (c *Core) selectRejoinNonce() certificate.Hash {
 // sendProposal sends the leader's block before it executes it, so that all four execute in parallel.
 func (c *Core) sendProposal(message *peerpb.Block) {
 	// Only a payload above the limit is refused here. The peers refuse it too, and end the view.
-	c.reportInvalid(FromLog, c.receiveBlock(FromLog, message, demandJustified))
+	c.reportInvalid(FromLog, c.receiveLocalBlock(FromLog, message, journalVoucher))
 	if proposed := c.blocks[certificate.HashHeader(message.Header.Header)]; proposed != nil {
 		proposed.isJournaled = proposed.header.IsFirst()
 	}

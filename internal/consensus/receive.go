@@ -42,7 +42,7 @@ func (c *Core) Receive(arrivedAt time.Time, from int, message *peerpb.PeerMessag
 }
 
 // ReceiveFinal handles one entry of catch-up: a commit certificate, or the next of the blocks that it covers, from the
-// newest down. It ignores the certificates of other epochs.
+// newest down. It ignores the certificates of other epochs. It keeps every such block, so the caller bounds them.
 func (c *Core) ReceiveFinal(now time.Time, from int, entry *peerpb.SyncEntry) {
 	c.now = now
 	expectedHash := &c.peers[from].expectedFinalHash
@@ -57,7 +57,7 @@ func (c *Core) ReceiveFinal(now time.Time, from int, entry *peerpb.SyncEntry) {
 	}
 	if decoded, err := decodeHeader(entry.GetBlock().GetHeader()); err == nil && decoded.hash == *expectedHash {
 		*expectedHash = decoded.header.ParentHash
-		c.reportInvalid(from, c.receiveBlock(from, entry.Block, demandFinal))
+		c.reportInvalid(from, c.receiveLocalBlock(from, entry.Block, commitVoucher))
 	}
 }
 
@@ -151,9 +151,10 @@ func (c *Core) receiveJustification(from int, justification *peerpb.Justificatio
 	if received == nil {
 		return nil, err
 	}
-	received.holders = SelectPeer(from)
-	// An honest peer sends only locks whose blocks are valid.
-	if known := &c.addRound(lockView).receivedLocks[from]; *known == nil || !(*known).isInvalid && (*known).hash != received.hash {
+	received.vouchers = selectVoucher(from)
+	// An honest peer sends only locks whose blocks are valid. A faulty one gets one chain executed in each view.
+	known := &c.addRound(lockView).receivedLocks[from]
+	if *known == nil || (!(*known).isInvalid && *known != c.plan.lock && (*known).hash != received.hash) {
 		*known = received
 	}
 	return received, nil
@@ -223,88 +224,4 @@ func (c *Core) receiveSkipCertificate(from int, skip *peerpb.SkipCertificate, vi
 	current := c.addRound(view)
 	current.skipCertificate = &peerpb.SkipCertificate{Votes: c.recordVotes(from, current, votes)}
 	return nil
-}
-
-// demand says why a Core would keep a block.
-type demand uint8
-
-const (
-	// demandNone keeps only the first block seen for a slot, and those that followers relay for it.
-	demandNone demand = iota
-	// demandJustified keeps a block that a lock or a votable block extends.
-	demandJustified
-	// demandFinal keeps a block that a commit certificate covers. It needs no justification.
-	demandFinal
-)
-
-// receiveChain handles blocks of which each is the parent of the one before.
-func (c *Core) receiveChain(from int, messages ...*peerpb.Block) error {
-	need, expectedHash := demandNone, certificate.Hash{}
-	for index, message := range messages {
-		decoded, err := decodeHeader(message.GetHeader())
-		if err != nil {
-			return err
-		}
-		if index > 0 && decoded.hash != expectedHash {
-			return fmt.Errorf("fetched block %d is not the parent of the one before", index)
-		}
-		if missing := c.fetches[decoded.hash]; missing != nil {
-			need = max(need, missing.demand)
-		}
-		if err := c.receiveBlock(from, message, need); err != nil {
-			return err
-		}
-		expectedHash = decoded.header.ParentHash
-	}
-	return nil
-}
-
-// receiveBlock keeps a block if there is a use for it. The signature of the leader does not cover the justification,
-// so a missing one says nothing about the block: a relay may have removed it.
-func (c *Core) receiveBlock(from int, message *peerpb.Block, need demand) error {
-	verified, err := c.verifyHeader(from, message.Header)
-	if err != nil {
-		return err
-	}
-	header := &verified.header
-	if c.root.Reaches(verified.Position) || c.blocks[verified.hash] != nil || need != demandFinal && from != FromLog && c.IsFarBehind() {
-		return nil
-	}
-	added := &block{verifiedHeader: verified, payload: message.Payload, source: from, arrivedAt: c.now}
-	if header.IsFirst() {
-		if added.parentLock, err = c.findParentLock(from, header, message.Justification); err != nil {
-			return err
-		}
-	}
-	hasSlot := false
-	if need != demandFinal && c.isRelevant(from, header.View) {
-		c.raisePeerView(from, header.View)
-		occupied := c.recordHeader(from, c.addRound(header.View), verified)
-		// A follower relays at most one block for each slot. If that is the other branch of a fork, it may become the base.
-		hasSlot = occupied != nil && (occupied.hash == verified.hash || from != peerpb.GetLeader(header.View))
-	}
-	isJustified := need == demandFinal || !header.IsFirst() || added.parentLock != nil || from == FromLog
-	isAnnouncement := len(message.Payload) == 0 && header.PayloadSize != 0
-	// A faulty leader can name a block of any view as a parent, and only a commit past that view would discard it.
-	isTooFarAhead := need == demandJustified && from != FromLog && header.View > c.horizon+maxViewsAhead
-	if !isJustified || isAnnouncement || isTooFarAhead || need == demandNone && !hasSlot {
-		return nil
-	}
-	if uint64(len(message.Payload)) != header.PayloadSize || from != FromLog && certificate.HashPayload(message.Payload) != header.PayloadHash {
-		return fmt.Errorf("payload does not match the header of view %d", header.View)
-	}
-	c.storeBlock(added, need)
-	return nil
-}
-
-// findParentLock returns a lock on the parent of a first header if every view since has a skip certificate.
-func (c *Core) findParentLock(from int, header *certificate.Header, justification *peerpb.Justification) (*lock, error) {
-	found, err := c.receiveJustification(from, justification)
-	if err != nil || header.ParentView < c.root.View || c.findNextView(header.ParentView) < header.View {
-		return nil, err
-	}
-	if found != nil && found.View == header.ParentView && found.hash == header.ParentHash {
-		return found, nil
-	}
-	return c.findLock(header.ParentView, header.ParentHash), nil
 }

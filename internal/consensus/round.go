@@ -36,27 +36,11 @@ type round struct {
 	own ownSignatures
 }
 
-// ownSignatures is what this manager has signed in one view, synced or not.
-type ownSignatures struct {
-	// blockVotes holds the uncommitted block votes, and always the last one.
-	blockVotes  []verifiedVote
-	closingVote *peerpb.Vote
-	// firstProposal is in the journal. lastProposal is lost in a restart, after which the manager proposes no more.
-	firstProposal, lastProposal verifiedHeader
-}
-
-func (o *ownSignatures) getLastVote() *verifiedVote {
-	if len(o.blockVotes) == 0 {
-		return nil
-	}
-	return &o.blockVotes[len(o.blockVotes)-1]
-}
-
 // slot is one height of one view.
 type slot struct {
 	verifiedHeader
-	// holders have referred to the header.
-	holders       PeerSet
+	// vouchers are the leader and the managers that have voted for the header.
+	vouchers      voucherSet
 	votes         [certificate.ManagerCount]*peerpb.Vote
 	leaderVotedAt time.Time
 }
@@ -159,7 +143,6 @@ func (c *Core) recordHeader(from int, current *round, verified verifiedHeader) *
 	}
 	index, found := current.searchSlots(verified.Height)
 	if found && current.slots[index].hash == verified.hash {
-		current.slots[index].holders |= SelectPeer(from)
 		return current.slots[index]
 	}
 	c.newestSigned[leader].raiseProposal(current.view, verified.signed)
@@ -176,7 +159,7 @@ func (c *Core) recordHeader(from int, current *round, verified verifiedHeader) *
 	if c.root.Reaches(verified.Position) || !isInRange && from != FromLog {
 		return nil
 	}
-	current.slots = slices.Insert(current.slots, index, &slot{verifiedHeader: verified, holders: SelectPeer(from)})
+	current.slots = slices.Insert(current.slots, index, &slot{verifiedHeader: verified, vouchers: selectVoucher(leader)})
 	return current.slots[index]
 }
 
@@ -188,8 +171,13 @@ func (c *Core) recordVote(from int, current *round, verified verifiedVote) {
 	}
 	if kind == kindComplaint || kind == kindSkip {
 		current.complaints[vote.Signer] = cmp.Or(current.complaints[vote.Signer], vote)
-	} else if target := c.recordHeader(from, current, verified.header); target != nil && kind == kindBlock {
-		c.recordBlockVote(current, target, vote)
+	} else if target := c.recordHeader(from, current, verified.header); target != nil {
+		if target.hash == verified.header.hash {
+			target.vouchers |= selectVoucher(int(vote.Signer))
+		}
+		if kind == kindBlock {
+			c.recordBlockVote(current, target, vote)
+		}
 	}
 	if verified.closing == nil {
 		return

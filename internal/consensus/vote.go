@@ -43,16 +43,24 @@ func (c *Core) findVoteCandidate(current *round) *slot {
 	return nil
 }
 
-// castBlockVote signs the checkpoint of target. The vote is sent once its record in the signing journal is synced.
 func (c *Core) castBlockVotes() {
 	for _, current := range c.listRecentRounds() {
-		for next := c.findVoteCandidate(current); next != nil && c.blocks[next.hash].isValid() && next.hash != c.root.hash; next = c.findVoteCandidate(current) {
-			c.castBlockVote(current, c.blocks[next.hash])
+		for next := c.findVoteCandidate(current); next != nil; next = c.findVoteCandidate(current) {
+			target := c.blocks[next.hash]
+			if !target.isValid() || target == c.root || !c.castBlockVote(current, target) {
+				break
+			}
 		}
 	}
 }
 
-func (c *Core) castBlockVote(current *round, target *block) {
+// castBlockVote signs the checkpoint of target, and reports whether it could. The vote is sent once its record in the
+// signing journal is synced.
+func (c *Core) castBlockVote(current *round, target *block) bool {
+	vote := current.own.signBlockVote(&c.signer, target)
+	if vote == nil {
+		return false
+	}
 	history := c.journal.history
 	if !c.GetReadBarrier().Reaches(target.Position) {
 		history.LastBlockVoteView, history.LastBlockVoteHeight = target.View, target.Height
@@ -62,7 +70,6 @@ func (c *Core) castBlockVote(current *round, target *block) {
 	}
 	c.measureVote(current, target)
 	c.relayLeaderVote(current, current.findSlot(target.Height))
-	vote := c.signer.SignBlockVote(target.checkpoint, target.signed)
 	current.own.blockVotes = append(current.own.blockVotes, verifiedVote{vote: vote, header: target.verifiedHeader})
 	if target.isLast {
 		current.own.closingVote = c.attachChain(current, vote)
@@ -70,6 +77,7 @@ func (c *Core) castBlockVote(current *round, target *block) {
 	c.journalChain(target)
 	record := c.addSigningRecord()
 	record.Votes = append(record.Votes, vote)
+	return true
 }
 
 // attachChain adds to a closing vote the chain below the manager's last block vote in current.
@@ -94,9 +102,7 @@ func (c *Core) closeViews() {
 		if current.view > c.view+MaxEarlySkips {
 			break
 		}
-		// A leader's sole header already stands for its closing vote.
-		hasSoleProposal := current.own.firstProposal.signed != nil && current.own.firstProposal.header.IsSole()
-		if c.maySignIn(current) && !hasSoleProposal && (current.hasEnoughComplaints() || c.isSkipForced(current.view)) {
+		if c.maySignIn(current) && (current.hasEnoughComplaints() || c.isSkipForced(current.view)) {
 			c.closeView(current)
 		}
 	}
@@ -105,11 +111,14 @@ func (c *Core) closeViews() {
 // closeView journals the complaints with the vote, because a manager that had left a view alone would make every
 // commit depend on the faulty one. It also journals the way into the current view, which no block vote may have done.
 func (c *Core) closeView(current *round) {
-	if last := current.own.getLastVote(); last != nil {
-		current.own.closingVote = c.attachChain(current, c.signer.SignViewChange(current.view, last.header.signed))
-	} else {
-		current.own.closingVote = c.signer.SignSkipVote(current.view)
+	vote := current.own.signClosingVote(&c.signer, current.view)
+	if vote == nil {
+		return
 	}
+	if vote.Header != nil {
+		vote = c.attachChain(current, vote)
+	}
+	current.own.closingVote = vote
 	current.isSkippedEarly = current.isSkippedEarly || current.view > c.view || current.view == c.view && c.isLateSuccessorChoice(current)
 	c.journal.history.LastSkipVoteView = max(c.journal.history.LastSkipVoteView, current.view)
 	c.journalChain(c.base)

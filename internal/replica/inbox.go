@@ -1,16 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/wire/link"
@@ -18,11 +20,34 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// inbox is the queue and the rate limits of one route. They outlive its streams, so reconnecting gains nothing.
+// peerShares holds what each peer may use on each channel. The channels are apart, so that catch-up from an honest peer
+// does not delay its votes.
+type peerShares struct {
+	messages, bytes, signatures, syncRequests *fairshare.Rate[string]
+	// loopTime counts the seconds in which the event loop has handled the peer's messages.
+	loopTime *fairshare.Rate[string]
+}
+
+func newPeerShares(monitor *fairshare.Monitor) *peerShares {
+	newRate := func(name string, perSecond, burst float64) *fairshare.Rate[string] {
+		return fairshare.NewRate[string](monitor.NewResource(name), fairshare.RateLimits{KeyPerSecond: perSecond, KeyBurst: burst})
+	}
+	return &peerShares{
+		messages:     newRate("peer_messages", maxMessagesPerSecond, maxMessagesPerSecond/4),
+		bytes:        newRate("peer_bytes", maxBytesPerSecond, maxQueuedBytes),
+		signatures:   newRate("peer_signatures", maxSignaturesPerSecond, maxSignaturesPerMessage),
+		syncRequests: newRate("peer_sync_requests", maxSyncRequestsPerSecond, maxSyncRequestsPerSecond/4),
+		loopTime:     newRate("peer_loop_time", maxLoopTimeFraction, maxLoopTimeBurst.Seconds()),
+	}
+}
+
+// inbox is the queue of one route. It and its shares outlive the route's streams, so reconnecting gains nothing.
 type inbox struct {
-	queue                                     chan arrival
-	queuedBytes                               *semaphore.Weighted
-	messages, bytes, signatures, syncRequests *rate.Limiter
+	// key names the peer and the channel in shares.
+	key         string
+	shares      *peerShares
+	queue       chan arrival
+	queuedBytes *semaphore.Weighted
 }
 
 type arrival struct {
@@ -31,29 +56,56 @@ type arrival struct {
 	at      time.Time
 }
 
-func newInbox() *inbox {
+func newInbox(shares *peerShares, key string) *inbox {
 	return &inbox{
-		queue:        make(chan arrival, maxQueuedMessages),
-		queuedBytes:  semaphore.NewWeighted(maxQueuedBytes),
-		messages:     rate.NewLimiter(maxMessagesPerSecond, maxMessagesPerSecond/4),
-		bytes:        rate.NewLimiter(maxBytesPerSecond, maxQueuedBytes),
-		signatures:   rate.NewLimiter(maxSignaturesPerSecond, maxSignaturesPerMessage),
-		syncRequests: rate.NewLimiter(maxSyncRequestsPerSecond, maxSyncRequestsPerSecond/4),
+		key: key, shares: shares, queue: make(chan arrival, maxQueuedMessages), queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
 	}
 }
 
-func (i *inbox) deliverBatch(receiver *node.Node, peer int) bool {
-	for range min(len(i.queue), messagesPerBatch) {
-		next := <-i.queue
-		receiver.Receive(next.at, peer, next.message)
-		i.queuedBytes.Release(next.size)
+// deliverBatch passes queued messages to receive for one time slice, unless the peer has used up its share of the
+// event loop. It returns when to call it again, or zero if the queue is empty.
+func (i *inbox) deliverBatch(receive func(arrival)) (resumeAt time.Time) {
+	if len(i.queue) == 0 {
+		return time.Time{}
 	}
-	return len(i.queue) > 0
+	startedAt := time.Now()
+	delay := i.shares.loopTime.GetDelay(i.key, startedAt)
+	if delay > 0 {
+		return startedAt.Add(delay)
+	}
+	var elapsed time.Duration
+	for count := 0; len(i.queue) > 0 && count < messagesPerBatch && elapsed < batchTimeSlice; count++ {
+		next := <-i.queue
+		receive(next)
+		i.queuedBytes.Release(next.size)
+		elapsed = time.Since(startedAt)
+	}
+	// A longer time means that the process was suspended, which must not silence an honest peer afterwards.
+	i.shares.loopTime.Charge(i.key, min(elapsed, maxLoopTimeBurst).Seconds(), startedAt.Add(elapsed))
+	if len(i.queue) == 0 {
+		return time.Time{}
+	}
+	return startedAt
+}
+
+// deliverMessages gives receiver a batch of each peer's messages. It returns when more can be delivered, or zero if
+// none is waiting.
+func (m *mesh) deliverMessages(receiver *node.Node) (resumeAt time.Time) {
+	for peer, routes := range m.routes {
+		for _, source := range [...]*route{routes.peer, routes.sync} {
+			next := source.inbox.deliverBatch(func(queued arrival) { receiver.Receive(queued.at, peer, queued.message) })
+			if resumeAt.IsZero() || (!next.IsZero() && next.Before(resumeAt)) {
+				resumeAt = next
+			}
+		}
+	}
+	return resumeAt
 }
 
 // receiveMessages runs on the goroutine of stream until it fails.
-func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transport.Stream) error {
-	replica := m.loop.replica
+func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transport.Stream) (err error) {
+	defer panics.Recover(&err)
+	replica, shares, key := m.loop.replica, source.inbox.shares, source.inbox.key
 	for {
 		message := &peerpb.PeerMessage{}
 		size, fieldCount, err := link.ReceiveCounted(stream, message)
@@ -73,7 +125,8 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		case source.peer == node.LearnerPeerIndex && !replica.hooks.IsLearner(stream.PeerKey()):
 			return errors.New("the replacement of this learner has ended")
 		}
-		if err := errors.Join(source.inbox.messages.Wait(ctx), source.inbox.bytes.WaitN(ctx, int(next.size))); err != nil {
+		err = errors.Join(shares.messages.ChargeAndWait(ctx, key, 1), shares.bytes.ChargeAndWait(ctx, key, float64(next.size)))
+		if err != nil {
 			return err
 		}
 		if kind == trafficGossip {
@@ -86,11 +139,11 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 
 func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) error {
 	if next.message.SyncRequest != nil {
-		if err := target.syncRequests.Wait(ctx); err != nil {
+		if err := target.shares.syncRequests.ChargeAndWait(ctx, target.key, 1); err != nil {
 			return err
 		}
 	}
-	if err := m.verifySignatures(ctx, target.signatures, next.message); err != nil {
+	if err := m.verifySignatures(ctx, target, next.message); err != nil {
 		return err
 	}
 	if err := target.queuedBytes.Acquire(ctx, next.size); err != nil {
@@ -108,7 +161,7 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 
 // verifySignatures fills the cache with the verdicts that the event loop is about to need. It decides nothing.
 // It charges for each signature at once, and stops when ctx ends, so a stream that has been replaced costs no more.
-func (m *mesh) verifySignatures(ctx context.Context, limiter *rate.Limiter, message *peerpb.PeerMessage) error {
+func (m *mesh) verifySignatures(ctx context.Context, source *inbox, message *peerpb.PeerMessage) error {
 	managers := m.status.Trust.Current()
 	if named, err := m.status.Trust.GetManagers(message.Epoch); err == nil {
 		managers = named
@@ -118,10 +171,9 @@ func (m *mesh) verifySignatures(ctx context.Context, limiter *rate.Limiter, mess
 	consensus.VisitSignatures(message, func(signer uint32, statement *api.SignedStatement) bool {
 		if _, isNew := m.loop.replica.signatures.verifyOnce(managers, signer, certificate.Domain(statement.Domain), statement.Message, statement.Signature); isNew {
 			newCount++
-			err = limiter.Wait(ctx)
-		} else {
-			err = ctx.Err()
+			err = source.shares.signatures.ChargeAndWait(ctx, source.key, 1)
 		}
+		err = cmp.Or(err, ctx.Err())
 		return err == nil && newCount < maxSignaturesPerMessage
 	})
 	if err != nil || newCount < maxSignaturesPerMessage {

@@ -3,16 +3,17 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -23,6 +24,8 @@ func newIdleMesh(t *testing.T) *mesh {
 	replica.signatures = newSignatureCache(replica.metrics)
 	return &mesh{loop: &eventLoop{replica: replica}, status: Status{Trust: newTestCluster(t).trust}}
 }
+
+func newTestInbox() *inbox { return newInbox(newPeerShares(nil), "peer") }
 
 func buildForgedSignatures(count int) (signatures []*api.Signature) {
 	for index := range count {
@@ -37,7 +40,7 @@ func TestOversizedStatementsAreNeitherHashedNorCached(t *testing.T) {
 		{Checkpoint: make([]byte, 1<<20), Signatures: buildForgedSignatures(4)},
 		{Checkpoint: new(certificate.Checkpoint).Encode(), Signatures: []*api.Signature{{Signature: make([]byte, 1<<20)}}},
 	} {
-		require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &peerpb.PeerMessage{Commit: commit}))
+		require.NoError(t, target.verifySignatures(t.Context(), newTestInbox(), &peerpb.PeerMessage{Commit: commit}))
 	}
 	if count := len(target.loop.replica.signatures.current); count != 0 {
 		t.Errorf("the cache has %d verdicts, expected none", count)
@@ -48,10 +51,12 @@ func TestOversizedStatementsAreNeitherHashedNorCached(t *testing.T) {
 func TestSignaturesAreChargedAsTheyAreVerified(t *testing.T) {
 	const allowedCount = 10
 	target := newIdleMesh(t)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	commit := &api.CommitCertificate{Checkpoint: new(certificate.Checkpoint).Encode(), Signatures: buildForgedSignatures(1000)}
-	err := target.verifySignatures(ctx, rate.NewLimiter(rate.Every(time.Hour), allowedCount), &peerpb.PeerMessage{Commit: commit})
+	source := newTestInbox()
+	source.shares.signatures.SetLimits(fairshare.RateLimits{KeyPerSecond: 1 / time.Hour.Seconds(), KeyBurst: allowedCount}, time.Now())
+	err := target.verifySignatures(ctx, source, &peerpb.PeerMessage{Commit: commit})
 	if count := len(target.loop.replica.signatures.current); err == nil || count > allowedCount+1 {
 		t.Errorf("verified %d signatures with error %v, expected at most %d and an error", count, err, allowedCount+1)
 	}
@@ -60,7 +65,7 @@ func TestSignaturesAreChargedAsTheyAreVerified(t *testing.T) {
 func TestEvidenceIsChargedToItsSender(t *testing.T) {
 	target := newIdleMesh(t)
 	statement := &api.SignedStatement{Domain: string(certificate.DomainSkipVote), Message: certificate.EncodeSkip(1), Signature: make([]byte, 64)}
-	require.NoError(t, target.verifySignatures(t.Context(), newInbox().signatures, &peerpb.PeerMessage{Evidence: &api.Evidence{First: statement}}))
+	require.NoError(t, target.verifySignatures(t.Context(), newTestInbox(), &peerpb.PeerMessage{Evidence: &api.Evidence{First: statement}}))
 	if count := len(target.loop.replica.signatures.current); count != 1 {
 		t.Errorf("verified %d signatures before the event loop, expected 1", count)
 	}
@@ -81,7 +86,7 @@ func (s *repeatingStream) Receive(message api.Message) error {
 }
 
 func TestQueueIsChargedForDecodedFields(t *testing.T) {
-	source := &route{peer: 1, channel: transport.ChannelPeer, inbox: newInbox()}
+	source := &route{peer: 1, channel: transport.ChannelPeer, inbox: newTestInbox()}
 	dense := &peerpb.PeerMessage{StartupReply: &peerpb.StartupReply{Votes: slices.Repeat([]*peerpb.Vote{{}}, api.MaxMessageFields-1)}}
 	stream := &repeatingStream{encoded: api.Encode(dense), onReceive: func() error {
 		if len(source.inbox.queue) == 3 {
@@ -93,4 +98,42 @@ func TestQueueIsChargedForDecodedFields(t *testing.T) {
 	if len(source.inbox.queue) != 3 || source.inbox.queuedBytes.TryAcquire(maxQueuedBytes/4) {
 		t.Errorf("%d messages of 8 MiB in memory use less than three quarters of the queue", len(source.inbox.queue))
 	}
+}
+
+// Each message of the faulty peer takes 5 ms, and its queue is never empty.
+func TestPeerGetsABoundedShareOfTheEventLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCost, duration = 5 * time.Millisecond, 10 * time.Second
+		monitor := fairshare.NewMonitor(slog.New(slog.DiscardHandler))
+		shares := newPeerShares(monitor)
+		faulty, honest := newInbox(shares, "faulty"), newInbox(shares, "honest")
+		var faultyTime, longestWait time.Duration
+		for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(time.Millisecond) {
+			for len(faulty.queue) < maxQueuedMessages {
+				faulty.queue <- arrival{}
+			}
+			honest.queue <- arrival{at: time.Now()}
+			faulty.deliverBatch(func(arrival) {
+				time.Sleep(messageCost)
+				faultyTime += messageCost
+			})
+			honest.deliverBatch(func(queued arrival) { longestWait = max(longestWait, time.Since(queued.at)) })
+		}
+		require.InDelta(t, maxLoopTimeFraction, faultyTime.Seconds()/duration.Seconds(), 0.02)
+		require.Equal(t, messageCost, longestWait)
+		throttled := monitor.ListThrottling()
+		require.Len(t, throttled, 1)
+		require.Equal(t, "faulty", throttled[0].Key)
+	})
+}
+
+func TestSuspensionOfTheProcessDoesNotThrottleAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestInbox()
+		source.queue <- arrival{}
+		source.queue <- arrival{}
+		source.deliverBatch(func(arrival) { time.Sleep(time.Minute) })
+		time.Sleep(time.Millisecond)
+		require.Zero(t, source.deliverBatch(func(arrival) {}))
+	})
 }

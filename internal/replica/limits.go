@@ -7,10 +7,14 @@ const (
 	maxMessagesPerSecond   = 20_000
 	maxBytesPerSecond      = 256 << 20
 	maxSignaturesPerSecond = 10_000
+	// maxLoopTimeFraction is the share of the event loop's time, and maxLoopTimeBurst what may be used ahead of it. The
+	// latter exceeds the time for the largest message.
+	maxLoopTimeFraction = 0.2
+	maxLoopTimeBurst    = 100 * time.Millisecond
 	// maxSyncRequestsPerSecond limits the background jobs that a peer can cause. The node limits their bytes.
 	maxSyncRequestsPerSecond = 100
 	// maxSignaturesPerMessage limits the new signatures in one message. It must be below signatureCacheSize, and above
-	// what fits the 1 MiB response to a block request, whose justifications a faulty manager can lengthen.
+	// what fits the 1 MiB of proofs in a response to a block request, whose justifications a faulty manager can lengthen.
 	maxSignaturesPerMessage = 16_000
 	// maxStatementBytes exceeds the size of a header and of a checkpoint.
 	maxStatementBytes = 512
@@ -21,8 +25,9 @@ const (
 )
 
 const (
-	// messagesPerBatch is how many messages of one peer the event loop takes before it serves the next.
+	// After messagesPerBatch messages of one peer, or after batchTimeSlice, the event loop serves the next.
 	messagesPerBatch = 16
+	batchTimeSlice   = 250 * time.Microsecond
 	// signatureCacheSize is the number of verdicts in each of the cache's two generations.
 	signatureCacheSize = 16_384
 

@@ -101,14 +101,17 @@ func (l *eventLoop) runNode() error {
 	for l.ctx.Err() == nil && l.node.Err() == nil {
 		l.followTrust()
 		l.runCalls()
-		hasMore := l.mesh.deliverMessages(l.node)
+		resumeAt := l.mesh.deliverMessages(l.node)
 		now := time.Now()
 		wakeAt := l.node.Step(now)
 		if now.Sub(describedAt) >= describeInterval {
 			describedAt = now
 			l.replica.description.Store(&description{status: l.node.Describe(), statistics: *l.statistics})
 		}
-		if hasMore || !wakeAt.After(now) {
+		if !resumeAt.IsZero() && resumeAt.Before(wakeAt) {
+			wakeAt = resumeAt
+		}
+		if !wakeAt.After(now) {
 			continue
 		}
 		timer.Reset(time.Until(wakeAt))

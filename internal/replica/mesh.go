@@ -63,10 +63,14 @@ func (r *route) chooseStream() *openStream {
 func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 	opened := &mesh{loop: loop, status: status}
 	opened.ctx, opened.close = context.WithCancel(loop.ctx)
+	shares := newPeerShares(loop.replica.config.Throttling)
 	for peer := range opened.routes {
-		routes := &opened.routes[peer]
-		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox()}
-		routes.sync = &route{peer: peer, channel: transport.ChannelSync, inbox: newInbox()}
+		routes, name := &opened.routes[peer], "learner"
+		if peer != node.LearnerPeerIndex {
+			name = status.Trust.Current().Set().Managers[peer].Name
+		}
+		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox(shares, name)}
+		routes.sync = &route{peer: peer, channel: transport.ChannelSync, inbox: newInbox(shares, name+"/sync")}
 		if isRetired || peer == status.Index || peer == node.LearnerPeerIndex {
 			continue
 		}
@@ -175,14 +179,4 @@ func (m *mesh) sendMessage(peer int, message *peerpb.PeerMessage) {
 		m.loop.replica.metrics.sentBytes[classifyMessage(message)].Add(float64(message.SizeVT()))
 		stream.Send(message)
 	}
-}
-
-// deliverMessages gives the node a batch of each peer's messages, and reports whether more are waiting.
-func (m *mesh) deliverMessages(receiver *node.Node) bool {
-	hasMore := false
-	for peer := range m.routes {
-		hasMore = m.routes[peer].peer.inbox.deliverBatch(receiver, peer) || hasMore
-		hasMore = m.routes[peer].sync.inbox.deliverBatch(receiver, peer) || hasMore
-	}
-	return hasMore
 }

@@ -80,7 +80,7 @@ var consensusBugs = []plantedBug{
 		test:        "internal/consensus TestOpenHeaderEndsNoView",
 	},
 	{
-		name: "a block needs no skip certificates", file: "internal/consensus/receive.go",
+		name: "a block needs no skip certificates", file: "internal/consensus/receive_block.go",
 		original:    " || c.findNextView(header.ParentView) < header.View",
 		replacement: "",
 		test:        "internal/consensus TestProposalWithoutSkipCertificateGetsNoVote",
@@ -176,9 +176,9 @@ var consensusBugs = []plantedBug{
 		test:        "internal/consensus TestEndOfAnEpochHasNoChildInItsView",
 	},
 	{
-		name: "a block is served without a limit", file: "internal/consensus/fetch.go",
-		original:    " || c.now.Sub(target.served[to].at) < target.served[to].interval",
-		replacement: "",
+		name: "a block is served without a limit", file: "internal/consensus/serve.go",
+		original:    "now.Sub(r.at) < r.interval",
+		replacement: "false",
 		test:        "internal/consensus TestRepeatedBlockRequestsAreNotAmplified",
 	},
 	{
