@@ -139,10 +139,15 @@ func (c *Core) expectsBlocksOf(view uint64) bool {
 	return !hasComplained && !current.hasEnoughComplaints() && len(current.formedLocks) == 0
 }
 
-// findHeader returns the header of target if it fills a slot, or nil.
+// findHeader returns the header of target if it fills a slot, or nil. The parent of a first block may be one lower than
+// its reference.
 func (c *Core) findHeader(target reference) *certificate.Header {
-	if current := c.findRound(target.View); current != nil {
-		if proposed := current.findSlot(target.Height); proposed != nil && proposed.hash == target.hash {
+	current := c.findRound(target.View)
+	if current == nil {
+		return nil
+	}
+	for _, height := range [...]uint64{target.Height, target.Height - 1} {
+		if proposed := current.findSlot(height); proposed != nil && proposed.hash == target.hash {
 			return &proposed.header
 		}
 	}

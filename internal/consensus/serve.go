@@ -46,7 +46,8 @@ func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
 		if target == nil || target == c.root {
 			target = c.findRecentBlock(hash)
 		}
-		if target == nil || !(target.isVouchedFor() || target.isRelayed) || !target.served[to].admitCopy(c.now, count > 0) {
+		mayServe := target != nil && (target.isVouchedFor() || target.isRelayed)
+		if !mayServe || !target.served[to].admitCopy(c.now, count > 0) {
 			break
 		}
 		message := c.buildBlockMessage(target)
