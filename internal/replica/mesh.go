@@ -44,17 +44,24 @@ type openStream struct {
 	openedAt time.Time
 }
 
-// chooseStream returns the stream to send on, or nil. Only a dialed stream resists packet loss, but a much newer
-// accepted one suggests that the peer has restarted, and is preferred until the dialed one would have timed out.
-func (r *route) chooseStream() *openStream {
+// chooseStream returns the stream to send message on, or nil.
+//
+// Consensus messages resist packet loss only on a dialed stream, but a much newer accepted one suggests that the peer
+// has restarted, and is preferred until the dialed one would have timed out. Catch-up responses resist it only on an
+// accepted stream, which a peer that restarts replaces at once.
+func (r *route) chooseStream(message *peerpb.PeerMessage) *openStream {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.streams) == 0 {
 		return nil
 	}
 	oldest, newest := r.streams[0], r.streams[len(r.streams)-1]
-	if r.channel == transport.ChannelPeer && oldest.isDialed &&
-		(newest.openedAt.Sub(oldest.openedAt) < mutualDialWindow || time.Since(newest.openedAt) > brokenStreamTimeout) {
+	mayHaveRestarted := newest.openedAt.Sub(oldest.openedAt) >= mutualDialWindow &&
+		time.Since(newest.openedAt) <= brokenStreamTimeout
+	switch {
+	case r.channel == transport.ChannelPeer && oldest.isDialed && !mayHaveRestarted:
+		return oldest
+	case message.SyncResponse != nil && !oldest.isDialed:
 		return oldest
 	}
 	return newest
@@ -174,7 +181,7 @@ func (m *mesh) sendMessage(peer int, message *peerpb.PeerMessage) {
 	if node.IsSyncMessage(message) {
 		target = m.routes[peer].sync
 	}
-	if stream := target.chooseStream(); stream != nil {
+	if stream := target.chooseStream(message); stream != nil {
 		message = m.shortenBlock(peer, message)
 		m.loop.replica.metrics.sentBytes[classifyMessage(message)].Add(float64(message.SizeVT()))
 		stream.Send(message)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -19,8 +20,18 @@ func TestRouteSendsOnItsDialedStreamUnlessThePeerSeemsToHaveRestarted(t *testing
 		target := &route{channel: transport.ChannelPeer, streams: []*openStream{
 			{isDialed: true, openedAt: time.Now().Add(-test.dialedAge)}, {openedAt: time.Now().Add(-test.acceptedAge)},
 		}}
-		if isDialed := target.chooseStream().isDialed; isDialed != test.expectsDialed {
+		if isDialed := target.chooseStream(&peerpb.PeerMessage{}).isDialed; isDialed != test.expectsDialed {
 			t.Errorf("%s: the chosen stream has isDialed %t, expected %t", name, isDialed, test.expectsDialed)
+		}
+	}
+}
+
+func TestRouteSendsCatchUpResponsesOnItsAcceptedStream(t *testing.T) {
+	dialed, accepted := &openStream{isDialed: true}, &openStream{}
+	for _, streams := range [][]*openStream{{dialed, accepted}, {accepted, dialed}} {
+		target := &route{channel: transport.ChannelSync, streams: streams}
+		if target.chooseStream(&peerpb.PeerMessage{SyncResponse: &peerpb.SyncResponse{}}) != accepted {
+			t.Errorf("the dialed stream was chosen; it is the older one: %t", streams[0].isDialed)
 		}
 	}
 }

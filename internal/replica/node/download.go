@@ -225,6 +225,7 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.OpaqueState) e
 		if err := n.installSnapshot(info, state); err != nil {
 			return err
 		}
+		n.config.Logger.Info("installed a snapshot", "height", info.checkpoint.Height)
 		n.hasJumped = true
 		for peer := range n.peers {
 			n.peers[peer].source.retryAt = n.now

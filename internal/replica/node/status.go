@@ -119,6 +119,9 @@ func (n *Node) publishStatus() {
 		n.pingAt = time.Time{}
 		n.scheduleWake(n.now)
 	}
+	if previous := n.status.ReadBarrier.Height; previous != 0 && status.ReadBarrier.Height > previous+consensus.WindowBlocks {
+		n.config.Logger.Info("the replica votes again", "height", status.ReadBarrier.Height, "last_vote_height", previous)
+	}
 	n.status = status
 	n.config.Environment.PublishStatus(status)
 }

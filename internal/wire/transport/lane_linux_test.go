@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"os"
@@ -13,10 +14,11 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/packetnet"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
-	t.Parallel()
+// dialLossyServer opens a stream to handler over a packet network that loses 3% of the packets.
+func dialLossyServer(t *testing.T, channel Channel, handler Handler) Stream {
 	hosts, err := packetnet.New(packetnet.Conditions{LossPercent: 3}, func(_, _ *packetnet.Host) (time.Duration, bool) { return 10 * time.Millisecond, true })
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, hosts.Close()) })
@@ -42,13 +44,19 @@ func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
 	}))
 	serverKey, result := certificate.GenerateKey(), make(chan error, 1)
 	go func() {
-		result <- n.Serve(t.Context(), listener, func() *certificate.PrivateKey { return serverKey }, echoMessages)
+		result <- n.Serve(t.Context(), listener, func() *certificate.PrivateKey { return serverKey }, handler)
 	}()
 	t.Cleanup(func() { require.NoError(t, waitForValue(t, result)) })
 
-	dialed, err := n.Dial(t.Context(), listener.Addr().String(), ChannelPeer, certificate.GenerateKey())
+	dialed, err := n.Dial(t.Context(), listener.Addr().String(), channel, certificate.GenerateKey())
 	require.NoError(t, err)
-	defer dialed.Close()
+	t.Cleanup(dialed.Close)
+	return dialed
+}
+
+func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
+	t.Parallel()
+	dialed := dialLossyServer(t, ChannelPeer, echoMessages)
 	for start := time.Now(); dialed.(*stream).wire.laneWriter.Load() == nil; expectEcho(t, dialed, maxFirstMessageBytes/2) {
 		if time.Since(start) > testTimeout {
 			t.Fatalf("no lanes have opened within %v", testTimeout)
@@ -56,5 +64,39 @@ func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
 	}
 	for size := range 20 {
 		expectEcho(t, dialed, 500*size)
+	}
+}
+
+func TestSyncStreamHasLanesTowardItsDialerOnlyDuringATransfer(t *testing.T) {
+	t.Parallel()
+	streams := make(chan Stream, 1)
+	dialed := dialLossyServer(t, ChannelSync, func(ctx context.Context, _ Channel, accepted Stream) {
+		streams <- accepted
+		<-ctx.Done()
+	})
+	dialed.Send(newMessage(1, 1))
+	accepted := waitForValue(t, streams)
+	expectMessage(t, accepted, newMessage(1, 1))
+	hasLanes := func() bool { return accepted.(*stream).wire.laneWriter.Load() != nil }
+	transferChunk := func(size int) {
+		sent := &peerpb.PeerMessage{SyncResponse: &peerpb.SyncResponse{Chunk: make([]byte, size)}}
+		rand.Read(sent.SyncResponse.Chunk)
+		accepted.Send(sent)
+		received := &peerpb.PeerMessage{}
+		require.NoError(t, dialed.Receive(received))
+		require.True(t, received.EqualVT(sent), "a chunk of %d bytes has changed", size)
+	}
+
+	const largeChunkBytes, smallChunkBytes = 128 << 10, 1
+	for _, expectsLanes := range []bool{true, false, true} {
+		size := smallChunkBytes
+		if expectsLanes {
+			size = largeChunkBytes
+		}
+		for start := time.Now(); hasLanes() != expectsLanes; time.Sleep(10 * time.Millisecond) {
+			require.Less(t, time.Since(start), syncLaneIdleTimeout+testTimeout, "the use of lanes is not %t", expectsLanes)
+			transferChunk(size)
+		}
+		transferChunk(size)
 	}
 }

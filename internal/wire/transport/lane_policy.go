@@ -56,8 +56,8 @@ func (p *lanePolicy) startPause(now time.Time) {
 	p.pausedUntil = now.Add(p.pause)
 }
 
-// maintainLanes opens and closes the lanes of s until ctx ends.
-func (s *stream) maintainLanes(ctx context.Context, dialLane func(context.Context, laneToken) (*wire, error)) {
+// maintainLanes opens and closes the lanes of s until ctx ends. It has none unless isBusy returns true.
+func (s *stream) maintainLanes(ctx context.Context, isBusy func() bool, dialLane func(context.Context, laneToken) (*wire, error)) {
 	var policy lanePolicy
 	var lanes *laneWriter
 	for wait.Sleep(ctx, laneCheckInterval) == nil {
@@ -67,7 +67,7 @@ func (s *stream) maintainLanes(ctx context.Context, dialLane func(context.Contex
 		}
 		previousLanes := lanes
 		usesLanes, parityCount := policy.chooseLanes(path, lanes != nil, time.Now())
-		if !usesLanes {
+		if !usesLanes || !isBusy() {
 			lanes = nil
 		} else if lanes == nil {
 			if lanes = s.openLanes(ctx, dialLane); lanes == nil {
@@ -143,21 +143,36 @@ func (s *stream) switchLanesLocked() {
 }
 
 func (n *network) dialLane(ctx context.Context, address string, key *certificate.PrivateKey, owner laneKey) (*wire, error) {
+	lane, err := n.connectLane(ctx, address, key, owner)
+	if err != nil {
+		return nil, err
+	}
+	return lane, readLaneConfirmation(ctx, lane)
+}
+
+// connectLane opens a lane to the holder of owner.peerKey, and presents owner.token.
+func (n *network) connectLane(ctx context.Context, address string, key *certificate.PrivateKey, owner laneKey) (*wire, error) {
 	lane, peerKey, err := n.dialWire(ctx, address, channelLane, key)
 	if err != nil {
 		return nil, err
 	}
-	stop := context.AfterFunc(ctx, lane.abort)
-	if err = ErrClosed; peerKey == owner.peerKey {
-		_, _ = lane.connection.Write(appendFragment(nil, priorityUrgent, owner.token[:], true)) // The read reports a failure.
-		_, err = lane.readMessage(0)
+	if peerKey != owner.peerKey {
+		lane.abort()
+		return nil, ErrClosed
 	}
+	_, _ = lane.connection.Write(appendFragment(nil, priorityUrgent, owner.token[:], true)) // The next read reports a failure.
+	return lane, nil
+}
+
+// readLaneConfirmation waits until the other end reads lane. It closes lane if it fails.
+func readLaneConfirmation(ctx context.Context, lane *wire) error {
+	stop := context.AfterFunc(ctx, lane.abort)
+	_, err := lane.readMessage(0)
 	if !stop() {
-		return nil, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
 	if err != nil {
 		lane.abort()
-		return nil, err
 	}
-	return lane, nil
+	return err
 }

@@ -179,6 +179,10 @@ func (s *server) acceptLane(lane *wire, peerKey certificate.PublicKey, releaseSl
 			reader.(*laneReader).serveLane(lane)
 			return
 		}
+		if arrivals, found := s.awaitedLanes.Load(laneKey{peerKey, laneToken(message.data)}); found {
+			passLaneToWriter(lane, arrivals.(chan *wire), releaseSlot)
+			return
+		}
 		select {
 		case <-lane.socket.closed:
 			return

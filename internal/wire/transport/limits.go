@@ -52,6 +52,10 @@ const (
 	laneIdleTimeout = time.Hour
 	// maxLaneAnnouncementBurst is how many sets of lanes a peer may announce faster than one for each laneCheckInterval.
 	maxLaneAnnouncementBurst = 32
+	// maxSyncLaneAnnouncementBurst is the same for each minLanePause on a Sync stream, where the receiver dials them.
+	maxSyncLaneAnnouncementBurst = 4
+	// syncLaneIdleTimeout is how long after its last fragment a Sync stream keeps its lanes.
+	syncLaneIdleTimeout = 5 * time.Second
 
 	// A stream measures its loss every laneCheckInterval. The counts decay with a half-life of about 9 s.
 	laneCheckInterval = 100 * time.Millisecond

@@ -18,7 +18,7 @@ import (
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive}
 
-// channelLane names a connection that is part of a Peer stream. No Handler sees it.
+// channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
 
 // alpnPrefix starts every TLS application protocol. The version of the frame format, a slash and the channel follow.
@@ -36,7 +36,8 @@ func (n *network) listALPNs(channels ...Channel) (protocols []string) {
 
 func parseALPN(connection *tls.Conn) (version string, channel Channel) {
 	version, name, _ := strings.Cut(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix), "/")
-	return version, Channel(strings.TrimSuffix(name, readySuffix))
+	name, _, _ = strings.Cut(name, "+")
+	return version, Channel(name)
 }
 
 // network implements Network, with one TCP connection for each stream.
@@ -62,12 +63,16 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 	if err != nil {
 		return nil, err
 	}
+	if hasSyncLanes(opened.connection) {
+		return n.newSyncStream(opened, address, key, peerKey), nil
+	}
 	if channel != ChannelPeer || !opened.hasFragments {
 		return newStream(opened, peerKey, &n.limits, nil, nil), nil
 	}
 	streamContext, cancel := context.WithCancel(context.Background())
 	dialed := newStream(opened, peerKey, &n.limits, nil, cancel)
-	go dialed.maintainLanes(streamContext, func(ctx context.Context, token laneToken) (*wire, error) {
+	isBusy := func() bool { return true }
+	go dialed.maintainLanes(streamContext, isBusy, func(ctx context.Context, token laneToken) (*wire, error) {
 		return n.dialLane(ctx, address, key, laneKey{peerKey, token})
 	})
 	return dialed, nil
@@ -108,6 +113,8 @@ type server struct {
 	budgets  budgetTable
 	// laneReaders maps a laneKey to its *laneReader.
 	laneReaders sync.Map
+	// awaitedLanes maps the laneKey of a Sync stream to the chan *wire on which its writer waits for lanes.
+	awaitedLanes sync.Map
 }
 
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
@@ -116,6 +123,7 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		budgets:  budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
 		throttle: newHandshakeThrottle(&n.limits, n.listALPNs(ChannelWorker)),
 	}
+	server.config.NextProtos = append([]string{n.getSyncLanesALPN()}, server.config.NextProtos...)
 	server.config.GetConfigForClient = server.throttle.waitForTurn
 	admission := newAdmission(&n.limits)
 
@@ -185,6 +193,9 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)
 	defer context.AfterFunc(ctx, accepted.Close)()
+	if hasSyncLanes(connection) {
+		go s.maintainSyncLanes(ctx, accepted)
+	}
 	s.callHandler(ctx, channel, accepted)
 	accepted.Close()
 	<-accepted.done

@@ -34,8 +34,11 @@ func (n *network) getReadyALPN() string { return n.listALPNs(ChannelClient)[0] +
 
 // listOfferedALPNs returns the application protocols that a dialer of channel offers.
 func (n *network) listOfferedALPNs(channel Channel) []string {
-	if channel == ChannelClient {
+	switch channel {
+	case ChannelClient:
 		return append(n.listALPNs(channel), n.getReadyALPN())
+	case ChannelSync:
+		return append(n.listALPNs(channel), n.getSyncLanesALPN())
 	}
 	return n.listALPNs(channel)
 }
