@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -100,5 +101,15 @@ func TestOnePeerCannotPutAllMissingBlocksUnderOneCertificate(t *testing.T) {
 	manager.receiveSyncResponse(manager.now, 1, &peerpb.SyncResponse{Entries: entries[maxResponseEntries:]})
 	if lastCount := len(manager.listHeldEntries()); firstCount != maxResponseEntries || lastCount != 0 {
 		t.Errorf("the manager held %d and then %d entries, expected %d and 0", firstCount, lastCount, maxResponseEntries)
+	}
+}
+
+func TestCompressedChunkIsRefusedAboveTheChunkSize(t *testing.T) {
+	const chunkBytes = 1 << 10
+	for size, expectsValid := range map[int]bool{chunkBytes: true, chunkBytes + 1: false, 64 << 20: false} {
+		response := &peerpb.SyncResponse{Chunk: s2.Encode(nil, make([]byte, size)), IsChunkCompressed: true}
+		chunk, isValid := decodeChunk(response, chunkBytes)
+		require.Equal(t, expectsValid, isValid, "a chunk of %d bytes", size)
+		require.LessOrEqual(t, len(chunk), chunkBytes)
 	}
 }

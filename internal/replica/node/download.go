@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -149,7 +151,7 @@ func (n *Node) buildChunkRequest(download *snapshotDownload) *peerpb.SyncRequest
 	var best *peerpb.SyncRequest
 	for index := range uint64(len(download.chunks)) {
 		if download.chunks[index] == nil && (best == nil || requestCounts[index] < requestCounts[best.ChunkIndex]) {
-			best = &peerpb.SyncRequest{SnapshotHeight: height, ChunkIndex: index}
+			best = &peerpb.SyncRequest{SnapshotHeight: height, ChunkIndex: index, AcceptsCompressedChunk: true}
 		}
 	}
 	return best
@@ -162,19 +164,39 @@ func (n *Node) receiveChunk(download *snapshotDownload, response *peerpb.SyncRes
 		return true
 	}
 	manifest := download.info.offer.Manifest
-	if index >= uint64(len(download.chunks)) || uint64(len(response.Chunk)) > manifest.ChunkSize {
+	if index >= uint64(len(download.chunks)) {
 		return false
 	}
-	if digest := sha256.Sum256(response.Chunk); !bytes.HasPrefix(manifest.ChunkDigests[index*sha256.Size:], digest[:]) {
+	if download.chunks[index] != nil {
+		// Another peer was faster.
+		return len(response.Chunk) > 0
+	}
+	chunk, isValid := decodeChunk(response, manifest.ChunkSize)
+	if !isValid {
 		return false
 	}
-	if download.chunks[index] == nil {
-		download.chunks[index] = response.Chunk
-		download.missingCount--
-		n.postponeHeavyBatches()
-		n.finishDownload(download)
+	digest := sha256.Sum256(chunk)
+	if !bytes.HasPrefix(manifest.ChunkDigests[index*sha256.Size:], digest[:]) {
+		return false
 	}
+	download.chunks[index] = chunk
+	download.missingCount--
+	n.postponeHeavyBatches()
+	n.finishDownload(download)
 	return true
+}
+
+// decodeChunk returns the chunk of response, unless it is malformed or has more than maxBytes.
+func decodeChunk(response *peerpb.SyncResponse, maxBytes uint64) (chunk []byte, isValid bool) {
+	if !response.IsChunkCompressed {
+		return response.Chunk, uint64(len(response.Chunk)) <= maxBytes
+	}
+	size, err := s2.DecodedLen(response.Chunk)
+	if err != nil || uint64(size) > maxBytes {
+		return nil, false
+	}
+	chunk, err = s2.Decode(nil, response.Chunk)
+	return chunk, err == nil
 }
 
 // finishDownload decodes and stores a complete snapshot in the background, and then jumps to it.

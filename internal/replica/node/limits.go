@@ -105,7 +105,7 @@ const (
 	// that it gets the growth of the chain, plus one snapshot in snapshotServeInterval or minServedBytesPerSecond.
 	minServedBurstBytes     = 4 << 20
 	minServedBytesPerSecond = 128 << 10
-	snapshotServeInterval   = time.Minute
+	snapshotServeInterval   = 5 * time.Second
 )
 
 const (

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -66,6 +67,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Statistics *consensus.Statistics
 	Tuning     Tuning
+	// Throttling is optional. It names the peers that exceed their shares.
+	Throttling *fairshare.Monitor
 	// ReplaceState ignores the stored snapshots, and sets them aside once two peers have provided another. It follows
 	// repeated stops with consensus.ErrDiverged.
 	ReplaceState bool
@@ -97,6 +100,8 @@ type Node struct {
 	catchUp   batchQueue
 	recovery  recoveryState
 	snapshots snapshotStore
+	// servedBytes is the share of catch-up of each peer index.
+	servedBytes *fairshare.Rate[servedPeer]
 	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
 	installingHeight uint64
 	// hasJumped is set from the installation of a peer's snapshot until the manager is ready.
@@ -147,6 +152,7 @@ func (n *Node) Receive(arrivedAt time.Time, peer int, message *peerpb.PeerMessag
 		n.peers[peer].client.request = &peerpb.SyncRequest{
 			Height: request.Height, RangeStart: request.RangeStart, RangeEnd: request.RangeEnd,
 			NeedsSnapshot: request.NeedsSnapshot, SnapshotHeight: request.SnapshotHeight, ChunkIndex: request.ChunkIndex,
+			AcceptsCompressedChunk: request.AcceptsCompressedChunk,
 		}
 	}
 	if peer == LearnerPeerIndex {

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -17,10 +21,6 @@ type syncClient struct {
 	// A repetition of lastRequest waits until repeatAt, because its response may still be in transit.
 	lastRequest *peerpb.SyncRequest
 	repeatAt    time.Time
-	// sentBytes is the level of a leaky bucket, as of drainedAt. Every response fills it, and the time and the growth
-	// of the chain drain it. A peer thus gets all that it can lack at full speed, and repetitions slowly.
-	sentBytes float64
-	drainedAt time.Time
 	// offeredAt is when the peer first got offers at the committed height offeredHeight.
 	offeredHeight uint64
 	offeredAt     time.Time
@@ -32,52 +32,77 @@ type syncClient struct {
 // responseReader reads one response in the background. It also returns the blocks for the responses that follow it.
 type responseReader func() (response *peerpb.SyncResponse, remaining []blockLocation, err error)
 
-// creditSyncClients lets each peer fetch size more bytes.
-func (n *Node) creditSyncClients(size int) {
-	for peer := range n.peers {
-		client := &n.peers[peer].client
-		client.sentBytes = max(client.sentBytes-float64(size), 0)
+// servedPeer is a peer index, which names itself in reports of throttling.
+type servedPeer int
+
+func (p servedPeer) String() string {
+	if p == LearnerPeerIndex {
+		return "learner"
+	}
+	return fmt.Sprint("manager ", int(p))
+}
+
+// getServingLimits returns the share of each peer, to which the growth of the chain is added. A peer thus gets all
+// that it can lack at full speed, and repetitions slowly. No peer's requests reduce the share of another.
+func (n *Node) getServingLimits() fairshare.RateLimits {
+	snapshotBytes := float64(n.snapshots.getNewestSize())
+	return fairshare.RateLimits{
+		KeyPerSecond: max(minServedBytesPerSecond, snapshotBytes/snapshotServeInterval.Seconds()),
+		KeyBurst:     max(minServedBurstBytes, 2*(snapshotBytes+float64(n.log.retainedBytes))),
 	}
 }
 
-// hasSyncBudget reports whether client may have a response now, and otherwise schedules a Step for that.
-func (n *Node) hasSyncBudget(client *syncClient) bool {
-	snapshotBytes := float64(n.snapshots.getNewestSize())
-	bytesPerSecond := max(minServedBytesPerSecond, snapshotBytes/snapshotServeInterval.Seconds())
-	client.sentBytes, client.drainedAt = max(client.sentBytes-bytesPerSecond*n.now.Sub(client.drainedAt).Seconds(), 0), n.now
-	excess := client.sentBytes - max(minServedBurstBytes, 2*(snapshotBytes+float64(n.log.retainedBytes)))
-	if excess > 0 {
-		n.scheduleWake(n.now.Add(time.Millisecond + time.Duration(excess/bytesPerSecond*float64(time.Second))))
+// creditSyncClients lets each peer fetch size more bytes.
+func (n *Node) creditSyncClients(size int) {
+	for peer := range servedPeer(peerIndexCount) {
+		n.servedBytes.Charge(peer, -float64(size), n.now)
 	}
-	return excess <= 0
+}
+
+// hasSyncBudget reports whether peer may have a response now, and otherwise schedules a Step for that.
+func (n *Node) hasSyncBudget(peer servedPeer) bool {
+	n.servedBytes.SetLimits(n.getServingLimits(), n.now)
+	return n.isDue(n.now.Add(n.servedBytes.GetDelay(peer, n.now)))
 }
 
 func (n *Node) serveSyncClients() {
-	for peer := range n.peers {
+	for peer := range servedPeer(peerIndexCount) {
 		client := &n.peers[peer].client
-		if client.isServing || client.request == nil && len(client.remaining) == 0 || n.failure != nil || !n.hasSyncBudget(client) {
+		isWaiting := client.request != nil || len(client.remaining) > 0
+		if client.isServing || !isWaiting || n.failure != nil || !n.hasSyncBudget(peer) {
 			continue
 		}
 		read := n.prepareResponse(client)
-		if read == nil {
-			continue
+		if read != nil {
+			n.startResponseJob(peer, read)
 		}
-		client.isServing = true
-		n.runInBackground(func() func() {
-			response, remaining, err := read()
-			if err != nil {
-				n.config.Logger.Warn("reading for a peer's catch-up failed", "peer", peer, "error", err)
-				response, remaining = &peerpb.SyncResponse{}, nil
-			}
-			size := float64(response.SizeVT())
-			return func() {
-				response.Height, response.Continued = n.getCommittedHeight(), len(remaining) > 0
-				client.isServing, client.remaining, client.sentBytes = false, remaining, client.sentBytes+size
-				client.repeatAt = n.now.Add(time.Duration(size / minServedBytesPerSecond * float64(time.Second)))
-				n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncResponse: response})
-			}
-		})
 	}
+}
+
+// startResponseJob reads a response in the background, and then sends it to peer.
+func (n *Node) startResponseJob(peer servedPeer, read responseReader) {
+	client := &n.peers[peer].client
+	client.isServing = true
+	acceptsCompression := client.lastRequest.GetAcceptsCompressedChunk()
+	n.runInBackground(func() func() {
+		response, remaining, err := read()
+		if err != nil {
+			n.config.Logger.Warn("reading for a peer's catch-up failed", "peer", peer, "error", err)
+			response, remaining = &peerpb.SyncResponse{}, nil
+		}
+		// The peer pays for the work, which compression does not reduce.
+		readBytes := float64(response.SizeVT())
+		if acceptsCompression && len(response.Chunk) > 0 {
+			response.Chunk, response.IsChunkCompressed = s2.EncodeBetter(nil, response.Chunk), true
+		}
+		transferTime := time.Duration(response.SizeVT()) * time.Second / minServedBytesPerSecond
+		return func() {
+			response.Height, response.Continued = n.getCommittedHeight(), len(remaining) > 0
+			client.isServing, client.remaining, client.repeatAt = false, remaining, n.now.Add(transferTime)
+			n.servedBytes.Charge(peer, readBytes, n.now)
+			n.config.Environment.Send(int(peer), &peerpb.PeerMessage{SyncResponse: response})
+		}
+	})
 }
 
 // prepareResponse returns the reader of the client's next response, or nil if that has to wait.

@@ -93,8 +93,8 @@ var recoveryBugs = []plantedBug{
 	},
 	{
 		name: "catch-up responses have no budget", file: "internal/replica/node/serve.go",
-		original:    "return excess <= 0",
-		replacement: "return true",
+		original:    "n.servedBytes.Charge(peer, readBytes, n.now)",
+		replacement: "_ = readBytes",
 		test:        "internal/verify/simulation TestRequestFloodsAtMostDoubleWhatAManagerSends",
 	},
 	{

@@ -764,10 +764,11 @@ type SyncRequest struct {
 	ChunkIndex     uint64 `protobuf:"varint,4,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
 	// If not 0, these narrow the blocks to those above range_start, and up to the first certificate from range_end on.
 	// The responder may ignore them, as release 0.2.0 does.
-	RangeStart    uint64 `protobuf:"varint,5,opt,name=range_start,json=rangeStart,proto3" json:"range_start,omitempty"`
-	RangeEnd      uint64 `protobuf:"varint,6,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RangeStart             uint64 `protobuf:"varint,5,opt,name=range_start,json=rangeStart,proto3" json:"range_start,omitempty"`
+	RangeEnd               uint64 `protobuf:"varint,6,opt,name=range_end,json=rangeEnd,proto3" json:"range_end,omitempty"`
+	AcceptsCompressedChunk bool   `protobuf:"varint,7,opt,name=accepts_compressed_chunk,json=acceptsCompressedChunk,proto3" json:"accepts_compressed_chunk,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -842,6 +843,13 @@ func (x *SyncRequest) GetRangeEnd() uint64 {
 	return 0
 }
 
+func (x *SyncRequest) GetAcceptsCompressedChunk() bool {
+	if x != nil {
+		return x.AcceptsCompressedChunk
+	}
+	return false
+}
+
 // SyncEntry is a commit certificate, or one of the blocks that the preceding certificate covers, newest first.
 type SyncEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -909,8 +917,10 @@ type SyncResponse struct {
 	Chunk          []byte `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	SnapshotHeight uint64 `protobuf:"varint,6,opt,name=snapshot_height,json=snapshotHeight,proto3" json:"snapshot_height,omitempty"`
 	ChunkIndex     uint64 `protobuf:"varint,7,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, chunk is in the block format of S2.
+	IsChunkCompressed bool `protobuf:"varint,8,opt,name=is_chunk_compressed,json=isChunkCompressed,proto3" json:"is_chunk_compressed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -990,6 +1000,13 @@ func (x *SyncResponse) GetChunkIndex() uint64 {
 		return x.ChunkIndex
 	}
 	return 0
+}
+
+func (x *SyncResponse) GetIsChunkCompressed() bool {
+	if x != nil {
+		return x.IsChunkCompressed
+	}
+	return false
 }
 
 // PeerMessage is a message between managers. The two sync fields travel on the Sync channel, all others on Peer.
@@ -1509,7 +1526,7 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\rchunk_digests\x18\x06 \x01(\fR\fchunkDigests\"|\n" +
 	"\rSnapshotOffer\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.quorate.v1.SnapshotManifestR\bmanifest\x121\n" +
-	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\xd4\x01\n" +
+	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\x8e\x02\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12'\n" +
@@ -1518,10 +1535,11 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"chunkIndex\x12\x1f\n" +
 	"\vrange_start\x18\x05 \x01(\x04R\n" +
 	"rangeStart\x12\x1b\n" +
-	"\trange_end\x18\x06 \x01(\x04R\brangeEnd\"k\n" +
+	"\trange_end\x18\x06 \x01(\x04R\brangeEnd\x128\n" +
+	"\x18accepts_compressed_chunk\x18\a \x01(\bR\x16acceptsCompressedChunk\"k\n" +
 	"\tSyncEntry\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x12'\n" +
-	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\"\x88\x02\n" +
+	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\"\xb8\x02\n" +
 	"\fSyncResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.quorate.v1.SyncEntryR\aentries\x12\x1c\n" +
@@ -1530,7 +1548,8 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12'\n" +
 	"\x0fsnapshot_height\x18\x06 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
 	"\vchunk_index\x18\a \x01(\x04R\n" +
-	"chunkIndex\"\xa0\x06\n" +
+	"chunkIndex\x12.\n" +
+	"\x13is_chunk_compressed\x18\b \x01(\bR\x11isChunkCompressed\"\xa0\x06\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12$\n" +

@@ -307,6 +307,7 @@ func (m *SyncRequest) CloneVT() *SyncRequest {
 	r.ChunkIndex = m.ChunkIndex
 	r.RangeStart = m.RangeStart
 	r.RangeEnd = m.RangeEnd
+	r.AcceptsCompressedChunk = m.AcceptsCompressedChunk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -345,6 +346,7 @@ func (m *SyncResponse) CloneVT() *SyncResponse {
 	r.Continued = m.Continued
 	r.SnapshotHeight = m.SnapshotHeight
 	r.ChunkIndex = m.ChunkIndex
+	r.IsChunkCompressed = m.IsChunkCompressed
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*SyncEntry, len(rhs))
 		for k, v := range rhs {
@@ -913,6 +915,9 @@ func (this *SyncRequest) EqualVT(that *SyncRequest) bool {
 	if this.RangeEnd != that.RangeEnd {
 		return false
 	}
+	if this.AcceptsCompressedChunk != that.AcceptsCompressedChunk {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -998,6 +1003,9 @@ func (this *SyncResponse) EqualVT(that *SyncResponse) bool {
 		return false
 	}
 	if this.ChunkIndex != that.ChunkIndex {
+		return false
+	}
+	if this.IsChunkCompressed != that.IsChunkCompressed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1972,6 +1980,16 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsCompressedChunk {
+		i--
+		if m.AcceptsCompressedChunk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RangeEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeEnd))
 		i--
@@ -2092,6 +2110,16 @@ func (m *SyncResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsChunkCompressed {
+		i--
+		if m.IsChunkCompressed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ChunkIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChunkIndex))
@@ -2862,6 +2890,9 @@ func (m *SyncRequest) SizeVT() (n int) {
 	if m.RangeEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeEnd))
 	}
+	if m.AcceptsCompressedChunk {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2917,6 +2948,9 @@ func (m *SyncResponse) SizeVT() (n int) {
 	}
 	if m.ChunkIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChunkIndex))
+	}
+	if m.IsChunkCompressed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5042,6 +5076,26 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCompressedChunk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCompressedChunk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5395,6 +5449,26 @@ func (m *SyncResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChunkCompressed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChunkCompressed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

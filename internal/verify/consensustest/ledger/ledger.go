@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -218,6 +219,9 @@ func (l *Ledger) ReadSnapshot(r io.Reader) (Execution, error) {
 	return Execution{State: state, StateHash: state.Hash}, err
 }
 
+// buildPadding returns bytes that do not compress, so that a transfer takes the time that its size implies.
 func buildPadding(state *State, size int) []byte {
-	return bytes.Repeat(state.Hash[:31], size/31+1)[:size]
+	padding := make([]byte, size)
+	_, _ = rand.NewChaCha8(state.Hash).Read(padding) // It never fails.
+	return padding
 }
