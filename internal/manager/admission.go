@@ -1,19 +1,19 @@
 package manager
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -67,66 +67,137 @@ func (m *Manager) verifyCommands(commands []*state.Command) error {
 	return nil
 }
 
-// admitCommands verifies commands and adds them to the pool. It drops those of signers that isAllowed refuses.
-// If any is new, it forwards the small ones to each manager whose bit is set in forwardMask. It stops at the first
-// batch that holds an invalid command. subscriber is nil for the commands of a peer.
-func (m *Manager) admitCommands(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
-	for len(signed) > 0 {
-		count := 0
-		for byteCount := 0; count < len(signed) && byteCount < maxAdmissionBatchBytes; count++ {
-			byteCount += len(signed[count].Command)
+// splitBatches iterates over the batches of signed, with the estimated time to decode and verify each.
+func splitBatches(signed []*api.SignedCommand) iter.Seq2[[]*api.SignedCommand, time.Duration] {
+	return func(yield func([]*api.SignedCommand, time.Duration) bool) {
+		for remaining := signed; len(remaining) > 0; {
+			count, byteCount, cost := 0, 0, time.Duration(0)
+			for ; count < min(len(remaining), maxAdmissionBatchCommands) && byteCount < maxAdmissionBatchBytes; count++ {
+				byteCount += len(remaining[count].Command)
+				cost += estimateCommandTime(remaining[count])
+			}
+			if !yield(remaining[:count], cost) {
+				return
+			}
+			remaining = remaining[count:]
 		}
-		if err := m.admitBatch(signed[:count], isAllowed, subscriber, forwardMask); err != nil {
+	}
+}
+
+func estimateCommandTime(signed *api.SignedCommand) time.Duration {
+	return commandTime + link.EstimateMaxDecodeTime(len(signed.Command))
+}
+
+// decodeCommands returns those commands of signed whose signers isAllowed accepts: the ones that the pool has verified,
+// and the others.
+func (m *Manager) decodeCommands(
+	signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool,
+) (pending, unverified []*state.Command, err error) {
+	for index, command := range m.pool.FindVerified(signed) {
+		target := &pending
+		if command == nil {
+			target = &unverified
+			command, err = state.DecodeCommand(m.clusterID, signed[index])
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if isAllowed(command.Signer) {
+			*target = append(*target, command)
+		}
+	}
+	return pending, unverified, nil
+}
+
+// estimateUnusedDecodeTime returns what estimateCommandTime has assumed for fields that commands do not have.
+func estimateUnusedDecodeTime(commands []*state.Command) (unused time.Duration) {
+	for _, command := range commands {
+		size := len(command.Signed.Command)
+		unused += link.EstimateMaxDecodeTime(size) - link.EstimateDecodeTime(size, command.FieldCount)
+	}
+	return unused
+}
+
+// admitPeerCommands verifies the commands that peer has forwarded, and adds them to the pool. It stops at the first
+// batch that holds an invalid command, and drops those beyond the peer's rate.
+func (m *Manager) admitPeerCommands(peer int, signed []*api.SignedCommand) error {
+	for batch, cost := range splitBatches(signed) {
+		arrival := time.Now()
+		if m.resources.peerCommands.GetDelay(peer, arrival) > 0 {
+			return nil
+		}
+		pending, unverified, err := m.decodeCommands(batch, m.canSignCommands)
+		commands := slices.Concat(pending, unverified)
+		m.resources.peerCommands.Charge(peer, float64(cost-estimateUnusedDecodeTime(commands)), arrival)
+		if err == nil {
+			err = m.verifyCommands(unverified)
+		}
+		if err != nil {
 			return err
 		}
-		signed = signed[count:]
+		if added := m.pool.AddForwarded(commands, arrival); len(added) > 0 {
+			m.replica.NotifyWork()
+			m.announceLargeCommands(added)
+		}
 	}
 	return nil
 }
 
-func (m *Manager) admitBatch(signed []*api.SignedCommand, isAllowed func(certificate.PublicKey) bool, subscriber pool.Subscriber, forwardMask uint32) error {
-	arrival := time.Now()
-	commands := m.pool.FindVerified(signed)
-	var unverified []*state.Command
-	for index, known := range commands {
-		if known != nil {
-			continue
-		}
-		command, err := state.DecodeCommand(m.clusterID, signed[index])
+// admitClientCommands verifies the commands of request that client has signed, and adds them to the pool. It stops at
+// the first batch that holds an invalid command.
+//
+// Each batch is charged in advance, and refunded as far as it was useful. One key can thus send as many new commands as
+// the cluster commits, and few that it never will.
+func (m *Manager) admitClientCommands(ctx context.Context, client *clientStream, request *api.ClientRequest) (hasNew bool, _ error) {
+	key := client.stream.PeerKey()
+	for batch, cost := range splitBatches(request.Commands) {
+		err := m.resources.clientTime.ChargeAndWait(ctx, key, float64(cost))
 		if err != nil {
-			return err
+			return false, err
 		}
-		if isAllowed(command.Signer) {
-			commands[index], unverified = command, append(unverified, command)
+		arrival := time.Now()
+		pending, decoded, err := m.decodeCommands(batch, func(signer certificate.PublicKey) bool { return signer == key })
+		if err != nil {
+			return false, err
 		}
-	}
-	if err := m.verifyCommands(unverified); err != nil {
-		return err
-	}
-	commands = slices.DeleteFunc(commands, func(command *state.Command) bool { return command == nil || !isAllowed(command.Signer) })
-	var isAnyNew bool
-	if subscriber == nil {
-		isAnyNew = m.pool.AddForwarded(commands, arrival)
-	} else {
-		isAnyNew = m.pool.Add(commands, subscriber, arrival)
-	}
-	if !isAnyNew {
-		return nil
-	}
-	m.replica.NotifyWork()
-	if commands = m.announceLargeCommands(commands); forwardMask != 0 && len(commands) > 0 {
-		gossip := &statepb.Gossip{}
-		for _, command := range commands {
-			gossip.Commands = append(gossip.Commands, command.Signed)
+		// A stream that lags behind the blocks delivers executed commands. It has authenticated their signer.
+		unverified := m.pool.RespondToExecuted(decoded, client)
+		err = m.verifyCommands(unverified)
+		if err != nil {
+			return false, err
 		}
-		encoded := api.Encode(gossip)
-		for peer := range certificate.ManagerCount {
-			if forwardMask>>peer&1 == 1 && len(encoded) <= peerpb.MaxPayloadBytes {
-				m.replica.GossipToPeer(peer, encoded)
-			}
+		added := m.pool.Add(slices.Concat(pending, unverified), client, arrival)
+		repeatedCount := len(pending) + len(decoded) - len(unverified)
+		refund := estimateUnusedDecodeTime(pending) + estimateUnusedDecodeTime(decoded)
+		refund += time.Duration(repeatedCount)*(commandTime-repeatedCommandTime) + time.Duration(len(added))*commandTime
+		m.resources.clientTime.Charge(key, -float64(refund), time.Now())
+		if len(added) > 0 {
+			hasNew = true
+			m.replica.NotifyWork()
+			m.forwardCommands(key, m.announceLargeCommands(added), request.UnreachedManagers)
 		}
 	}
-	return nil
+	return hasNew, nil
+}
+
+// forwardCommands sends commands of key to each manager whose bit is set in peerMask. Beyond the key's share it sends
+// none, and leaves them to pool.ListStalled.
+func (m *Manager) forwardCommands(key certificate.PublicKey, commands []*state.Command, peerMask uint32) {
+	if peerMask == 0 || len(commands) == 0 || m.resources.forwardedCommands.GetDelay(key, time.Now()) > 0 {
+		return
+	}
+	gossip, cost := &statepb.Gossip{}, time.Duration(0)
+	for _, command := range commands {
+		gossip.Commands = append(gossip.Commands, command.Signed)
+		cost += estimateCommandTime(command.Signed)
+	}
+	m.resources.forwardedCommands.Charge(key, float64(cost), time.Now())
+	encoded := api.Encode(gossip)
+	for peer := range certificate.ManagerCount {
+		if peerMask>>peer&1 == 1 {
+			m.replica.GossipToPeer(peer, encoded)
+		}
+	}
 }
 
 // canSignCommands reports whether key belongs to an operator or a join token in the committed state.
@@ -139,49 +210,52 @@ func (m *Manager) canSignCommands(key certificate.PublicKey) bool {
 	return isOperator || committed.State.IsJoinToken(key)
 }
 
-// gossipLimits bounds the signatures that one peer can make the manager verify.
-type gossipLimits struct{ reports, commands *rate.Limiter }
-
-func newGossipLimits() (limits [certificate.ManagerCount]gossipLimits) {
-	for index := range limits {
-		limits[index].reports = rate.NewLimiter(peerReportsPerSecond, peerReportsPerSecond)
-		limits[index].commands = rate.NewLimiter(peerCommandsPerSecond, statepb.MaxPayloadCommands)
-	}
-	return limits
-}
-
+// ReceiveGossip pauses the peer's stream while decoding takes more than the peer's share of time.
 func (a application) ReceiveGossip(from int, encoded []byte) {
-	if err := a.receiveGossip(from, encoded); err != nil {
+	cost, err := a.receiveGossip(from, encoded)
+	if err != nil {
 		a.metrics.invalidGossip.Inc()
 		a.config.Logger.Debug("dropped gossip", "peer", from, "error", err)
 	}
+	// One message costs too little for the wait to need cancellation.
+	_ = a.resources.peerGossipTime.ChargeAndWait(context.Background(), from, float64(cost))
 }
 
-func (m *Manager) receiveGossip(from int, encoded []byte) error {
+func (m *Manager) receiveGossip(from int, encoded []byte) (cost time.Duration, _ error) {
 	if len(encoded) > peerpb.MaxPayloadBytes {
-		return fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
+		return 0, fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
 	}
 	gossip := &statepb.Gossip{}
-	if err := api.DecodeBounded(encoded, gossip); err != nil {
-		return err
+	fieldCount, err := api.DecodeCounted(encoded, gossip)
+	if err != nil {
+		return link.EstimateMaxDecodeTime(len(encoded)), err
 	}
-	if err := m.receiveAnnouncements(from, gossip); err != nil {
-		return err
+	announcementCount := len(gossip.HeldCommands) + len(gossip.MissingCommands)
+	cost = link.EstimateDecodeTime(len(encoded), fieldCount) + time.Duration(announcementCount)*announcementTime
+	err = m.receiveAnnouncements(from, gossip)
+	if err == nil && gossip.Report != nil {
+		err = m.receiveReport(from, gossip.Report)
 	}
-	limits := &m.peerLimits[from]
-	if gossip.Report != nil && limits.reports.Allow() {
-		if int(gossip.Report.Signer) != from {
-			return fmt.Errorf("report names signer %d", gossip.Report.Signer)
-		}
-		if err := m.reports.AddFromPeer(m.replica.GetStatus().Trust.Current(), gossip.Report); err != nil {
-			return err
-		}
+	if err == nil {
+		err = m.admitPeerCommands(from, gossip.Commands)
+	}
+	return cost, err
+}
+
+// receiveReport drops a report beyond the peer's rate.
+func (m *Manager) receiveReport(from int, report *statepb.SignedReport) error {
+	if m.resources.peerReports.GetDelay(from, time.Now()) > 0 {
+		return nil
+	}
+	m.resources.peerReports.Charge(from, 1, time.Now())
+	if int(report.Signer) != from {
+		return fmt.Errorf("report names signer %d", report.Signer)
+	}
+	err := m.reports.AddFromPeer(m.replica.GetStatus().Trust.Current(), report)
+	if err == nil {
 		m.replica.NotifyWork()
 	}
-	if len(gossip.Commands) > 0 && limits.commands.AllowN(time.Now(), len(gossip.Commands)) {
-		return m.admitCommands(gossip.Commands, m.canSignCommands, nil, 0)
-	}
-	return nil
+	return err
 }
 
 // processChunks calls process on disjoint chunks that cover items, concurrently if there are many.

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -22,6 +24,7 @@ type assignmentStream struct {
 	transport.Stream
 	response   *workerpb.WorkerResponse
 	assignment *workerpb.Assignment
+	deltaBase  delta.Base
 }
 
 func (c *probedCluster) openAssignmentStream(index int) *assignmentStream {
@@ -56,6 +59,7 @@ func (s *assignmentStream) receiveAssignment(t *testing.T) {
 	if err := s.Receive(s.response); err != nil {
 		t.Fatal(err)
 	}
+	require.NoError(t, s.deltaBase.Expand(s.response, api.MaxMessageBytes))
 	if err := s.assignment.UnmarshalVT(s.response.GetAssignmentUpdate().GetAssignment()); err != nil {
 		t.Fatal(err)
 	}
@@ -101,8 +105,9 @@ func TestSpecIsSentOnlyForATaskThatHasNotStarted(t *testing.T) {
 	}
 	stream.readAssignment(t, nil)
 	expectSpecs(1)
-	// The read of a worker without deltas repeats all the specs that it needs.
 	status := &workerpb.WorkerStatus{ChangeCounter: stream.assignment.ChangeCounter, LastStartedTaskId: stream.assignment.Tasks[0].Id}
+	// A new stream has carried no spec.
+	stream = cluster.openAssignmentStream(0)
 	stream.readAssignment(t, status)
 	expectSpecs(0)
 	cluster.Apply(newDeployOperation(2))

@@ -77,7 +77,7 @@ func TestEveryCommandOfCompetingSessionsGetsIntoAValidBlock(t *testing.T) {
 			body.SessionId[0] = byte(session)
 			command, err := state.DecodeCommand(chain.Trust.ClusterID(), certificate.SignCommand(chain.Keys[signer], body))
 			require.NoError(t, err)
-			require.True(t, leader.pool.Add([]*state.Command{command}, nil, time.Now().Add(-time.Minute)))
+			require.NotEmpty(t, leader.pool.Add([]*state.Command{command}, nil, time.Now().Add(-time.Minute)))
 			pendingCount++
 		}
 		// The budgets cover all commands within sessionCount * sequenceCount * 2 s.

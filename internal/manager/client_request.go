@@ -4,24 +4,54 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
-func needsResponse(request *api.ClientRequest) bool {
+// clientRequest is a client's message with its decoded query.
+type clientRequest struct {
+	*api.ClientRequest
+	// query replaces Read.Query.
+	query *api.Query
+}
+
+// decodeQuery sets r.query if r has a read. After an error, fieldCount is the most that it may have examined.
+func (r *clientRequest) decodeQuery() (fieldCount int, err error) {
+	if r.Read == nil {
+		return 0, nil
+	}
+	encoded := r.Read.Query
+	r.query, r.Read.Query = &api.Query{}, nil
+	fieldCount, err = api.DecodeCounted(encoded, r.query)
+	if err != nil {
+		return min(len(encoded)/2, api.MaxMessageFields), fmt.Errorf("query: %w", err)
+	}
+	return fieldCount, nil
+}
+
+// estimateRequestTime returns the charge for request, beside its decoding and its commands.
+func estimateRequestTime(request *clientRequest) time.Duration {
+	if request.Relay != nil || request.KeyOffer {
+		return signedRequestTime
+	}
+	return clientMessageTime
+}
+
+func needsResponse(request *clientRequest) bool {
 	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil
 }
 
 // respondToRequest serves everything in a client's request but its commands.
-func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, request *api.ClientRequest) *api.ClientResponse {
+func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, request *clientRequest) *api.ClientResponse {
 	key, response := client.stream.PeerKey(), &api.ClientResponse{Id: request.Id}
 	if request.ReadHeight {
 		response.ReadHeight = m.replica.GetReadHeight(client.epoch)
 	}
 	err := m.authorizeRequest(key, request)
 	if err == nil && request.Read != nil {
-		response.Read, err = m.queries.ServeRead(ctx, key, request.Read)
+		response.Read, err = m.queries.ServeRead(ctx, key, request.Read, request.query)
 	}
 	if err == nil && request.Status {
 		response.Status = m.GetStatus()
@@ -30,10 +60,10 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 		response.KeyOffer, err = m.offerKeys()
 	}
 	if err == nil && request.Relay != nil {
-		response.Relay, err = m.dispatcher.RelayToWorker(ctx, request.Relay)
+		response.Relay, err = m.dispatcher.RelayToWorker(ctx, key, request.Relay)
 	}
 	if err == nil && request.Backup != nil {
-		response.Backup, err = m.queries.ServeBackup(ctx, request.Backup)
+		response.Backup, err = m.queries.ServeBackup(ctx, key, request.Backup)
 	}
 	if err != nil {
 		return &api.ClientResponse{Id: request.Id, Error: err.Error()}
@@ -41,7 +71,7 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 	return response
 }
 
-func (m *Manager) authorizeRequest(key certificate.PublicKey, request *api.ClientRequest) error {
+func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientRequest) error {
 	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil {
 		// The state authorizes each query itself.
 		return nil

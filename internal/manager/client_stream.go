@@ -8,12 +8,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -25,62 +24,42 @@ type clientStream struct {
 	epoch  uint64
 	// endEpoch ends the stream after a reconfiguration.
 	endEpoch func(*certificate.Trust)
-	// requestBytes is shared by all streams of the key.
-	requestBytes *semaphore.Weighted
+	// processingTime is resources.clientTime.
+	processingTime *fairshare.Rate[certificate.PublicKey]
 }
 
-// keyUsage is what the streams of one key hold together.
-type keyUsage struct {
-	streamCount  int
-	requestBytes *semaphore.Weighted
+// Send implements pool.Subscriber. It charges the client for the bytes, because a short message can ask for a long one.
+func (c *clientStream) Send(message api.Message) {
+	c.processingTime.Charge(c.stream.PeerKey(), float64(message.SizeVT())*float64(sentByteTime), time.Now())
+	c.stream.Send(message)
 }
 
 // clientRegistry holds the open client streams.
 type clientRegistry struct {
 	mutex   sync.Mutex
 	streams map[*clientStream]struct{}
-	usage   map[certificate.PublicKey]keyUsage
 }
 
 func newClientRegistry() *clientRegistry {
-	return &clientRegistry{streams: map[*clientStream]struct{}{}, usage: map[certificate.PublicKey]keyUsage{}}
+	return &clientRegistry{streams: map[*clientStream]struct{}{}}
 }
 
 func (r *clientRegistry) add(client *clientStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.streams[client] = struct{}{}
-	key := client.stream.PeerKey()
-	usage := r.usage[key]
-	if usage.streamCount++; usage.streamCount == 1 {
-		usage.requestBytes = semaphore.NewWeighted(maxKeyRequestBytes)
-	}
-	r.usage[key], client.requestBytes = usage, usage.requestBytes
 }
 
 func (r *clientRegistry) remove(client *clientStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.streams, client)
-	key := client.stream.PeerKey()
-	if usage := r.usage[key]; usage.streamCount > 1 {
-		usage.streamCount--
-		r.usage[key] = usage
-	} else {
-		delete(r.usage, key)
-	}
 }
 
 func (r *clientRegistry) list() []*clientStream {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Collect(maps.Keys(r.streams))
-}
-
-func (r *clientRegistry) countStreams(key certificate.PublicKey) int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.usage[key].streamCount
 }
 
 func (m *Manager) sendReadiness(clients ...*clientStream) {
@@ -101,6 +80,7 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 	}
 }
 
+// authorizeClient acquires one of the key's streams, which the caller must release.
 func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
 	if readyErr := m.CheckReady(); !m.canSignCommands(key) {
@@ -110,10 +90,7 @@ func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 		}
 		return cmp.Or(readyErr, fmt.Errorf("key %s %s%s", key, explanation, link.UnknownKeyReason))
 	}
-	if m.clients.countStreams(key) >= maxOperatorStreams {
-		return fmt.Errorf("key %s already has %d open streams", key, maxOperatorStreams)
-	}
-	return nil
+	return m.resources.clientStreams.Acquire(key, 1)
 }
 
 func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) error {
@@ -121,7 +98,10 @@ func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) er
 	if err := stream.Accept(status.Trust, status.Keys.Signing, func() error { return m.authorizeClient(key) }); err != nil {
 		return err
 	}
-	client := &clientStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
+	defer m.resources.clientStreams.Release(key, 1)
+	client := &clientStream{
+		stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch, processingTime: m.resources.clientTime,
+	}
 	m.clients.add(client)
 	defer m.clients.remove(client)
 	// closeInvalidStreams may have run between the authorization and the registration.
@@ -134,50 +114,78 @@ func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) er
 	requests := requestgroup.New(ctx, maxClientRequests)
 	defer requests.Wait()
 	defer cancel()
-	limiter := rate.NewLimiter(clientItemsPerSecond, clientItemsPerSecond)
-	isOwnKey := func(signer certificate.PublicKey) bool { return signer == key }
 	for {
-		request := &api.ClientRequest{}
-		if _, err := link.ReceiveBounded(stream, request); err != nil {
+		err := m.serveClientMessage(ctx, client, requests)
+		if err != nil {
 			return err
-		}
-		// A message above the burst size is an error.
-		if err := limiter.WaitN(ctx, max(1, len(request.Commands))); err != nil {
-			return err
-		}
-		if len(request.Commands) > 0 {
-			if err := m.admitCommands(request.Commands, isOwnKey, stream, request.UnreachedManagers); err != nil {
-				stream.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
-				return err
-			}
-		}
-		if !needsResponse(request) {
-			if request.ReadHeight {
-				stream.Send(m.respondToRequest(ctx, client, request))
-			}
-			continue
-		}
-		if err := m.startRequest(client, requests, request); err != nil {
-			stream.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
 		}
 	}
 }
 
-// startRequest responds to request in the background, unless the stream or its key has too much in progress.
-func (m *Manager) startRequest(client *clientStream, requests requestgroup.Group, request *api.ClientRequest) error {
-	request.Commands = nil
-	size := int64(request.SizeVT() + requestOverheadBytes)
-	if !client.requestBytes.TryAcquire(size) {
-		return fmt.Errorf("the requests of this key that are in progress would exceed %d bytes", maxKeyRequestBytes)
+// serveClientMessage receives one message, admits its commands, and starts its request. An error ends the stream.
+func (m *Manager) serveClientMessage(ctx context.Context, client *clientStream, requests requestgroup.Group) error {
+	key, request := client.stream.PeerKey(), &clientRequest{ClientRequest: &api.ClientRequest{}}
+	size, fieldCount, charge, err := link.ReceiveCharged(ctx, client.stream, request.ClientRequest, m.resources.clientTime)
+	if err != nil {
+		return err
 	}
-	if !requests.TryStart(func(ctx context.Context) {
-		defer client.requestBytes.Release(size)
-		client.stream.Send(m.respondToRequest(ctx, client, request))
-	}) {
-		client.requestBytes.Release(size)
-		return fmt.Errorf("more than %d requests are in progress", maxClientRequests)
+	// The transport accounts for the encoded message until the next one is read.
+	fieldBytes := int64(api.EstimateMemory(0, fieldCount))
+	err = m.resources.clientMemory.Acquire(key, fieldBytes)
+	if err != nil {
+		client.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
+		return err
+	}
+	defer m.resources.clientMemory.Release(key, fieldBytes)
+	queryFieldCount, queryError := request.decodeQuery()
+	fieldCount += queryFieldCount
+	cost := link.EstimateDecodeTime(size, fieldCount)
+	m.resources.clientTime.Charge(key, float64(cost-charge), time.Now())
+
+	hasNewCommands, err := m.admitClientCommands(ctx, client, request.ClientRequest)
+	if err != nil {
+		client.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
+		return err
+	}
+	request.Commands = nil
+	if !hasNewCommands || needsResponse(request) {
+		err = m.resources.clientTime.ChargeAndWait(ctx, key, float64(estimateRequestTime(request)))
+	}
+	switch {
+	case err != nil:
+		return err
+	case queryError != nil:
+		client.Send(&api.ClientResponse{Id: request.Id, Error: queryError.Error()})
+	case needsResponse(request):
+		m.startRequest(client, requests, request, api.EstimateMemory(size, fieldCount))
+	case request.ReadHeight:
+		client.Send(m.respondToRequest(ctx, client, request))
 	}
 	return nil
+}
+
+// startRequest responds to request, which holds heldBytes, in the background. It sends a refusal instead if the stream
+// or its key has too much in progress.
+func (m *Manager) startRequest(client *clientStream, requests requestgroup.Group, request *clientRequest, heldBytes int) {
+	key, size := client.stream.PeerKey(), int64(heldBytes+requestOverheadBytes)
+	err := m.resources.clientMemory.Acquire(key, size)
+	if err != nil {
+		client.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
+		return
+	}
+	isStarted := requests.TryStart(func(ctx context.Context) {
+		defer m.resources.clientMemory.Release(key, size)
+		response := m.respondToRequest(ctx, client, request)
+		// Package query has its own shares for pages and backups, so that they do not delay the key's commands.
+		bulkBytes := len(response.Read.GetResult()) + len(response.Backup.GetChunk())
+		m.resources.clientTime.Charge(key, float64(response.SizeVT()-bulkBytes)*float64(sentByteTime), time.Now())
+		client.stream.Send(response)
+	})
+	if !isStarted {
+		m.resources.clientMemory.Release(key, size)
+		refusal := fmt.Sprintf("more than %d requests are in progress", maxClientRequests)
+		client.Send(&api.ClientResponse{Id: request.Id, Error: refusal})
+	}
 }
 
 var errStreamOutdated = errors.New("the key was revoked or the epoch changed while the stream opened")

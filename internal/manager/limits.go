@@ -1,26 +1,20 @@
 package manager
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorate/quorate/internal/async/fairshare"
+)
 
 const (
-	// Gossip beyond these rates, for each peer, is dropped before any signature is verified.
-	peerReportsPerSecond  = 100
-	peerCommandsPerSecond = 4096
+	// The commands of a message are decoded, charged and verified in batches, which end at either limit.
+	maxAdmissionBatchBytes    = 256 << 10
+	maxAdmissionBatchCommands = 256
 
-	// maxAdmissionBatchBytes is the size from which the commands of a message are verified before more are decoded.
-	maxAdmissionBatchBytes = 256 << 10
-
-	// maxOperatorStreams bounds the open streams of one operator or join token.
-	maxOperatorStreams = 1024
 	// maxClientRequests bounds the outstanding requests of one client stream, commands aside.
 	maxClientRequests = 256
-	// maxKeyRequestBytes bounds the outstanding requests of all streams of one key. Each is charged its size and
-	// requestOverheadBytes, for its goroutine.
-	maxKeyRequestBytes   = 64 << 20
-	requestOverheadBytes = 8 << 10
-
-	// A client stream is read no faster than this many commands and requests a second.
-	clientItemsPerSecond = 20000
+	// requestOverheadBytes is charged for the goroutine of each outstanding request.
+	requestOverheadBytes = 16 << 10
 
 	// The scans for unresponsive workers are at least scanPausePerWorker apart for each worker, up to maxScanPause.
 	scanPausePerWorker = 40 * time.Microsecond
@@ -36,4 +30,34 @@ const (
 
 	// snapshotWritePause follows each write of a snapshot, which is about 1 ms of encoding.
 	snapshotWritePause = time.Millisecond
+)
+
+// The charges in processing time, beside the time to decode a message.
+const (
+	clientMessageTime = 25 * time.Microsecond
+	// commandTime covers the verification of a signature, and repeatedCommandTime the lookup of a known command.
+	commandTime         = 50 * time.Microsecond
+	repeatedCommandTime = 3 * time.Microsecond
+	// signedRequestTime covers the verification of a log grant, or the signing of a key offer.
+	signedRequestTime = 250 * time.Microsecond
+	// sentByteTime is charged for receipts, statuses and relayed replies, which limits a key to 62 MB/s of them.
+	sentByteTime = 8 * time.Nanosecond
+	// announcementTime is charged for each ID of a large command, for which the pool is locked.
+	announcementTime = time.Microsecond
+)
+
+// The shares of each key.
+var (
+	clientStreamLimits = fairshare.QuotaLimits{Total: 16384, KeyLimit: 1024, KeyReserve: 16}
+	clientMemoryLimits = fairshare.QuotaLimits{Total: 512 << 20, KeyLimit: 64 << 20, KeyReserve: 1 << 20}
+	clientTimeLimits   = fairshare.RateLimits{
+		TotalPerSecond: float64(time.Second), KeyPerSecond: float64(time.Second / 2), KeyBurst: float64(time.Second / 4),
+	}
+	// forwardedCommandLimits leaves most of peerCommandLimits to the copies for a leader, and to stalled commands.
+	forwardedCommandLimits = fairshare.RateLimits{TotalPerSecond: 1024 * float64(commandTime), KeyBurst: 256 * float64(commandTime)}
+
+	peerGossipTimeLimits = fairshare.RateLimits{KeyPerSecond: float64(time.Second / 8), KeyBurst: float64(time.Second / 4)}
+	// Reports and commands beyond these rates are dropped before any signature is verified.
+	peerReportLimits  = fairshare.RateLimits{KeyPerSecond: 100, KeyBurst: 100}
+	peerCommandLimits = fairshare.RateLimits{KeyPerSecond: 6144 * float64(commandTime), KeyBurst: 6144 * float64(commandTime)}
 )

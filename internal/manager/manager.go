@@ -77,11 +77,11 @@ type Manager struct {
 	metrics   *metrics
 	// throttling names the keys that exceed their shares.
 	throttling *fairshare.Monitor
+	resources  resources
 
 	// The inputs of blocks: commands, and reports of what the workers say.
 	pool                 *pool.Pool
 	verifiers            verifierCache
-	peerLimits           [certificate.ManagerCount]gossipLimits
 	witness              *witness.Witness
 	reporter             *report.Reporter
 	reports              *report.Inbox
@@ -132,7 +132,6 @@ func New(config Config) (*Manager, error) {
 		lock:          lock,
 		throttling:    fairshare.NewMonitor(config.Logger),
 		pool:          pool.New(),
-		peerLimits:    newGossipLimits(),
 		witness:       witness.New(),
 		reports:       report.NewInbox(),
 		states:        statestore.New(),
@@ -142,6 +141,7 @@ func New(config Config) (*Manager, error) {
 		reportSignal:  wait.NewSignal(),
 		statusSignal:  wait.NewSignal(),
 	}
+	m.resources = newResources(m.throttling)
 	m.pool.SetClock(config.Now)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{
@@ -169,7 +169,7 @@ func (m *Manager) createComponents() {
 	m.freshness = freshness.NewMonitor(m.replica, m.states)
 	m.dispatcher = dispatcher.New(dispatcher.Config{
 		GetStatus: m.replica.GetStatus, States: m.states, Freshness: m.freshness, Witness: m.witness,
-		ReportSignal: m.reportSignal, Now: m.config.Now, Metrics: m.metrics.dispatcher,
+		ReportSignal: m.reportSignal, Now: m.config.Now, Metrics: m.metrics.dispatcher, Throttling: m.throttling,
 	})
 	m.reporter = &report.Reporter{
 		Replica: m.replica, States: m.states, Witness: m.witness, Inbox: m.reports, Deferral: &m.statusUpdateDeferral,
@@ -178,6 +178,7 @@ func (m *Manager) createComponents() {
 	}
 	m.queries = query.NewServer(query.Config{
 		States: m.states, Freshness: m.freshness, Archive: m.archive, DataDirectory: m.config.DataDirectory, BuiltPages: m.metrics.reads,
+		Throttling: m.throttling,
 	})
 	m.backfiller = backfill.New(backfill.Config{
 		Replica: m.replica, States: m.states, Archive: m.archive, Network: m.config.Network, Logger: m.config.Logger,
@@ -243,7 +244,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			m.pool.Sweep(now)
 			m.dispatcher.AdaptDirectoryRate()
 			m.states.Prune(now)
-			m.queries.CloseIdleBackup()
+			m.queries.Prune(now)
 			if committed, status := m.states.GetLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
 				m.forwardLargeCommands(now)
 				if timeMs := committed.State.TimeMs(); timeMs != clusterTimeMs {

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/report"
+	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -136,7 +137,10 @@ func TestForgedCommandStopsTheDecodingOfItsMessage(t *testing.T) {
 	_, signed := signDenseCommands(chain, 1)
 	forged := &api.SignedCommand{Command: signed[0].Command, Signature: make([]byte, 64)}
 	undecodable := &api.SignedCommand{Command: []byte{0xff}}
-	err := newDetachedManager(chain).admitCommands([]*api.SignedCommand{forged, forged, undecodable}, func(certificate.PublicKey) bool { return true }, nil, 0)
+	manager := newDetachedManager(chain)
+	manager.resources, manager.states = newResources(nil), statestore.New()
+	manager.states.Publish(&statestore.Committed{State: chain.State})
+	err := manager.admitPeerCommands(1, []*api.SignedCommand{forged, forged, undecodable})
 	if err == nil || !strings.Contains(err.Error(), "is not signed by") {
 		t.Errorf("got error %v, expected one about the signature", err)
 	}

@@ -104,6 +104,12 @@ func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *
 	if !found || progress.WorkerIndex != workerIndex || signer < 0 || signer >= certificate.ManagerCount {
 		return false
 	}
+	if progress.Held {
+		// The state ignores what a held task's worker says about its run, so no number of reports would settle that.
+		statusUpdate = &statepb.TaskStatusUpdate{
+			TaskId: statusUpdate.TaskId, Prepared: statusUpdate.Prepared, Exited: statusUpdate.Exited,
+		}
+	}
 	stored := s.witnesses.getClaims(statusUpdate.GetTaskId())[signer]
 	return stored.addStatusUpdate(statusUpdate).omitConfirmed(progress) != stored.omitConfirmed(progress)
 }

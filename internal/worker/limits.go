@@ -44,6 +44,8 @@ const (
 
 	// logRequestsPerSecond bounds the log requests that one manager may relay. It is also the burst size.
 	logRequestsPerSecond = 50
+	// maxQueuedLogRequests is twice what an honest manager has outstanding.
+	maxQueuedLogRequests = 8
 	// logBytesPerSecond bounds the replies to them, because a manager can repeat a request while its grant lasts.
 	logBytesPerSecond = 2 << 20
 	logBurstBytes     = 16 << 20

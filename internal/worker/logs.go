@@ -1,34 +1,61 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/guard"
 )
 
-// receiveLogRequest responds to an operator's request that the manager of s has relayed. It runs on that stream's
-// goroutine, so a flood or a slow disk delays only that manager's messages. It returns the size of the reply.
-func (a *Agent) receiveLogRequest(s *managerStream, request *api.RelayMessage) int {
-	reply := &api.RelayMessage{Id: request.Id}
-	var err error
-	if reply.Body, err = a.serveLogRequest(s, request.Body); err != nil {
-		reply.Error = err.Error()
+// queueLogRequest accepts or refuses an operator's request that the manager of s has relayed. It never blocks, because
+// heartbeat replies arrive on the same stream.
+func (a *Agent) queueLogRequest(ctx context.Context, s *managerStream, request *api.RelayMessage) {
+	if s.logRequests == nil {
+		s.logRequests = make(chan *api.RelayMessage, maxQueuedLogRequests)
+		s.logServer.Go(func() { a.serveLogRequests(ctx, s) })
 	}
-	s.stream.Send(&workerpb.WorkerRequest{Relay: reply})
-	return reply.SizeVT()
+	if len(s.logRequests) < cap(s.logRequests) && a.peers[s.index].logRequestLimiter.Allow() {
+		s.logRequests <- request
+		return
+	}
+	const refusal = "the worker receives too many log requests through this manager"
+	s.stream.Send(&workerpb.WorkerRequest{Relay: &api.RelayMessage{Id: request.Id, Error: refusal}})
 }
 
-func (a *Agent) serveLogRequest(s *managerStream, request []byte) ([]byte, error) {
-	if !a.peers[s.index].logRequestLimiter.Allow() {
-		return nil, errors.New("the worker receives too many log requests through this manager")
+// serveLogRequests responds to the queued requests of s, until ctx ends.
+func (a *Agent) serveLogRequests(ctx context.Context, s *managerStream) {
+	for {
+		var request *api.RelayMessage
+		select {
+		case request = <-s.logRequests:
+		case <-ctx.Done():
+			return
+		}
+		reply := &api.RelayMessage{Id: request.Id}
+		err := panics.Call(func() (err error) {
+			reply.Body, err = a.serveLogRequest(request.Body)
+			return err
+		})
+		if err != nil {
+			reply.Error = err.Error()
+		}
+		s.stream.Send(&workerpb.WorkerRequest{Relay: reply})
+		err = waitForBudget(ctx, a.peers[s.index].logByteLimiter, reply.SizeVT())
+		if err != nil {
+			return
+		}
 	}
+}
+
+func (a *Agent) serveLogRequest(request []byte) ([]byte, error) {
 	a.mutex.Lock()
 	managers := a.guard.GetManagers()
 	nowMs, err := a.getMedianClock(time.Now())

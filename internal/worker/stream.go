@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/delta"
@@ -42,6 +44,9 @@ type managerStream struct {
 
 	// deltaBase belongs to the stream's goroutine.
 	deltaBase delta.Base
+	// logRequests is nil until the first relayed request, which starts logServer.
+	logRequests chan *api.RelayMessage
+	logServer   sync.WaitGroup
 	// hasWarned limits the log to one line about invalid assignment updates per stream.
 	hasWarned atomic.Bool
 	// awaitsDirectory is set from a directory request until its response.
@@ -53,6 +58,9 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 	s := &managerStream{index: index, stream: stream}
 	a.openStream(s)
 	defer a.closeStream(s)
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.logServer.Wait()
+	defer cancel()
 	for {
 		response := &workerpb.WorkerResponse{}
 		size, err := link.ReceiveBounded(stream, response)
@@ -73,8 +81,8 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
 		}
-		if response.Relay != nil && waitForBudget(ctx, a.peers[index].logByteLimiter, a.receiveLogRequest(s, response.Relay)) != nil {
-			return
+		if response.Relay != nil {
+			a.queueLogRequest(ctx, s, response.Relay)
 		}
 		cost := estimateCost(response, size)
 		if !isExpected {

@@ -72,16 +72,32 @@ func TestRateReturnsTheDelayAndForgetsPaidKeys(t *testing.T) {
 	require.Equal(t, 3*time.Second, rate.GetDelay("a", startTime.Add(time.Hour)))
 }
 
-func TestStreamsOfOneKeyShareItsRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		rate, startedAt := NewRate[string](Resource{}, RateLimits{KeyPerSecond: 10}), time.Now()
-		var streams sync.WaitGroup
-		for range 10 {
-			streams.Go(func() { _ = rate.ChargeAndWait(t.Context(), "a", 5) })
-		}
-		streams.Wait()
-		require.InDelta(t, 5, time.Since(startedAt).Seconds(), 0.001)
-	})
+func TestStreamsOfOneKeyContinueOneByOneAtItsRate(t *testing.T) {
+	for name, useRate := range map[string]func(rate *Rate[string], use func()){
+		"ChargeAndWait": func(rate *Rate[string], use func()) {
+			_ = rate.ChargeAndWait(context.Background(), "a", 5)
+			use()
+		},
+		"Run": func(rate *Rate[string], use func()) {
+			_ = rate.Run(context.Background(), "a", func() float64 {
+				use()
+				return 5
+			})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			rate, usedAt := NewRate[string](Resource{}, RateLimits{KeyPerSecond: 10}), make(chan time.Time, 10)
+			for range cap(usedAt) {
+				go useRate(rate, func() { usedAt <- time.Now() })
+			}
+			firstAt := <-usedAt
+			for index := 1; index < cap(usedAt); index++ {
+				require.InDelta(t, 0.5*float64(index), (<-usedAt).Sub(firstAt).Seconds(), 0.001, name)
+			}
+			synctest.Wait()
+			require.Empty(t, rate.turns)
+		})
+	}
 }
 
 func TestQueueServesEqualCostsAndANewKeyWithinOneRound(t *testing.T) {

@@ -3,8 +3,9 @@ package fairshare
 import "time"
 
 const (
-	// maxWaitStep is how often a waiting caller computes its delay again, because its share rises when other keys leave.
-	maxWaitStep = 100 * time.Millisecond
+	// A waiting caller computes its delay again after a quarter of it, or after minWaitStep if that is longer, because
+	// its share rises when other keys leave.
+	minWaitStep = 100 * time.Millisecond
 	// semaphoreReportDuration is the reportCost of a Semaphore.
 	semaphoreReportDuration = 250 * time.Millisecond
 	// maxSpareAccounts bounds the accounts that a table keeps for reuse.

@@ -1,6 +1,7 @@
 package fairshare
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -28,13 +29,29 @@ type Rate[K comparable] struct {
 
 	mutex     sync.Mutex
 	limits    RateLimits
-	accounts  accountTable[K, struct{}]
+	accounts  accountTable[K, chargeHistory]
 	updatedAt time.Time
+	// turns holds the keys that have a call of Run in progress.
+	turns map[K]*turn
+}
+
+// chargeHistory lets a waiting caller tell the usage up to its own charge from later usage.
+type chargeHistory struct {
+	// accountID differs among the successive accounts of a key.
+	accountID uint64
+	// totalCost is the sum of the account's positive costs.
+	totalCost float64
+}
+
+// turn serializes the calls of Run for one key.
+type turn struct {
+	lock        chan struct{}
+	callerCount int
 }
 
 // NewRate returns a Rate without usage.
 func NewRate[K comparable](resource Resource, limits RateLimits) *Rate[K] {
-	return &Rate[K]{resource: resource, limits: limits}
+	return &Rate[K]{resource: resource, limits: limits, turns: map[K]*turn{}}
 }
 
 // SetLimits applies limits from now on.
@@ -47,14 +64,22 @@ func (r *Rate[K]) SetLimits(limits RateLimits, now time.Time) {
 
 // Charge adds cost to the usage of key, and returns GetDelay. A negative cost is a refund.
 func (r *Rate[K]) Charge(key K, cost float64, now time.Time) time.Duration {
+	delay, _ := r.addCharge(key, cost, now)
+	return delay
+}
+
+func (r *Rate[K]) addCharge(key K, cost float64, now time.Time) (time.Duration, chargeHistory) {
 	r.mutex.Lock()
 	r.advanceTime(now)
-	delay := r.computeDelay(r.accounts.addCost(key, cost))
+	charged := r.accounts.addCost(key, cost)
+	charged.data.accountID = cmp.Or(charged.data.accountID, charged.updateNumber)
+	charged.data.totalCost += max(cost, 0)
+	delay, history := r.computeDelay(charged, 0), charged.data
 	r.mutex.Unlock()
 	if delay > 0 {
 		r.resource.RecordThrottling(key)
 	}
-	return delay
+	return delay, history
 }
 
 // GetDelay returns 0 if key may use the resource at now, and otherwise the time until it may, at its current share.
@@ -62,13 +87,29 @@ func (r *Rate[K]) GetDelay(key K, now time.Time) time.Duration {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.advanceTime(now)
-	return r.computeDelay(r.accounts.byKey[key])
+	if charged := r.accounts.byKey[key]; charged != nil {
+		return r.computeDelay(charged, 0)
+	}
+	return 0
 }
 
-// ChargeAndWait charges cost at the current time, and blocks until key may use the resource again, or ctx ends.
+// getDelayAsOf is GetDelay without the costs that have been charged after history.
+func (r *Rate[K]) getDelayAsOf(key K, history chargeHistory, now time.Time) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.advanceTime(now)
+	if charged := r.accounts.byKey[key]; charged != nil && charged.data.accountID == history.accountID {
+		return r.computeDelay(charged, charged.data.totalCost-history.totalCost)
+	}
+	return 0
+}
+
+// ChargeAndWait charges cost at the current time, and blocks until the key's usage up to that charge is within its
+// share, or ctx ends. The concurrent callers of one key thus continue one by one, in order, at the key's rate.
 func (r *Rate[K]) ChargeAndWait(ctx context.Context, key K, cost float64) error {
-	for delay := r.Charge(key, cost, time.Now()); delay > 0; delay = r.GetDelay(key, time.Now()) {
-		err := wait.Sleep(ctx, min(delay, maxWaitStep))
+	delay, history := r.addCharge(key, cost, time.Now())
+	for ; delay > 0; delay = r.getDelayAsOf(key, history, time.Now()) {
+		err := wait.Sleep(ctx, min(delay, max(minWaitStep, delay/4)))
 		if err != nil {
 			return err
 		}
@@ -76,11 +117,44 @@ func (r *Rate[K]) ChargeAndWait(ctx context.Context, key K, cost float64) error 
 	return nil
 }
 
-func (r *Rate[K]) computeDelay(charged *account[K, struct{}]) time.Duration {
-	if charged == nil {
-		return 0
+// Run calls work once key has no delay, and charges the cost that it returns. The calls for one key do not overlap, so
+// the key exceeds its share by at most one cost. If ctx ends first, Run returns its error without the call.
+func (r *Rate[K]) Run(ctx context.Context, key K, work func() (cost float64)) error {
+	keyTurn := r.countCaller(key, 1)
+	defer r.countCaller(key, -1)
+	select {
+	case keyTurn.lock <- struct{}{}:
+		defer func() { <-keyTurn.lock }()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	excess := charged.finishTime - r.accounts.virtualTime - r.limits.KeyBurst
+	err := r.ChargeAndWait(ctx, key, 0)
+	if err != nil {
+		return err
+	}
+	cost := work()
+	r.Charge(key, cost, time.Now())
+	return nil
+}
+
+// countCaller adds change to the callers of Run for key, and returns their turn.
+func (r *Rate[K]) countCaller(key K, change int) *turn {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	keyTurn := r.turns[key]
+	if keyTurn == nil {
+		keyTurn = &turn{lock: make(chan struct{}, 1)}
+		r.turns[key] = keyTurn
+	}
+	keyTurn.callerCount += change
+	if keyTurn.callerCount == 0 {
+		delete(r.turns, key)
+	}
+	return keyTurn
+}
+
+func (r *Rate[K]) computeDelay(charged *account[K, chargeHistory], ignoredCost float64) time.Duration {
+	excess := charged.finishTime - r.accounts.virtualTime - ignoredCost - r.limits.KeyBurst
 	if excess <= 0 {
 		return 0
 	}

@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
@@ -55,6 +58,9 @@ type stubStream struct {
 	// assignment is that of the newest assignment update, which updated announces.
 	assignment atomic.Pointer[[]byte]
 	updated    chan struct{}
+	// The manager sends assignment updates one at a time. probe is the newest one that has not been echoed.
+	deltaBase  delta.Base
+	probe      atomic.Uint64
 	heartbeats *time.Ticker
 	// isRegistered is set after the first request, before which a manager pushes no update.
 	isRegistered bool
@@ -71,8 +77,13 @@ func (*stubStream) ExportChannelBinding() ([]byte, error) { return nil, net.ErrC
 func (s *stubStream) Close() { s.cancel() }
 
 func (s *stubStream) Send(message api.Message) {
-	if response, _ := message.(*workerpb.WorkerResponse); response.GetAssignmentUpdate() != nil {
-		s.assignment.Store(&response.AssignmentUpdate.Assignment)
+	if response, _ := message.(*workerpb.WorkerResponse); response.GetAssignmentUpdate() != nil || response.GetAssignmentDelta() != nil {
+		expanded := &workerpb.WorkerResponse{AssignmentUpdate: response.AssignmentUpdate, AssignmentDelta: response.AssignmentDelta}
+		lo.Must0(s.deltaBase.Expand(expanded, api.MaxMessageBytes))
+		s.assignment.Store(&expanded.AssignmentUpdate.Assignment)
+		if response.Probe != 0 {
+			s.probe.Store(response.Probe)
+		}
 		select {
 		case s.updated <- struct{}{}:
 		default:
@@ -99,6 +110,7 @@ func (s *stubStream) Receive(message api.Message) error {
 		if err := assignment.UnmarshalVT(*s.assignment.Load()); err != nil {
 			return err
 		}
+		request.ProbeReply = s.probe.Swap(0)
 		request.Status = &workerpb.WorkerStatus{Complete: true, ChangeCounter: assignment.ChangeCounter}
 		for _, task := range assignment.Tasks {
 			request.Status.StatusUpdates = append(request.Status.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: task.Id, Started: true, Healthy: true})

@@ -23,20 +23,25 @@ func (d *Dispatcher) findWorker(key certificate.PublicKey) (uint32, error) {
 	return 0, fmt.Errorf("key %s %s", key, link.UnknownWorkerReason)
 }
 
-// authorizeWorker sets the index of worker, or reports that it has been removed.
+// authorizeWorker sets the index of worker, or reports that it has been removed. On success, the caller must release
+// one of the key's streams.
 func (d *Dispatcher) authorizeWorker(worker *workerStream) (isRemoved bool, err error) {
 	// Readiness is read first: a manager that replays its log or catches up may not have reached the key's enrolment.
 	key, readyError := worker.stream.PeerKey(), d.config.Freshness.CheckReady()
-	if worker.index, err = d.findWorker(key); err != nil {
-		if committed := d.config.States.GetLatest(); committed != nil && committed.State.Fleet().IsRemovedWorker(key) {
-			return true, nil
+	worker.index, err = d.findWorker(key)
+	if err != nil {
+		committed := d.config.States.GetLatest()
+		isRemoved = committed != nil && committed.State.Fleet().IsRemovedWorker(key)
+		if !isRemoved {
+			return false, cmp.Or(readyError, err)
 		}
-		return false, cmp.Or(readyError, err)
 	}
-	if d.config.Witness.GetStatusDelay(key, time.Now()) > 0 {
-		return false, errors.New("the worker has exceeded its rate of task status updates")
+	// A refused stream is not charged, or redialing would keep the worker out.
+	if d.resources.processingTime.GetDelay(key, time.Now()) > 0 {
+		return false, errors.New("the worker has exceeded its rate of messages and task status updates")
 	}
-	return false, nil
+	d.resources.processingTime.Charge(key, float64(streamOpeningTime), time.Now())
+	return isRemoved, d.resources.streams.Acquire(key, 1)
 }
 
 // waitForSnapshot delays a greeting until the manager has a state. A refusal would cost both ends another handshake.
@@ -49,9 +54,9 @@ func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
 }
 
 // admitAgent returns the first request of the stream, unless another agent uses the worker's key.
-func (d *Dispatcher) admitAgent(worker *workerStream) (*workerpb.WorkerRequest, error) {
+func (d *Dispatcher) admitAgent(worker *workerStream, receiver *workerReceiver) (*workerpb.WorkerRequest, error) {
 	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
-	request, err := newWorkerReceiver(worker.stream).receiveRequest()
+	request, err := receiver.receiveRequest()
 	if err != nil {
 		return nil, err
 	}

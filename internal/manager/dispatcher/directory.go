@@ -2,72 +2,104 @@ package dispatcher
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// newByteLimiter returns a limiter that starts with one second of bytesPerSecond.
-func newByteLimiter(bytesPerSecond int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond)
-}
-
-// serveDirectory responds to request on the goroutine of the worker's stream, and shares no lock or window with
-// assignment updates. It drops a request above the byte rates, because the worker's next one goes to another manager.
-func (d *Dispatcher) serveDirectory(worker *workerStream, request *workerpb.DirectoryRequest) error {
-	if count := len(request.Queries); count > directory.MaxQueries {
-		return fmt.Errorf("the directory request has %d queries, limit %d", count, directory.MaxQueries)
+// startDirectoryRequest responds to request in the background, unless the worker's copies are current. It shares no
+// lock or window with assignment updates. A newer request replaces one that waits for its turn.
+func (d *Dispatcher) startDirectoryRequest(worker *workerStream, request *workerpb.DirectoryRequest, requests requestgroup.Group) error {
+	if count, size := len(request.Queries), request.SizeVT(); count > directory.MaxQueries || size > maxDirectoryRequestBytes {
+		return fmt.Errorf("the directory request has %d queries and %d bytes, limits %d and %d",
+			count, size, directory.MaxQueries, maxDirectoryRequestBytes)
 	}
-	if worker.directoryLimiter == nil {
-		worker.directoryLimiter = newByteLimiter(workerDirectoryBytesPerSecond)
-	}
-	committed, now := d.config.States.GetLatest(), time.Now()
-	if !worker.canReceiveAssignment(committed) || worker.directoryLimiter.TokensAt(now) <= 0 || d.directoryLimiter.TokensAt(now) <= 0 {
+	if len(listOutdatedQueries(worker, d.config.States.GetLatest(), request)) == 0 {
 		return nil
 	}
-	update := buildDirectoryUpdate(worker, committed, request)
-	size := update.SizeVT()
-	chargeBytes(worker.directoryLimiter, now, size+len(request.Queries)*directoryQueryBytes)
-	if update != nil {
-		chargeBytes(d.directoryLimiter, now, size)
-		worker.stream.Send(&workerpb.WorkerResponse{Directory: update})
-		d.config.Metrics.DirectoryBytes.Add(float64(size))
+	isWaiting := worker.directoryRequest.Swap(request) != nil
+	if !isWaiting && !requests.TryStart(func(ctx context.Context) { d.serveDirectoryRequest(ctx, worker) }) {
+		worker.directoryRequest.Store(nil)
 	}
 	return nil
 }
 
-// AdaptDirectoryRate keeps directory updates to a share of the link's capacity, as far as the pacer has measured that.
-func (d *Dispatcher) AdaptDirectoryRate() {
-	bytesPerSecond := min(directoryWindowsPerSecond*d.pacer.GetWindowBytes(), directoryBytesPerSecond)
-	d.directoryLimiter.SetLimit(rate.Limit(bytesPerSecond))
-	d.directoryLimiter.SetBurst(bytesPerSecond / directoryWindowsPerSecond)
-}
-
-// chargeBytes takes size from limiter, whose balance may become negative.
-func chargeBytes(limiter *rate.Limiter, now time.Time, size int) {
-	for ; size > 0; size -= limiter.Burst() {
-		limiter.ReserveN(now, min(size, limiter.Burst()))
+// serveDirectoryRequest responds to worker.directoryRequest, or drops it after directoryRequestTimeout.
+func (d *Dispatcher) serveDirectoryRequest(ctx context.Context, worker *workerStream) {
+	queueContext, cancel := context.WithTimeout(ctx, directoryRequestTimeout)
+	defer cancel()
+	key, isTaken := worker.stream.PeerKey(), false
+	_ = d.resources.directoryBytes.Run(queueContext, key, func() (size float64) {
+		_ = d.resources.directorySlots.Run(queueContext, key, func() {
+			isTaken = true
+			size = float64(d.sendDirectoryUpdate(worker, worker.directoryRequest.Swap(nil)))
+			// Closing the stream must not free the slot before the link has carried the update.
+			linkContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), directoryRequestTimeout)
+			defer cancel()
+			_ = d.resources.directoryLinkBytes.ChargeAndWait(linkContext, struct{}{}, size)
+		})
+		return size
+	})
+	if !isTaken {
+		worker.directoryRequest.Store(nil)
 	}
 }
 
-// buildDirectoryUpdate returns nil if the worker's copies are current. It ignores the networks on which the worker has
-// no task.
+// sendDirectoryUpdate returns the size of the update, or 0 if it has sent none.
+func (d *Dispatcher) sendDirectoryUpdate(worker *workerStream, request *workerpb.DirectoryRequest) int {
+	update := buildDirectoryUpdate(worker, d.config.States.GetLatest(), request)
+	if update == nil {
+		return 0
+	}
+	size := update.SizeVT()
+	worker.stream.Send(&workerpb.WorkerResponse{Directory: update})
+	d.config.Metrics.DirectoryBytes.Add(float64(size))
+	return size
+}
+
+// AdaptDirectoryRate keeps directory updates to a share of the link's capacity, as far as the pacer has measured that.
+func (d *Dispatcher) AdaptDirectoryRate() {
+	bytesPerSecond := float64(min(directoryWindowsPerSecond*d.pacer.GetWindowBytes(), directoryBytesPerSecond))
+	d.resources.directoryLinkBytes.SetLimits(getDirectoryLinkLimits(bytesPerSecond), time.Now())
+	d.resources.directoryBytes.SetLimits(getDirectoryKeyLimits(bytesPerSecond), time.Now())
+}
+
+// outdatedQuery is a query whose content differs from the worker's copy of baseHeight.
+type outdatedQuery struct {
+	directory.Query
+	baseHeight uint64
+}
+
+// listOutdatedQueries ignores the networks on which the worker has no task.
+func listOutdatedQueries(worker *workerStream, committed *statestore.Committed, request *workerpb.DirectoryRequest) (outdated []outdatedQuery) {
+	if !worker.canReceiveAssignment(committed) {
+		return nil
+	}
+	root, _ := committed.State.Fleet().GetDirectory()
+	networks := committed.State.Fleet().ListWorkerNetworks(worker.index)
+	for _, requested := range request.Queries {
+		selection := directory.Selection{Scope: requested.Scope, Name: requested.Name}
+		query := directory.Query{Selection: selection, WorkerKey: worker.stream.PeerKey()}
+		isVisible := !query.IsNetwork() || networks[query.Scope]
+		if isVisible && !bytes.Equal(requested.Digest, query.ComputeDigest(query.FindContent(root))) {
+			outdated = append(outdated, outdatedQuery{query, requested.BaseHeight})
+		}
+	}
+	return outdated
+}
+
+// buildDirectoryUpdate returns nil if the worker's copies are current.
 func buildDirectoryUpdate(worker *workerStream, committed *statestore.Committed, request *workerpb.DirectoryRequest) *workerpb.DirectoryUpdate {
 	root, path := committed.State.Fleet().GetDirectory()
-	networks := committed.State.Fleet().ListWorkerNetworks(worker.index)
 	var proofs []*workerpb.DirectoryProof
 	size := 0
-	for _, requested := range request.Queries {
-		query := directory.Query{Selection: directory.Selection{Scope: requested.Scope, Name: requested.Name}, WorkerKey: worker.stream.PeerKey()}
-		if query.IsNetwork() && !networks[query.Scope] || bytes.Equal(requested.Digest, query.ComputeDigest(query.FindContent(root))) {
-			continue
-		}
-		nodes := query.Prove(root, requested.BaseHeight)
+	for _, query := range listOutdatedQueries(worker, committed, request) {
+		nodes := query.Prove(root, query.baseHeight)
 		if len(nodes) <= maxDirectoryProofBytes {
 			proofs = append(proofs, &workerpb.DirectoryProof{Scope: query.Scope, Name: query.Name, Nodes: nodes})
 		}

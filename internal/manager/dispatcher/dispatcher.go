@@ -4,7 +4,7 @@
 // updates go to the witness. A heartbeat reply renews the worker's lease (lease.go). After a commit, the changed workers
 // are queued (push.go, bulk_push.go), and each gets an assignment update (update.go) with this manager's shares of its
 // new secrets (shares.go), as fast as package pacer allows. Requests for the directory of service networks
-// (directory.go) and clients' requests for task logs (relay.go) use the same stream.
+// (directory.go) and clients' requests for task logs (relay.go) use the same stream. resources.go bounds each key's share.
 package dispatcher
 
 import (
@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/manager/freshness"
@@ -39,6 +39,8 @@ type Config struct {
 	// Now is the wall clock that heartbeat replies carry.
 	Now     func() time.Time
 	Metrics Metrics
+	// Throttling is optional.
+	Throttling *fairshare.Monitor
 }
 
 // Metrics holds the counters that a Dispatcher increments.
@@ -49,32 +51,26 @@ type Metrics struct {
 
 // Dispatcher serves the streams of all workers.
 type Dispatcher struct {
-	config  Config
-	workers *workerRegistry
-	// removedWorkerStreams maps a certificate.PublicKey to its only *transport.Stream.
-	removedWorkerStreams sync.Map
+	config    Config
+	workers   *workerRegistry
+	resources resources
 
 	// pushSignal wakes the loop that pushes to changedWorkers, and bulkSignal the one that pushes to bulkWorkers.
 	changedWorkers, bulkWorkers workerSet
 	pushSignal, bulkSignal      wait.Signal
 	pacer                       *pacer.Pacer
-	// largeSecretSlot admits one large secret at a time to the queue of pacer.
-	largeSecretSlot chan struct{}
-	// directoryLimiter counts the bytes of directory updates.
-	directoryLimiter *rate.Limiter
 }
 
 // New returns a Dispatcher without streams.
 func New(config Config) *Dispatcher {
 	workers := newWorkerRegistry()
 	return &Dispatcher{
-		config:           config,
-		workers:          workers,
-		pushSignal:       wait.NewSignal(),
-		bulkSignal:       wait.NewSignal(),
-		pacer:            pacer.New(workers.count),
-		largeSecretSlot:  make(chan struct{}, 1),
-		directoryLimiter: newByteLimiter(directoryBytesPerSecond),
+		config:     config,
+		workers:    workers,
+		pushSignal: wait.NewSignal(),
+		bulkSignal: wait.NewSignal(),
+		pacer:      pacer.New(workers.count),
+		resources:  newResources(config.Throttling),
 	}
 }
 

@@ -34,7 +34,9 @@ func (d *Dispatcher) serveAssignmentRead(ctx context.Context, worker *workerStre
 	if _, err := d.config.Freshness.WaitForRead(ctx); err != nil || worker.queuedRead.Swap(heartbeat) != nil {
 		return
 	}
-	if !d.pacer.Admit(ctx, func() { d.sendReadResponse(worker, worker.queuedRead.Swap(nil)) }) {
+	// sendAssignmentUpdate charges the response.
+	err := d.resources.responseBytes.ChargeAndWait(ctx, worker.stream.PeerKey(), 0)
+	if err != nil || !d.pacer.Admit(ctx, func() { d.sendReadResponse(worker, worker.queuedRead.Swap(nil)) }) {
 		worker.queuedRead.Store(nil)
 	}
 }
@@ -45,9 +47,6 @@ func (d *Dispatcher) sendReadResponse(worker *workerStream, heartbeat *workerpb.
 	// The latest state is loaded under the lock, so that assignment updates on a stream never go back.
 	committed := d.config.States.GetLatest()
 	if reply := d.confirmLease(worker, heartbeat); reply != nil && worker.canReceiveAssignment(committed) {
-		if !worker.supportsDeltasAndProbes.Load() {
-			worker.sentSpecs = nil
-		}
 		d.sendAssignmentUpdate(worker, committed, &workerpb.WorkerResponse{
 			Heartbeat: reply, StartedTaskIds: committed.State.Fleet().ListStartedTasks(worker.index, worker.lastStartedTaskID),
 		})

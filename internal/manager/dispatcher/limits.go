@@ -1,10 +1,13 @@
 package dispatcher
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorate/quorate/internal/async/fairshare"
+	"github.com/quorate/quorate/internal/wire/tasklog"
+)
 
 const (
-	// A worker stream is read no faster than this many messages a second.
-	workerMessagesPerSecond = 500
 	// Each goroutine that pushes assignment updates can exceed the pacer's window by one assignment update, so a nearly
 	// full window gets only one.
 	freeBytesPerPushGoroutine = 256 << 10
@@ -17,9 +20,8 @@ const (
 	// An assignment update of up to typicalWorkerTasks lists its specs on the stack.
 	typicalWorkerTasks = 32
 
-	// The stream of a removed worker lasts removedWorkerStreamDuration, and is read at this rate.
-	removedWorkerStreamDuration    = 30 * time.Second
-	removedWorkerMessagesPerSecond = 20
+	// removedWorkerStreamDuration is how long the stream of a removed worker lasts.
+	removedWorkerStreamDuration = 30 * time.Second
 	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker's timeout is
 	// 5 s.
 	maxGreetingDelay = 4 * time.Second
@@ -29,13 +31,18 @@ const (
 	maxPushedShareBytes = 64 << 10
 	// maxUnpacedSecretBytes is the size above which a requested secret waits for the pacer.
 	maxUnpacedSecretBytes = 4 << 10
+	// maxSecretNameBytes and maxDirectoryRequestBytes bound what a waiting request holds. No valid one comes near them.
+	maxSecretNameBytes       = 1 << 10
+	maxDirectoryRequestBytes = 256 << 10
 	// maxWorkerRequests bounds the outstanding reads and secret requests of one worker.
 	maxWorkerRequests = 64
-	// maxWorkerRelays bounds the relayed requests that await the response of one worker.
-	maxWorkerRelays = 64
-	// maxRelayRequestBytes and maxRelayReplyBytes bound the body of a relayed message.
-	maxRelayRequestBytes = 256 << 10
-	maxRelayReplyBytes   = 2 << 20
+	// maxWorkerRelays bounds the relayed requests that await the response of one worker, each for relayTimeout.
+	maxWorkerRelays = 4
+	relayTimeout    = 3 * tasklog.ReadTimeout
+	// maxRelayReplyBytes bounds a worker's response to a relayed request.
+	maxRelayReplyBytes = 2 << 20
+	// A relayed request counts as one more for each relayRequestUnitBytes.
+	relayRequestUnitBytes = 8 << 10
 
 	// minParallelPushes is the number of assignment updates from which they are spread over all processors.
 	minParallelPushes = 32
@@ -45,9 +52,49 @@ const (
 	workerDirectoryBytesPerSecond = 512 << 10
 	// directoryWindowsPerSecond is about half of the link, whose window holds what it delivers in 100 ms.
 	directoryWindowsPerSecond = 5
-	// directoryQueryBytes is charged to a worker for each query.
-	directoryQueryBytes = 64
+	// One worker gets at most 1/directoryKeyDivisor of the rate of all.
+	directoryKeyDivisor = 4
+	// directorySlotCount is the number of updates that are built at once.
+	directorySlotCount = 2
+	// directoryRequestTimeout is how long a request waits for its turn. The worker has asked other managers by then.
+	directoryRequestTimeout = time.Second
 	// directoryUpdateBytes is the size from which an update gets no further proof.
 	directoryUpdateBytes   = 256 << 10
 	maxDirectoryProofBytes = 15 << 20
 )
+
+// The charges to resources.processingTime. At processingTimeLimits, a worker may send 500 messages or 4,000 status
+// updates a second, after a burst that covers the largest complete status.
+const (
+	messageTime        = 20 * time.Microsecond
+	statusUpdateTime   = 2 * time.Microsecond
+	directoryQueryTime = 2 * time.Microsecond
+	// streamOpeningTime is charged for each stream, and removedWorkerMessageTime for each message of a removed worker.
+	streamOpeningTime        = time.Millisecond
+	removedWorkerMessageTime = 500 * time.Microsecond
+	// A change of an assignment causes a probe reply and a few statuses, and a task up to four status updates.
+	creditPerChange = 5 * messageTime
+	creditPerTask   = 8 * statusUpdateTime
+)
+
+// The shares of each key.
+var (
+	// An agent has one stream, and opens the next while a manager may not have noticed the end of earlier ones.
+	streamLimits         = fairshare.QuotaLimits{KeyLimit: 8}
+	processingTimeLimits = fairshare.RateLimits{KeyPerSecond: float64(10 * time.Millisecond), KeyBurst: float64(100 * time.Millisecond)}
+	// These three stay below the rates at which a worker reads its stream and serves logs. The pacer bounds the total.
+	responseByteLimits   = fairshare.RateLimits{KeyPerSecond: 4 << 20, KeyBurst: 8 << 20}
+	relayRequestLimits   = fairshare.RateLimits{KeyPerSecond: 45, KeyBurst: 40}
+	relayReplyByteLimits = fairshare.RateLimits{KeyPerSecond: 2 << 20, KeyBurst: 12 << 20}
+)
+
+// getDirectoryLinkLimits returns the limits of all directory updates together, at linkBytesPerSecond.
+func getDirectoryLinkLimits(linkBytesPerSecond float64) fairshare.RateLimits {
+	return fairshare.RateLimits{TotalPerSecond: linkBytesPerSecond, KeyBurst: linkBytesPerSecond / directoryWindowsPerSecond}
+}
+
+// getDirectoryKeyLimits returns the limits of the directory updates to one worker, at linkBytesPerSecond.
+func getDirectoryKeyLimits(linkBytesPerSecond float64) fairshare.RateLimits {
+	bytesPerSecond := min(workerDirectoryBytesPerSecond, linkBytesPerSecond/directoryKeyDivisor)
+	return fairshare.RateLimits{KeyPerSecond: bytesPerSecond, KeyBurst: bytesPerSecond}
+}

@@ -1,6 +1,8 @@
 package dispatcher
 
 import (
+	"time"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/coroutine"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -11,6 +13,10 @@ import (
 type workerReceiver struct {
 	*workerpb.WorkerRequest
 	stream transport.Stream
+	// unchargedTime is the cost of the messages since the last takeCost, invalid ones included.
+	unchargedTime time.Duration
+	// size is that of the last message.
+	size int
 
 	// decode is the job. It reads encoded, and sets WorkerRequest and err.
 	decode  func()
@@ -38,5 +44,13 @@ func (r *workerReceiver) receiveRequest() (*workerpb.WorkerRequest, error) {
 func (r *workerReceiver) UnmarshalVT(encoded []byte) error {
 	r.encoded = encoded
 	coroutine.RunJob(r.decode)
+	r.size = len(encoded)
+	r.unchargedTime += estimateRequestTime(r.WorkerRequest, r.size)
 	return r.err
+}
+
+// takeCost returns the cost of the messages since the last call.
+func (r *workerReceiver) takeCost() (cost time.Duration) {
+	cost, r.unchargedTime = r.unchargedTime, 0
+	return cost
 }

@@ -4,24 +4,23 @@ import (
 	"context"
 	"math"
 
-	"golang.org/x/time/rate"
-
-	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // serveRemovedWorker responds to each heartbeat of a removed worker with its final assignment, which it verifies like any
 // other. The worker's key can do nothing else, and the stream ends after removedWorkerStreamDuration.
-func (d *Dispatcher) serveRemovedWorker(ctx context.Context, stream transport.Stream, epoch uint64) error {
-	if previous, found := d.removedWorkerStreams.Swap(stream.PeerKey(), &stream); found {
-		(*previous.(*transport.Stream)).Close()
-	}
-	defer d.removedWorkerStreams.CompareAndDelete(stream.PeerKey(), &stream)
+func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerReceiver, epoch uint64) error {
+	stream := receiver.stream
 	ctx, cancel := context.WithTimeout(ctx, removedWorkerStreamDuration)
 	defer cancel()
 	context.AfterFunc(ctx, stream.Close)
-	for limiter := rate.NewLimiter(removedWorkerMessagesPerSecond, removedWorkerMessagesPerSecond); limiter.Wait(ctx) == nil; {
-		request, err := newWorkerReceiver(stream).receiveRequest()
+	for {
+		cost := removedWorkerMessageTime + receiver.takeCost()
+		err := d.resources.processingTime.ChargeAndWait(ctx, stream.PeerKey(), float64(cost))
+		if err != nil {
+			return err
+		}
+		request, err := receiver.receiveRequest()
 		if err != nil {
 			return err
 		}
@@ -38,5 +37,4 @@ func (d *Dispatcher) serveRemovedWorker(ctx context.Context, stream transport.St
 			})
 		}
 	}
-	return ctx.Err()
 }

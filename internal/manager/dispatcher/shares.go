@@ -3,8 +3,10 @@ package dispatcher
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state"
@@ -21,34 +23,57 @@ type secretVersion struct {
 
 var errWorkerOutdated = errors.New("the worker was removed or the epoch has ended")
 
-// serveSecretRequest learns the outcome of this manager's votes from the read wait.
-func (d *Dispatcher) serveSecretRequest(ctx context.Context, worker *workerStream, request *workerpb.SecretRequest) {
-	reply := &workerpb.SecretReply{Id: request.Id}
-	var opened *workerpb.PushedShare
-	committed, err := d.config.Freshness.WaitForRead(ctx)
-	if err == nil {
-		opened, err = d.openShare(worker, committed, secretVersion{request.Name, request.Version})
+// startSecretRequest responds to request in the background, unless the worker has too many requests in progress.
+func (d *Dispatcher) startSecretRequest(worker *workerStream, request *workerpb.SecretRequest, requests requestgroup.Group) {
+	id, requested := request.Id, secretVersion{request.Name, request.Version}
+	var refusal string
+	switch {
+	case len(requested.name) > maxSecretNameBytes:
+		refusal = fmt.Sprintf("the secret's name has %d bytes, limit %d", len(requested.name), maxSecretNameBytes)
+	case requests.TryStart(func(ctx context.Context) { d.serveSecretRequest(ctx, worker, id, requested) }):
+		return
+	default:
+		refusal = fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
 	}
+	worker.stream.Send(&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Id: id, Error: refusal}})
+}
+
+// serveSecretRequest learns the outcome of this manager's votes from the read wait. A worker repeats a request that
+// times out.
+func (d *Dispatcher) serveSecretRequest(ctx context.Context, worker *workerStream, id uint64, requested secretVersion) {
+	reply := &workerpb.SecretReply{Id: id}
+	_, err := d.config.Freshness.WaitForRead(ctx)
 	if err != nil {
 		reply.Error = err.Error()
-	} else {
-		reply.Payload, reply.Share = opened.Payload, opened.Share
+		d.sendSecretReply(ctx, worker, reply)
+		return
 	}
+	_ = d.resources.responseBytes.Run(ctx, worker.stream.PeerKey(), func() float64 {
+		// The task may have been removed during the wait for the worker's share.
+		opened, err := d.openShare(worker, d.config.States.GetLatest(), requested)
+		if err != nil {
+			reply.Error = err.Error()
+		} else {
+			reply.Payload, reply.Share = opened.Payload, opened.Share
+		}
+		d.sendSecretReply(ctx, worker, reply)
+		return float64(max(reply.SizeVT(), maxUnpacedSecretBytes))
+	})
+}
+
+func (d *Dispatcher) sendSecretReply(ctx context.Context, worker *workerStream, reply *workerpb.SecretReply) {
 	response := &workerpb.WorkerResponse{Secret: reply}
-	if response.SizeVT() <= maxUnpacedSecretBytes || !worker.supportsDeltasAndProbes.Load() {
+	if response.SizeVT() <= maxUnpacedSecretBytes {
 		worker.stream.Send(response)
 		return
 	}
-	// Assignment updates wait behind at most one secret. A worker repeats a request that times out here.
-	select {
-	case d.largeSecretSlot <- struct{}{}:
+	// Assignment updates wait behind at most one secret.
+	_ = d.resources.largeSecretSlot.Run(ctx, worker.stream.PeerKey(), func() {
 		d.pacer.Admit(ctx, func() {
 			response.Probe = d.pacer.RecordSend(worker.index, response.SizeVT())
 			worker.stream.Send(response)
 		})
-		<-d.largeSecretSlot
-	case <-ctx.Done():
-	}
+	})
 }
 
 // openSharesOfNewTasks returns the shares for the tasks of committed that no assignment update on the stream has

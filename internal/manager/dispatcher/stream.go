@@ -1,19 +1,14 @@
 package dispatcher
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/coroutine"
-	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
@@ -31,10 +26,11 @@ type workerStream struct {
 	endEpoch func(*certificate.Trust)
 	// instanceID is that of the workerpb.AgentDescription.
 	instanceID uint64
-	// directoryLimiter belongs to the goroutine that reads the stream.
-	directoryLimiter *rate.Limiter
+	// These belong to the goroutine that reads the stream. See collectAssignmentCredit.
+	creditedChangeCounter, creditedTaskID uint64
 
-	supportsDeltasAndProbes atomic.Bool
+	// directoryRequest waits for its turn.
+	directoryRequest atomic.Pointer[workerpb.DirectoryRequest]
 	// earlyRead is the read that waits for the manager's readiness, and queuedRead the one that has passed the read wait
 	// and waits for the pacer.
 	earlyRead, queuedRead atomic.Pointer[workerpb.Heartbeat]
@@ -68,13 +64,18 @@ func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream)
 	}); err != nil {
 		return err
 	}
+	defer d.resources.streams.Release(key, 1)
+	receiver := newWorkerReceiver(stream)
+	// The message that ends a stream is charged too.
+	defer func() { d.resources.processingTime.Charge(key, float64(receiver.takeCost()), time.Now()) }()
 	if isRemoved {
-		return d.serveRemovedWorker(ctx, stream, worker.epoch)
+		return d.serveRemovedWorker(ctx, receiver, worker.epoch)
 	}
-	request, err := d.admitAgent(worker)
+	request, err := d.admitAgent(worker, receiver)
 	if err != nil {
 		return err
 	}
+	worker.creditedChangeCounter = d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index)
 	d.workers.add(worker)
 	defer d.workers.remove(worker)
 	// CloseInvalidStreams may have run between the authorization and the registration.
@@ -86,38 +87,28 @@ func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream)
 	requests := requestgroup.New(ctx, maxWorkerRequests)
 	defer requests.Wait()
 	defer cancel()
-	limiter := rate.NewLimiter(workerMessagesPerSecond, workerMessagesPerSecond)
-	receiver, handleRequest := newWorkerReceiver(stream), func() { err = d.handleWorkerRequest(worker, request, requests) }
+	handleRequest := func() { err = d.handleWorkerRequest(worker, receiver, request, requests) }
 	for {
-		if coroutine.RunJob(handleRequest); err != nil {
+		coroutine.RunJob(handleRequest)
+		if err != nil {
 			return err
 		}
-		if err := cmp.Or(limiter.Wait(ctx), d.waitForStatusUpdateRate(ctx, key, request.Status)); err != nil {
-			return err
-		}
-		// The request must not stay in memory during the wait for the next one.
+		// The request must not stay in memory during the waits.
 		request = nil
-		if request, err = receiver.receiveRequest(); err != nil {
+		err = d.waitForProcessingTime(ctx, worker, receiver.takeCost())
+		if err != nil {
+			return err
+		}
+		request, err = receiver.receiveRequest()
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// waitForStatusUpdateRate blocks while the worker with key, which has just sent status, is above its rate of status
-// updates.
-func (d *Dispatcher) waitForStatusUpdateRate(ctx context.Context, key certificate.PublicKey, status *workerpb.WorkerStatus) error {
-	if len(status.GetStatusUpdates()) > 0 {
-		if delay := d.config.Witness.GetStatusDelay(key, time.Now()); delay > 0 {
-			return wait.Sleep(ctx, delay)
-		}
-	}
-	return nil
-}
-
-func (d *Dispatcher) handleWorkerRequest(worker *workerStream, request *workerpb.WorkerRequest, requests requestgroup.Group) error {
-	if request.SupportsDeltasAndProbes {
-		worker.supportsDeltasAndProbes.Store(true)
-	}
+func (d *Dispatcher) handleWorkerRequest(
+	worker *workerStream, receiver *workerReceiver, request *workerpb.WorkerRequest, requests requestgroup.Group,
+) error {
 	if request.ProbeReply != 0 {
 		d.pacer.RecordReply(request.ProbeReply)
 	}
@@ -126,7 +117,7 @@ func (d *Dispatcher) handleWorkerRequest(worker *workerStream, request *workerpb
 		if d.workers.find(worker.index) != worker {
 			return errors.New("the worker has opened a newer stream")
 		}
-		if err := d.config.Witness.RecordStatus(worker.stream.PeerKey(), request.Status, time.Now()); err != nil {
+		if err := d.config.Witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
 			return err
 		}
 		d.config.ReportSignal.Notify()
@@ -137,27 +128,34 @@ func (d *Dispatcher) handleWorkerRequest(worker *workerStream, request *workerpb
 		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
 			return err
 		}
-		if heartbeat.AcceptsPush {
+		if heartbeat.AcceptsPush && d.resources.responseBytes.GetDelay(worker.stream.PeerKey(), time.Now()) == 0 {
 			// The assignment update may have to wait for the pacer, and the lease must not.
 			d.queueRequestedPush(worker)
 		}
 		if heartbeat.Read && !heartbeat.AcceptsPush {
+			// The copy drops unknown fields, which would stay in memory during the wait.
+			heartbeat := &workerpb.Heartbeat{Number: heartbeat.Number}
 			requests.TryStart(func(ctx context.Context) { d.serveAssignmentRead(ctx, worker, heartbeat) })
 		} else if reply := d.confirmLease(worker, heartbeat); reply != nil {
 			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
 		}
 	}
-	if request.Secret != nil && !requests.TryStart(func(ctx context.Context) { d.serveSecretRequest(ctx, worker, request.Secret) }) {
-		refusal := fmt.Sprintf("more than %d requests are in progress", maxWorkerRequests)
-		worker.stream.Send(&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Id: request.Secret.Id, Error: refusal}})
+	if request.Secret != nil {
+		d.startSecretRequest(worker, request.Secret, requests)
 	}
 	if request.Directory != nil {
-		if err := d.serveDirectory(worker, request.Directory); err != nil {
+		err := d.startDirectoryRequest(worker, request.Directory, requests)
+		if err != nil {
 			return err
 		}
 	}
-	if request.Relay != nil {
-		return worker.relays.deliverReply(request.Relay)
+	if request.Relay == nil {
+		return nil
 	}
-	return nil
+	isAwaited, err := worker.relays.deliverReply(request.Relay)
+	if isAwaited {
+		// A client has caused the reply, and relayToWorker bounds those.
+		receiver.unchargedTime = estimateRequestTime(request, max(receiver.size-request.Relay.SizeVT(), 0)) - messageTime
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/statestore"
@@ -14,14 +15,17 @@ import (
 // sendMutex.
 func (d *Dispatcher) sendAssignmentUpdate(worker *workerStream, committed *statestore.Committed, response *workerpb.WorkerResponse) {
 	// The tasks of a stream's first assignment update are mostly running already.
-	if worker.sentSpecs != nil {
+	isFirst := worker.sentSpecs == nil
+	if !isFirst {
 		response.Shares = d.openSharesOfNewTasks(worker, committed)
 	}
 	response.AssignmentUpdate = worker.buildAssignmentUpdate(committed)
-	if worker.supportsDeltasAndProbes.Load() {
-		worker.deltaBase.Compress(response)
-		response.Probe = d.pacer.RecordSend(worker.index, response.SizeVT())
+	if isFirst || response.Heartbeat != nil {
+		// The worker has caused the update, by a reconnection or a read. The whole size stands for the time to build it.
+		d.resources.responseBytes.Charge(worker.stream.PeerKey(), float64(response.SizeVT()), time.Now())
 	}
+	worker.deltaBase.Compress(response)
+	response.Probe = d.pacer.RecordSend(worker.index, response.SizeVT())
 	worker.stream.Send(response)
 	d.config.Metrics.AssignmentBytes.Add(float64(response.SizeVT()))
 }

@@ -35,7 +35,10 @@ const (
 	forwardBlockCount = 4
 	forwardDelay      = 250 * time.Millisecond
 	maxForwardDelay   = 2 * time.Second
-	// maxForwardBytes bounds one call of ListStalled, apart from its last command.
+	// The signers divide maxStalledCommands in each call of ListStalled, which keeps it within what the peers accept.
+	maxStalledCommands = 256
+	stalledUnitBytes   = 16 << 10
+	// maxForwardBytes bounds one call of ListLargeToForward, apart from its last command.
 	maxForwardBytes = 1 << 20
 	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands. At one call a
 	// millisecond, that stays within the rate of gossip that the leader accepts.

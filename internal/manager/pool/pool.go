@@ -116,20 +116,19 @@ func (p *Pool) FindVerified(signed []*api.SignedCommand) []*state.Command {
 	return commands
 }
 
-// Add stores verified commands, and reports whether any was new. subscriber, which may be nil, gets their
+// Add stores verified commands, and returns those that were new. subscriber, which may be nil, gets their
 // receipts: at once for commands that have already been executed.
-func (p *Pool) Add(commands []*state.Command, subscriber Subscriber, now time.Time) bool {
+func (p *Pool) Add(commands []*state.Command, subscriber Subscriber, now time.Time) (added []*state.Command) {
 	return p.addCommands(commands, subscriber, now, false)
 }
 
 // AddForwarded is Add for commands from a peer, which may time this manager as the leader from them. A client must
 // therefore not be able to keep them out with commands that it has sent only here.
-func (p *Pool) AddForwarded(commands []*state.Command, now time.Time) bool {
+func (p *Pool) AddForwarded(commands []*state.Command, now time.Time) (added []*state.Command) {
 	return p.addCommands(commands, nil, now, true)
 }
 
-func (p *Pool) addCommands(commands []*state.Command, subscriber Subscriber, now time.Time, isForwarded bool) bool {
-	added := false
+func (p *Pool) addCommands(commands []*state.Command, subscriber Subscriber, now time.Time, isForwarded bool) (added []*state.Command) {
 	var executed []*state.Command
 	p.mutex.Lock()
 	for _, command := range commands {
@@ -144,7 +143,10 @@ func (p *Pool) addCommands(commands []*state.Command, subscriber Subscriber, now
 		case state.Executed:
 			executed = append(executed, command)
 		case state.Executable, state.Future:
-			added = p.insert(command, subscriber, now, isForwarded && !IsLarge(command.Signed)) || added
+			isInserted := p.insert(command, subscriber, now, isForwarded && !IsLarge(command.Signed))
+			if isInserted {
+				added = append(added, command)
+			}
 		case state.Dead:
 		}
 	}

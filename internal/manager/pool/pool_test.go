@@ -208,7 +208,7 @@ func TestSuccessorsCannotCrowdOutTheNextCommand(t *testing.T) {
 		commands = append(commands, chain.SignCommand(0, &api.Command{Sequence: sequence + 1, AcknowledgedSequence: sequence}))
 	}
 	pool.Add(commands[1:], nil, time.Now())
-	if pool.Size() != maxSignerCommands || !pool.Add(commands[:1], nil, time.Now()) {
+	if pool.Size() != maxSignerCommands || len(pool.Add(commands[:1], nil, time.Now())) == 0 {
 		t.Errorf("the pool holds %d commands, expected %d successors and then sequence 1", pool.Size(), maxSignerCommands)
 	}
 }
@@ -287,7 +287,7 @@ func TestOneSignerCannotFillThePoolThroughWaitingSessions(t *testing.T) {
 			pool.Add([]*state.Command{buildCommand(chain, 0, session, command.sequence, command.size)}, nil, time.Now())
 		}
 	}
-	if !pool.Add([]*state.Command{buildCommand(chain, 1, 0, 1, api.MaxCommandBytes)}, nil, time.Now()) {
+	if len(pool.Add([]*state.Command{buildCommand(chain, 1, 0, 1, api.MaxCommandBytes)}, nil, time.Now())) == 0 {
 		t.Errorf("another signer's command was dropped at %d pending bytes", pool.byteCount)
 	}
 }
@@ -295,10 +295,10 @@ func TestOneSignerCannotFillThePoolThroughWaitingSessions(t *testing.T) {
 func TestFullPoolAdmitsASignerWithASmallBacklog(t *testing.T) {
 	pool, chain := newPool(t)
 	pool.byteCount = maxBytes
-	if !pool.Add([]*state.Command{buildCommand(chain, 1, 0, 1, signerReserveBytes)}, nil, time.Now()) {
+	if len(pool.Add([]*state.Command{buildCommand(chain, 1, 0, 1, signerReserveBytes)}, nil, time.Now())) == 0 {
 		t.Error("a command within the signer's reserve was dropped")
 	}
-	if pool.Add([]*state.Command{buildCommand(chain, 1, 1, 1, 1)}, nil, time.Now()) {
+	if len(pool.Add([]*state.Command{buildCommand(chain, 1, 1, 1, 1)}, nil, time.Now())) > 0 {
 		t.Error("a command beyond the signer's reserve was admitted")
 	}
 }
@@ -308,7 +308,7 @@ func TestSessionsOfASignerAreBounded(t *testing.T) {
 	for session := range maxSignerSessions + 1 {
 		pool.Add([]*state.Command{buildCommand(chain, 0, session, 2, 1)}, nil, time.Now())
 	}
-	if pool.Size() != maxSignerSessions || !pool.Add([]*state.Command{buildCommand(chain, 0, 0, 3, 1)}, nil, time.Now()) {
+	if pool.Size() != maxSignerSessions || len(pool.Add([]*state.Command{buildCommand(chain, 0, 0, 3, 1)}, nil, time.Now())) == 0 {
 		t.Errorf("the pool holds %d commands, expected %d sessions that accept more", pool.Size(), maxSignerSessions)
 	}
 }

@@ -126,6 +126,26 @@ func (p *Pool) findReceipt(command *state.Command) *storedReceipt {
 	return &receipts.stored[index]
 }
 
+// RespondToExecuted sends subscriber the receipts of those commands that have been executed, and returns the others.
+// The commands need not be verified, because a receipt is sent only for the ID that was executed.
+func (p *Pool) RespondToExecuted(commands []*state.Command, subscriber Subscriber) (unexecuted []*state.Command) {
+	var executed []*state.Command
+	p.mutex.Lock()
+	for _, command := range commands {
+		if p.committed != nil && p.committed.Classify(command) == state.Executed {
+			executed = append(executed, command)
+		} else {
+			unexecuted = append(unexecuted, command)
+		}
+	}
+	responses := p.buildRepeatedResponses(executed)
+	p.mutex.Unlock()
+	for _, response := range responses {
+		subscriber.Send(response)
+	}
+	return unexecuted
+}
+
 // buildRepeatedResponses responds to commands that arrived after their execution.
 func (p *Pool) buildRepeatedResponses(executed []*state.Command) []*api.ClientResponse {
 	var responses []*api.ClientResponse

@@ -94,21 +94,30 @@ func (p *Pool) ListStalled(now time.Time) []*api.SignedCommand {
 	defer p.mutex.Unlock()
 	delay := min(max(forwardBlockCount*p.blockInterval, forwardDelay), maxForwardDelay)
 	var stalled []*api.SignedCommand
-	byteCount := 0
 	for _, signer := range p.backlogs {
-		for key, pending := range signer.sessions {
-			if now.Sub(pending.progressAt) < delay || now.Sub(pending.forwardedAt) < max(delay, pending.forwardedAt.Sub(p.progressAt)) {
-				continue
+		if len(stalled) >= maxStalledCommands {
+			break
+		}
+		share := max(1, maxStalledCommands/len(p.backlogs))
+		stalled = append(stalled, p.listStalledOfSigner(signer, share, delay, now)...)
+	}
+	return stalled
+}
+
+// listStalledOfSigner returns up to share commands, of which each counts once more for each stalledUnitBytes.
+func (p *Pool) listStalledOfSigner(signer *backlog, share int, delay time.Duration, now time.Time) (stalled []*api.SignedCommand) {
+	for key, pending := range signer.sessions {
+		if now.Sub(pending.progressAt) < delay || now.Sub(pending.forwardedAt) < max(delay, pending.forwardedAt.Sub(p.progressAt)) {
+			continue
+		}
+		for next := p.findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
+			if share <= 0 {
+				return stalled
 			}
-			for next := p.findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
-				if byteCount >= maxForwardBytes || len(stalled) == statepb.MaxPayloadCommands {
-					return stalled
-				}
-				if pending.forwardedAt = now; next.large != nil {
-					continue
-				}
+			pending.forwardedAt = now
+			if next.large == nil {
 				stalled = append(stalled, next.command.Signed)
-				byteCount += len(next.command.Signed.Command) + commandOverheadBytes
+				share -= 1 + estimateMemory(next.command)/stalledUnitBytes
 			}
 		}
 	}

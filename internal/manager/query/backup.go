@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,10 +12,11 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
 )
 
-// backupFile holds the snapshot of the newest backup request in an unlinked file, which a crash cannot leave behind.
+// backupFile holds the snapshot of one key's newest backup request in an unlinked file, which a crash cannot leave behind.
 type backupFile struct {
 	mutex  sync.Mutex
 	file   *os.File
@@ -22,6 +24,8 @@ type backupFile struct {
 	size   uint64
 	digest []byte
 	usedAt time.Time
+	// readBytes is the size of the chunks that have been read from file.
+	readBytes uint64
 }
 
 // closeIfIdle closes the file if no request has used it for idleTimeout. It does not wait for a running request.
@@ -38,7 +42,7 @@ func (b *backupFile) closeIfIdle(idleTimeout time.Duration) {
 func (b *backupFile) close() {
 	if b.file != nil {
 		b.file.Close()
-		b.file = nil
+		b.file, b.size, b.readBytes = nil, 0, 0
 	}
 }
 
@@ -58,41 +62,68 @@ func (b *backupFile) write(directory string, height uint64, source *state.State)
 	return nil
 }
 
-// ServeBackup returns a chunk of the snapshot at request.Height, or the latest certificate if that is 0.
-func (s *Server) ServeBackup(ctx context.Context, request *api.BackupRequest) (*api.BackupReply, error) {
+// ServeBackup returns a chunk of the snapshot at request.Height, or the latest certificate if that is 0. Each key has
+// its own file, so no key can interrupt the backup of another.
+func (s *Server) ServeBackup(
+	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest,
+) (reply *api.BackupReply, err error) {
 	if request.Height == 0 {
 		return &api.BackupReply{Certificate: s.config.States.GetLatest().Certificate}, nil
 	}
-	backup := &s.backup
-	backup.mutex.Lock()
-	defer backup.mutex.Unlock()
-	if backup.file == nil || backup.height != request.Height {
-		source, err := s.config.States.WaitForHeight(ctx, request.Height)
-		if err != nil {
-			return nil, err
+	stored, _ := s.backups.LoadOrStore(key, &backupFile{})
+	backup := stored.(*backupFile)
+	rateError := s.backupBytes.Run(ctx, key, func() float64 {
+		backup.mutex.Lock()
+		defer backup.mutex.Unlock()
+		var discardedBytes uint64
+		if backup.file == nil || backup.height != request.Height {
+			// A key that keeps changing the height pays for the snapshots that it has not read.
+			discardedBytes = backup.size - min(backup.readBytes, backup.size)
+			err = s.writeBackup(ctx, pinID{key, request.Height}, backup)
 		}
-		s.config.States.Pin(request.Height, source)
-		if err := backup.write(s.config.DataDirectory, request.Height, source); err != nil {
-			return nil, fmt.Errorf("write the snapshot at height %d: %w", request.Height, err)
+		if err == nil {
+			reply, err = backup.readChunk(request)
 		}
+		return float64(discardedBytes) + float64(len(reply.GetChunk()))
+	})
+	return reply, cmp.Or(rateError, err)
+}
+
+func (s *Server) writeBackup(ctx context.Context, id pinID, backup *backupFile) error {
+	source, err := s.waitForSource(ctx, id, nil)
+	if err != nil {
+		return err
 	}
-	backup.usedAt = time.Now()
-	reply := &api.BackupReply{Digest: backup.digest, Size: backup.size}
+	s.pinSource(id, nil, source)
+	slotError := s.backupSlot.Run(ctx, id.key, func() { err = backup.write(s.config.DataDirectory, id.height, source) })
+	if err = cmp.Or(slotError, err); err != nil {
+		return fmt.Errorf("write the snapshot at height %d: %w", id.height, err)
+	}
+	return nil
+}
+
+func (b *backupFile) readChunk(request *api.BackupRequest) (*api.BackupReply, error) {
+	b.usedAt = time.Now()
+	reply := &api.BackupReply{Digest: b.digest, Size: b.size}
 	if request.DigestOnly {
 		return reply, nil
 	}
-	if request.Offset > backup.size {
-		return nil, fmt.Errorf("offset %d is beyond the snapshot's %d bytes", request.Offset, backup.size)
+	if request.Offset > b.size {
+		return nil, fmt.Errorf("offset %d is beyond the snapshot's %d bytes", request.Offset, b.size)
 	}
-	reply.Chunk = make([]byte, min(backupChunkBytes, backup.size-request.Offset))
-	if _, err := backup.file.ReadAt(reply.Chunk, int64(request.Offset)); err != nil {
+	reply.Chunk = make([]byte, min(backupChunkBytes, b.size-request.Offset))
+	if _, err := b.file.ReadAt(reply.Chunk, int64(request.Offset)); err != nil {
 		return nil, fmt.Errorf("read the snapshot at offset %d: %w", request.Offset, err)
 	}
+	b.readBytes += uint64(len(reply.Chunk))
 	return reply, nil
 }
 
-// CloseIdleBackup releases the file of a backup that no request has used for backupDuration.
-func (s *Server) CloseIdleBackup() { s.backup.closeIfIdle(backupDuration) }
+func (s *Server) closeIdleBackups(idleTimeout time.Duration) {
+	for _, backup := range s.backups.Range {
+		backup.(*backupFile).closeIfIdle(idleTimeout)
+	}
+}
 
-// Close releases the file of a backup. No request may be running.
-func (s *Server) Close() { s.backup.closeIfIdle(0) }
+// Close releases the files of backups. No request may be running.
+func (s *Server) Close() { s.closeIdleBackups(0) }

@@ -3,16 +3,18 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/freshness"
@@ -28,84 +30,170 @@ type Config struct {
 	// DataDirectory holds the temporary file of a backup.
 	DataDirectory string
 	BuiltPages    prometheus.Counter
+	// Throttling is optional.
+	Throttling *fairshare.Monitor
 }
 
 // Server serves the reads and backups of all clients.
 type Server struct {
 	config Config
-	backup backupFile
-	// querySlots is a semaphore of maxConcurrentQueries.
-	querySlots chan struct{}
-	// archiveQuerySlots is the same for the queries that read the archive, so that they delay no others.
-	archiveQuerySlots chan struct{}
-	// changeWaitCount is the number of reads that wait for a change.
-	changeWaitCount atomic.Int64
+	// The queries that read the archive are slow, and have their own resources so that they delay no others.
+	stateQueries, archiveQueries queryResources
+	// commitChecks counts how often a waiting request has woken up after a commit.
+	commitChecks *fairshare.Rate[certificate.PublicKey]
+
+	backupBytes *fairshare.Rate[certificate.PublicKey]
+	// backupSlot admits one writer of a snapshot at a time.
+	backupSlot *fairshare.Semaphore[certificate.PublicKey]
+	// backups maps a certificate.PublicKey to its *backupFile.
+	backups sync.Map
+}
+
+// queryResources holds what the queries of one kind share. A key builds one page at a time, because of pageBytes.Run.
+type queryResources struct {
+	slots     *fairshare.Semaphore[certificate.PublicKey]
+	pageBytes *fairshare.Rate[certificate.PublicKey]
+	pins      *pinTable
+}
+
+func newQueryResources(monitor *fairshare.Monitor, kind string, pinLimits fairshare.QuotaLimits) queryResources {
+	return queryResources{
+		slots:     fairshare.NewSemaphore[certificate.PublicKey](monitor.NewResource(kind+"_time"), maxConcurrentQueries),
+		pageBytes: fairshare.NewRate[certificate.PublicKey](monitor.NewResource(kind+"_bytes"), responseByteLimits),
+		pins:      newPinTable(monitor.NewResource(kind+"_pins"), pinLimits),
+	}
 }
 
 // NewServer returns a Server, which the caller must close.
 func NewServer(config Config) *Server {
+	monitor := config.Throttling
 	return &Server{
-		config:            config,
-		querySlots:        make(chan struct{}, maxConcurrentQueries),
-		archiveQuerySlots: make(chan struct{}, maxConcurrentQueries),
+		config:         config,
+		stateQueries:   newQueryResources(monitor, "query", statePinLimits),
+		archiveQueries: newQueryResources(monitor, "history_query", historyPinLimits),
+		commitChecks:   fairshare.NewRate[certificate.PublicKey](monitor.NewResource("commit_checks"), commitCheckLimits),
+		backupBytes:    fairshare.NewRate[certificate.PublicKey](monitor.NewResource("backup_bytes"), responseByteLimits),
+		backupSlot:     fairshare.NewSemaphore[certificate.PublicKey](monitor.NewResource("backup_time"), 1),
 	}
 }
 
-// ServeRead returns one page of the query of request, as the client with key may see it.
-func (s *Server) ServeRead(ctx context.Context, key certificate.PublicKey, request *api.ReadRequest) (*api.ReadReply, error) {
-	query := &api.Query{}
-	if err := query.UnmarshalVT(request.Query); err != nil {
-		return nil, fmt.Errorf("query: %w", err)
+// Prune releases the pins and the files of backups that have expired at now.
+func (s *Server) Prune(now time.Time) {
+	s.stateQueries.pins.removeExpired(now)
+	s.archiveQueries.pins.removeExpired(now)
+	s.closeIdleBackups(backupDuration)
+}
+
+func (s *Server) getResources(query *api.Query) *queryResources {
+	if state.ReadsArchive(query) {
+		return &s.archiveQueries
 	}
+	return &s.stateQueries
+}
+
+// ServeRead returns one page of query, the decoded request.Query, as the client with key may see it.
+func (s *Server) ServeRead(
+	ctx context.Context, key certificate.PublicKey, request *api.ReadRequest, query *api.Query,
+) (*api.ReadReply, error) {
 	var committed *statestore.Committed
 	var source *state.State
 	var err error
 	reply, height := &api.ReadReply{}, request.PinnedHeight
 	if height == 0 {
 		committed, err = s.config.Freshness.WaitForRead(ctx)
-	} else if source, err = s.config.States.WaitForQuerySource(ctx, query, height); err == nil && request.WaitForChange {
-		if committed = s.waitForChange(ctx, key, query, source, height); committed == nil {
-			return reply, nil
-		}
+	} else {
+		source, err = s.waitForSource(ctx, pinID{key, height}, query)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if height != 0 && request.WaitForChange {
+		committed = s.waitForChange(ctx, key, query, source, height)
+		if committed == nil {
+			return reply, nil
+		}
 	}
 	if committed != nil {
 		source, height, reply.Certificate = committed.State, committed.Checkpoint.Height, committed.Certificate
 	}
-	result, encoded, err := s.runQuery(ctx, key, query, source)
+	built, err := s.buildPage(ctx, key, query, source, !request.DigestOnly)
 	if err != nil {
 		return nil, err
 	}
-	if len(result.NextPageToken) > 0 {
-		s.config.States.PinForQuery(query, height, source)
+	if len(built.nextToken) > 0 {
+		s.pinSource(pinID{key, height}, query, source)
 	}
-	digest := sha256.Sum256(encoded)
-	reply.Digest = digest[:]
-	if !request.DigestOnly {
-		reply.Result = encoded
-	}
+	reply.Digest, reply.Result = built.digest[:], built.encoded
 	return reply, nil
 }
 
-func (s *Server) runQuery(ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State) (*api.QueryResult, []byte, error) {
-	slots := s.querySlots
+// pinSource keeps no more of source than the later pages of query need.
+func (s *Server) pinSource(id pinID, query *api.Query, source *state.State) {
 	if state.ReadsArchive(query) {
-		slots = s.archiveQuerySlots
+		source = source.ReduceToHistory()
 	}
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-	case <-ctx.Done():
-		return nil, nil, fmt.Errorf("wait for a query slot: %w", ctx.Err())
+	s.getResources(query).pins.pinState(id, source, time.Now())
+}
+
+// waitForSource returns a state at id.height that can serve query, once that height has committed. query may be nil.
+func (s *Server) waitForSource(ctx context.Context, id pinID, query *api.Query) (*state.State, error) {
+	if pinned := cmp.Or(s.getResources(query).pins.findState(id), s.stateQueries.pins.findState(id)); pinned != nil {
+		return pinned, nil
 	}
-	s.config.BuiltPages.Inc()
-	result, err := source.QueryArchive(s.config.Archive, key, query)
-	if err != nil {
-		return nil, nil, err
+	// Each commit wakes every waiting request. Those that name a distant height must pay for that.
+	for checkCount := 0; ; checkCount++ {
+		height := s.config.States.GetLatest().Checkpoint.Height
+		if height >= id.height {
+			return s.config.States.WaitForHeight(ctx, id.height)
+		}
+		var err error
+		if checkCount >= freeCommitChecks {
+			err = s.commitChecks.ChargeAndWait(ctx, id.key, 1)
+		}
+		if err == nil {
+			_, err = s.config.States.WaitUntil(ctx, func(latest *statestore.Committed) bool { return latest.Checkpoint.Height > height })
+		}
+		if err != nil {
+			return nil, fmt.Errorf("wait for height %d: %w", id.height, err)
+		}
 	}
-	return result, api.Encode(result), nil
+}
+
+// page is one result of a query.
+type page struct {
+	// encoded is nil unless the page is to be sent.
+	encoded   []byte
+	digest    [sha256.Size]byte
+	nextToken []byte
+}
+
+// buildPage runs query within the shares of key.
+func (s *Server) buildPage(
+	ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State, isSent bool,
+) (built page, _ error) {
+	var result *api.QueryResult
+	var slotError, queryError error
+	runQuery := func() {
+		s.config.BuiltPages.Inc()
+		result, queryError = source.QueryArchive(s.config.Archive, key, query)
+		if queryError != nil {
+			return
+		}
+		encoded := api.Encode(result)
+		built.digest, built.nextToken = sha256.Sum256(encoded), result.NextPageToken
+		if isSent {
+			built.encoded = encoded
+		}
+	}
+	resources := s.getResources(query)
+	rateError := resources.pageBytes.Run(ctx, key, func() float64 {
+		slotError = resources.slots.Run(ctx, key, runQuery)
+		return float64(len(built.encoded))
+	})
+	if err := cmp.Or(rateError, slotError); err != nil {
+		return page{}, fmt.Errorf("wait for a query slot: %w", err)
+	}
+	return built, queryError
 }
 
 // hashAllPages returns a digest of the result of query, or nil if ctx ends or a segment is missing. A query with a
@@ -113,12 +201,13 @@ func (s *Server) runQuery(ctx context.Context, key certificate.PublicKey, query 
 func (s *Server) hashAllPages(ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State) []byte {
 	hasher := sha256.New()
 	for query = query.CloneVT(); ; {
-		result, encoded, err := s.runQuery(ctx, key, query, source)
+		built, err := s.buildPage(ctx, key, query, source, false)
 		if err != nil {
 			return nil
 		}
-		hasher.Write(encoded)
-		if query.PageToken = result.NextPageToken; len(query.PageToken) == 0 || query.Limit > 0 {
+		hasher.Write(built.digest[:])
+		query.PageToken = built.nextToken
+		if len(query.PageToken) == 0 || query.Limit > 0 {
 			return hasher.Sum(nil)
 		}
 	}
@@ -129,8 +218,6 @@ func (s *Server) hashAllPages(ctx context.Context, key certificate.PublicKey, qu
 func (s *Server) waitForChange(ctx context.Context, key certificate.PublicKey, query *api.Query, known *state.State, height uint64) *statestore.Committed {
 	ctx, cancel := context.WithTimeout(ctx, api.ChangeWaitTimeout)
 	defer cancel()
-	s.changeWaitCount.Add(1)
-	defer s.changeWaitCount.Add(-1)
 	knownDigest := s.hashAllPages(ctx, key, query, known)
 	for {
 		latest, err := s.config.States.WaitUntil(ctx, func(latest *statestore.Committed) bool {
@@ -144,8 +231,11 @@ func (s *Server) waitForChange(ctx context.Context, key certificate.PublicKey, q
 			return latest
 		}
 		height = latest.Checkpoint.Height
-		pause := max(changeCheckFactor*time.Since(startedAt), time.Duration(s.changeWaitCount.Load())*minChangeCheckInterval)
-		if wait.Sleep(ctx, pause) != nil {
+		err = wait.Sleep(ctx, changeCheckFactor*time.Since(startedAt))
+		if err == nil {
+			err = s.commitChecks.ChargeAndWait(ctx, key, 1)
+		}
+		if err != nil {
 			return nil
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,9 +45,6 @@ type Store struct {
 	mutex sync.Mutex
 	// recent is in ascending order of height.
 	recent []retainedState
-	pinned map[uint64]retainedState
-	// pinnedHistories holds the results of state.ReduceToHistory.
-	pinnedHistories map[uint64]retainedState
 	// uncommitted holds every executed state above the height of latest, and so each that an undecided vote names.
 	uncommitted []retainedState
 	// changed is closed when latest changes. It is nil while nobody waits.
@@ -56,9 +52,7 @@ type Store struct {
 }
 
 // New returns a Store without a state.
-func New() *Store {
-	return &Store{pinned: map[uint64]retainedState{}, pinnedHistories: map[uint64]retainedState{}}
-}
+func New() *Store { return &Store{} }
 
 // GetLatest returns nil until the replica has installed a state.
 func (s *Store) GetLatest() *Committed { return s.latest.Load() }
@@ -112,7 +106,7 @@ func (s *Store) ListPossibleStates() []*state.State {
 	return states
 }
 
-// Prune drops the retained and pinned states that have expired at now.
+// Prune drops the retained states that have expired at now.
 func (s *Store) Prune(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -120,9 +114,6 @@ func (s *Store) Prune(now time.Time) {
 	for len(s.recent) > 1 && now.After(s.recent[1].expiresAt) {
 		s.dropOldest()
 	}
-	isExpired := func(_ uint64, retained retainedState) bool { return now.After(retained.expiresAt) }
-	maps.DeleteFunc(s.pinned, isExpired)
-	maps.DeleteFunc(s.pinnedHistories, isExpired)
 }
 
 // WaitUntil returns the latest state once isSatisfied accepts it.
@@ -153,9 +144,6 @@ func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*state.State,
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if retained, found := s.pinned[height]; found {
-		return retained.state, nil
-	}
 	index, found := slices.BinarySearchFunc(s.recent, height, func(retained retainedState, height uint64) int {
 		return cmp.Compare(retained.height, height)
 	})
@@ -163,37 +151,4 @@ func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*state.State,
 		return nil, fmt.Errorf("the state at height %d is no longer held", height)
 	}
 	return s.recent[index].state, nil
-}
-
-// Pin keeps the state at height for pinDuration, for the later pages of a read. At the limit it does nothing.
-func (s *Store) Pin(height uint64, pinned *state.State) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, found := s.pinned[height]; found || len(s.pinned) < maxPinnedStates {
-		s.pinned[height] = retainedState{height, pinned, time.Now().Add(pinDuration)}
-	}
-}
-
-// PinForQuery is Pin for no more of the state than the later pages of query need.
-func (s *Store) PinForQuery(query *api.Query, height uint64, pinned *state.State) {
-	if !state.ReadsArchive(query) {
-		s.Pin(height, pinned)
-		return
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, found := s.pinnedHistories[height]; found || len(s.pinnedHistories) < maxPinnedHistories {
-		s.pinnedHistories[height] = retainedState{height, pinned.ReduceToHistory(), time.Now().Add(pinDuration)}
-	}
-}
-
-// WaitForQuerySource is WaitForHeight for a state that need only serve query.
-func (s *Store) WaitForQuerySource(ctx context.Context, query *api.Query, height uint64) (*state.State, error) {
-	s.mutex.Lock()
-	retained, found := s.pinnedHistories[height]
-	s.mutex.Unlock()
-	if found && state.ReadsArchive(query) {
-		return retained.state, nil
-	}
-	return s.WaitForHeight(ctx, height)
 }

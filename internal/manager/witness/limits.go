@@ -26,8 +26,6 @@ const (
 
 	// maxWorkerTasks bounds the status updates and the live task IDs held for one worker.
 	maxWorkerTasks = 1 << 15
-	// statusUpdateCost limits a worker to 4,000 status updates a second, after a burst of maxWorkerTasks.
-	statusUpdateCost = 250 * time.Microsecond
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
 	recentHeartbeatAge = 2 * streampb.HeartbeatInterval

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
@@ -143,32 +142,19 @@ func TestStatusUpdatesBeyondTheReportLimitFollowInTheNextReport(t *testing.T) {
 	r.expectSettled()
 }
 
-func TestStatusUpdatesAboutUnknownTasksAreRateLimitedAndExaminedOnce(t *testing.T) {
+func TestStatusUpdatesAboutUnknownTasksAreExaminedOnce(t *testing.T) {
 	r := newReporter(t, 1)
 	// The change counter claims an assignment that the committed state has yet to reach.
 	status := &workerpb.WorkerStatus{Complete: true, ChangeCounter: math.MaxUint64}
 	for taskID := range uint64(maxWorkerTasks) {
 		status.StatusUpdates = append(status.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: 1<<40 + taskID, Started: true})
 	}
-	start := time.Now()
-	statusCount := 0
-	for now := start; now.Sub(start) < time.Minute && statusCount < 100; now = now.Add(r.witness.GetStatusDelay(r.key, now)) {
-		if err := r.witness.RecordStatus(r.key, status, now); err != nil {
-			t.Fatal(err)
-		}
-		statusCount++
-	}
-	if limit := 2 + int(time.Minute/(maxWorkerTasks*statusUpdateCost)); statusCount > limit {
-		t.Errorf("the worker may send %d statuses of %d status updates in a minute, expected at most %d", statusCount, maxWorkerTasks, limit)
+	if err := r.witness.RecordStatus(r.key, status); err != nil {
+		t.Fatal(err)
 	}
 	r.expectReport(0, "for unknown tasks")
 	if queued := r.witness.observations[r.key].queuedTasks; len(queued) > 0 {
 		t.Errorf("%d status updates would be examined again for each report", len(queued))
-	}
-
-	honest := addWorker(r.chain, "north-1")
-	if err := r.witness.RecordStatus(honest, status, start); err != nil || r.witness.GetStatusDelay(honest, start) != 0 {
-		t.Errorf("another worker's first status got error %v and delay %v, expected neither", err, r.witness.GetStatusDelay(honest, start))
 	}
 }
 

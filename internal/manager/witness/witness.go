@@ -46,9 +46,6 @@ type observation struct {
 	isQueued bool
 	// index is the worker's index at the last lookup.
 	index uint32
-	// chargedUntil is the state of the rate limiter. Each status update advances it by statusUpdateCost, from the
-	// current time if that is later.
-	chargedUntil time.Time
 }
 
 // Witness is safe for concurrent use.
@@ -87,24 +84,11 @@ func (w *Witness) getObservation(key certificate.PublicKey) *observation {
 	return observed
 }
 
-// GetStatusDelay returns how long the manager must not read from the worker with key, which has exceeded its rate of
-// status updates. The delay outlasts a reconnection.
-func (w *Witness) GetStatusDelay(key certificate.PublicKey, now time.Time) time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return max(0, w.getObservation(key).chargedUntil.Add(-maxWorkerTasks*statusUpdateCost).Sub(now))
-}
-
-// RecordStatus stores the status updates of the worker with key. A status past a limit is only charged to the worker's
-// rate.
-func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.WorkerStatus, now time.Time) error {
+// RecordStatus stores the status updates of the worker with key, or none of them if status exceeds a limit.
+func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.WorkerStatus) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	observed := w.getObservation(key)
-	if observed.chargedUntil.Before(now) {
-		observed.chargedUntil = now
-	}
-	observed.chargedUntil = observed.chargedUntil.Add(time.Duration(len(status.StatusUpdates)) * statusUpdateCost)
 	for _, statusUpdate := range status.StatusUpdates {
 		if len(statusUpdate.Message) > statepb.MaxStatusUpdateMessageBytes {
 			return fmt.Errorf("status update of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), statepb.MaxStatusUpdateMessageBytes)

@@ -31,7 +31,7 @@ func deployService(chain *managertest.Chain, replicas uint32) *state.Effects {
 
 func recordStatus(t *testing.T, witness *Witness, key certificate.PublicKey, changeCounter uint64, statusUpdates ...*statepb.TaskStatusUpdate) {
 	t.Helper()
-	if err := witness.RecordStatus(key, &workerpb.WorkerStatus{ChangeCounter: changeCounter, StatusUpdates: statusUpdates}, time.Now()); err != nil {
+	if err := witness.RecordStatus(key, &workerpb.WorkerStatus{ChangeCounter: changeCounter, StatusUpdates: statusUpdates}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -67,7 +67,7 @@ func TestOversizedStatusChangesNothing(t *testing.T) {
 		"too many tasks": slices.Repeat([]*statepb.TaskStatusUpdate{{}}, maxWorkerTasks+1),
 	} {
 		witness := New()
-		if err := witness.RecordStatus(certificate.PublicKey{}, &workerpb.WorkerStatus{StatusUpdates: statusUpdates}, time.Now()); err == nil || witness.HasUnsettledWorkers() {
+		if err := witness.RecordStatus(certificate.PublicKey{}, &workerpb.WorkerStatus{StatusUpdates: statusUpdates}); err == nil || witness.HasUnsettledWorkers() {
 			t.Errorf("%s: got error %v, expected a refusal that stores nothing", name, err)
 		}
 	}

@@ -46,8 +46,8 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "no read wait for a share", file: "internal/manager/dispatcher/shares.go",
-		original:    "committed, err := d.config.Freshness.WaitForRead(ctx)",
-		replacement: "committed, err := d.config.States.GetLatest(), ctx.Err()",
+		original:    "_, err := d.config.Freshness.WaitForRead(ctx)",
+		replacement: "err := ctx.Err()",
 		test:        "internal/manager TestShareWaitsForTheCommitOfTheLastVote",
 	},
 	{

@@ -1,7 +1,12 @@
 package link
 
 import (
+	"context"
+	"time"
+
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -40,4 +45,42 @@ type boundedMessage struct {
 func (m *boundedMessage) UnmarshalVT(encoded []byte) error {
 	m.size = len(encoded)
 	return api.DecodeBounded(encoded, m.GeneratedMessage)
+}
+
+// EstimateDecodeTime returns the processing time that is charged for a message of size bytes and fieldCount fields.
+func EstimateDecodeTime(size, fieldCount int) time.Duration {
+	return time.Duration(size)*decodeTimePerByte + time.Duration(fieldCount)*decodeTimePerField
+}
+
+// EstimateMaxDecodeTime is EstimateDecodeTime for the most fields that api.DecodeBounded accepts in size bytes.
+func EstimateMaxDecodeTime(size int) time.Duration {
+	return EstimateDecodeTime(size, min(size/2, api.MaxMessageFields))
+}
+
+// ReceiveCharged is ReceiveCounted that first charges EstimateMaxDecodeTime to the peer's key, and waits for the key's
+// share. It returns the charge, of which the caller refunds what the message has not needed. A charge afterwards would
+// let each stream of a key have one expensive message decoded at the same time.
+func ReceiveCharged(
+	ctx context.Context, stream transport.Stream, message api.GeneratedMessage, timeRate *fairshare.Rate[certificate.PublicKey],
+) (size, fieldCount int, charge time.Duration, err error) {
+	charged := &chargedMessage{countedMessage: countedMessage{GeneratedMessage: message}}
+	charged.waitForShare = func(size int) error {
+		charge = EstimateMaxDecodeTime(size)
+		return timeRate.ChargeAndWait(ctx, stream.PeerKey(), float64(charge))
+	}
+	err = stream.Receive(charged)
+	return charged.size, charged.fieldCount, charge, err
+}
+
+type chargedMessage struct {
+	countedMessage
+	waitForShare func(size int) error
+}
+
+func (m *chargedMessage) UnmarshalVT(encoded []byte) error {
+	err := m.waitForShare(len(encoded))
+	if err != nil {
+		return err
+	}
+	return m.countedMessage.UnmarshalVT(encoded)
 }

@@ -24,6 +24,9 @@ const (
 	// maxReconfigurationBytes is the largest encoded api.Reconfiguration. One with short names and addresses has about
 	// 900 bytes.
 	maxReconfigurationBytes = 8 << 10
+	// decodeTimePerByte covers decryption and copies, and decodeTimePerField the allocation of a submessage.
+	decodeTimePerByte  = time.Nanosecond
+	decodeTimePerField = 100 * time.Nanosecond
 	// maxRemoteTextBytes is how much of a peer's text QuoteRemoteText keeps.
 	maxRemoteTextBytes = 256
 )

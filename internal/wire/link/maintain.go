@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -178,7 +179,14 @@ func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers
 		}
 	})
 	stop := context.AfterFunc(ctx, interrupt)
-	if d.config.Serve(ctx, managers, d.index, stream); !stop() {
+	err := panics.Call(func() error {
+		d.config.Serve(ctx, managers, d.index, stream)
+		return nil
+	})
+	if err != nil {
+		d.config.OnError(d.index, err)
+	}
+	if !stop() {
 		interrupt()
 	}
 	return stream.releaseConnection()

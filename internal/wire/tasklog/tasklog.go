@@ -57,6 +57,15 @@ func RespondToRequest(
 	return api.Encode(&api.LogReply{SealedChunks: sealed, Signature: signature}), nil
 }
 
+// CheckRequest returns why RespondToRequest would refuse encodedRequest, or nil. A manager relays no other request.
+func CheckRequest(encodedRequest []byte, managers *certificate.Managers, nowMs int64) error {
+	request, err := decodeRequest(encodedRequest)
+	if err == nil {
+		_, err = verifyGrant(request.Grant, managers, nowMs)
+	}
+	return err
+}
+
 // readChunks leaves the cursors pending that it has not reached within ReadTimeout.
 func readChunks(source Source, service string, cursors []*api.LogCursor) *api.LogChunks {
 	chunks, startedAt := &api.LogChunks{}, time.Now()
