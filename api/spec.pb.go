@@ -397,8 +397,11 @@ type ServiceSpec struct {
 	Restart   *RestartPolicy `protobuf:"bytes,10,opt,name=restart,proto3" json:"restart,omitempty"`
 	// Disruption budget: how many replicas drains and rebalances may move at once. 0 selects the default.
 	MaxDisruptions uint32 `protobuf:"varint,11,opt,name=max_disruptions,json=maxDisruptions,proto3" json:"max_disruptions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The tasks run to completion, and a deploy waits for that. It needs the restart condition on-failure or none.
+	// From feature level 3.
+	Job           bool `protobuf:"varint,40,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceSpec) Reset() {
@@ -506,6 +509,13 @@ func (x *ServiceSpec) GetMaxDisruptions() uint32 {
 		return x.MaxDisruptions
 	}
 	return 0
+}
+
+func (x *ServiceSpec) GetJob() bool {
+	if x != nil {
+		return x.Job
+	}
+	return false
 }
 
 // TaskSpec is all that a worker needs to run a task. A change to it replaces the service's tasks.
@@ -2459,7 +2469,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"quorate.v1\"/\n" +
 	"\x05Label\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xcd\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xdf\x03\n" +
 	"\vServiceSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12)\n" +
@@ -2472,7 +2482,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\brollback\x18\t \x01(\v2\x18.quorate.v1.UpdatePolicyR\brollback\x123\n" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x19.quorate.v1.RestartPolicyR\arestart\x12'\n" +
-	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptionsB\v\n" +
+	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptions\x12\x10\n" +
+	"\x03job\x18( \x01(\bR\x03jobB\v\n" +
 	"\t_replicas\"\xc7\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +

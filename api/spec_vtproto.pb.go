@@ -51,6 +51,7 @@ func (m *ServiceSpec) CloneVT() *ServiceSpec {
 	r.Rollback = m.Rollback.CloneVT()
 	r.Restart = m.Restart.CloneVT()
 	r.MaxDisruptions = m.MaxDisruptions
+	r.Job = m.Job
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make([]*Label, len(rhs))
 		for k, v := range rhs {
@@ -786,6 +787,9 @@ func (this *ServiceSpec) EqualVT(that *ServiceSpec) bool {
 		return false
 	}
 	if this.MaxDisruptions != that.MaxDisruptions {
+		return false
+	}
+	if this.Job != that.Job {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1863,6 +1867,18 @@ func (m *ServiceSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Job {
+		i--
+		if m.Job {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MaxDisruptions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDisruptions))
@@ -3738,6 +3754,9 @@ func (m *ServiceSpec) SizeVT() (n int) {
 	if m.MaxDisruptions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxDisruptions))
 	}
+	if m.Job {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4967,6 +4986,26 @@ func (m *ServiceSpec) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Job", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Job = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,6 +18,12 @@ import (
 	"github.com/quorate/quorate/internal/spec/registry"
 )
 
+// retriedStatuses omits the library's default 429. A pull limit lasts for hours, and each retry counts against it.
+var retriedStatuses = []int{
+	http.StatusRequestTimeout, http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable,
+	http.StatusGatewayTimeout,
+}
+
 // ResolveDigest returns image followed by the digest that its tag names now. For an image with several platforms, that
 // is the digest of their index. An image that has a digest is returned without a request.
 func ResolveDigest(ctx context.Context, image string) (string, error) {
@@ -27,6 +33,7 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 	}
 	options := []remote.Option{
 		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(tlsOnlyTransport{remote.DefaultTransport}),
+		remote.WithRetryStatusCodes(retriedStatuses...),
 	}
 	// HEAD does not count against pull limits, but its errors have no text, and a registry may omit the digest.
 	descriptor, err := remote.Head(location, options...)
@@ -37,7 +44,11 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 		}
 		descriptor = &manifest.Descriptor
 	}
-	return image + "@" + descriptor.Digest.String(), nil
+	pinned := image + "@" + descriptor.Digest.String()
+	if _, _, err := parseImage(pinned); err != nil {
+		return "", err
+	}
+	return pinned, nil
 }
 
 // LoadCredentials returns this user's credentials for the registry of image, as the value of a secret for
@@ -62,6 +73,10 @@ func parseImage(image string) (reference.Named, name.Reference, error) {
 	parsed, err := registry.ParseImage(image)
 	if err != nil {
 		return nil, nil, err
+	}
+	if digested, hasDigest := parsed.(reference.Digested); hasDigest && digested.Digest().Algorithm() != "sha256" {
+		algorithm := digested.Digest().Algorithm()
+		return nil, nil, fmt.Errorf("the digest of image %q uses %s, expected sha256", reference.FamiliarName(parsed), algorithm)
 	}
 	location, err := name.ParseReference(parsed.String())
 	return parsed, location, err

@@ -3,7 +3,9 @@ package images
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-containerregistry/pkg/name"
@@ -82,4 +84,25 @@ func TestOnlyLoopbackMayUsePlainHTTP(t *testing.T) {
 			t.Errorf("%s gives %v", url, err)
 		}
 	}
+}
+
+func TestRateLimitIsReportedWithoutRetries(t *testing.T) {
+	startRegistry(t)
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "/manifests/") {
+			requestCount.Add(1)
+			response.Header().Set("Retry-After", "3600")
+			http.Error(response, `{"errors":[{"code":"TOOMANYREQUESTS","message":"pull rate limit"}]}`, http.StatusTooManyRequests)
+		}
+	}))
+	defer server.Close()
+	_, err := ResolveDigest(t.Context(), server.Listener.Addr().String()+"/web:1")
+	require.ErrorContains(t, err, "pull rate limit")
+	require.EqualValues(t, 2, requestCount.Load(), "expected one HEAD, and one GET for the text of the error")
+}
+
+func TestUnsupportedDigestAlgorithmIsNamed(t *testing.T) {
+	_, err := ResolveDigest(t.Context(), "127.0.0.1:1/web@sha512:"+strings.Repeat("0", 128))
+	require.ErrorContains(t, err, "uses sha512, expected sha256")
 }

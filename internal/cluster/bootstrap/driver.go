@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -39,13 +40,21 @@ func getContainerDirectory(workerDirectory string) string {
 	return filepath.Join(workerDirectory, "containers")
 }
 
-// SelectDriver returns name or, if it is empty, the default: the process driver, unless the worker runs containers
-// already. A forgotten flag thus abandons none.
-func SelectDriver(workerDirectory, name string) string {
-	switch {
-	case name != "":
+// SelectDriver returns name or, if it is empty, the default. A new worker runs containers unless it allows commands.
+// An enrolled worker keeps its runtime, so that neither an upgrade nor a forgotten flag abandons its tasks.
+func SelectDriver(workerDirectory, name string, allowsCommands bool) string {
+	if name != "" {
 		return name
-	case docker.HasBeenOpened(getContainerDirectory(workerDirectory)):
+	}
+	if _, err := LoadWorker(workerDirectory); errors.Is(err, fs.ErrNotExist) && !allowsCommands {
+		return DockerDriver
+	}
+	return findEarlierDriver(workerDirectory)
+}
+
+// findEarlierDriver returns the driver that may have left tasks of the worker in workerDirectory.
+func findEarlierDriver(workerDirectory string) string {
+	if docker.HasBeenOpened(getContainerDirectory(workerDirectory)) {
 		return DockerDriver
 	}
 	return ProcessDriver
@@ -54,9 +63,9 @@ func SelectDriver(workerDirectory, name string) string {
 // OpenDriver opens the driver of the worker in workerDirectory. It refuses a change between containers and stand-ins
 // while tasks of the earlier driver run, because no agent would ever stop them.
 func OpenDriver(ctx context.Context, workerDirectory string, options DriverOptions) (_ driver.Driver, closeDriver func(context.Context) error, err error) {
-	options.Name = SelectDriver(workerDirectory, options.Name)
+	options.Name = SelectDriver(workerDirectory, options.Name, options.AllowCommands)
 	earlier := options
-	earlier.Name, earlier.StopsTasksOnClose = SelectDriver(workerDirectory, ""), false
+	earlier.Name, earlier.StopsTasksOnClose = findEarlierDriver(workerDirectory), false
 	if (earlier.Name == DockerDriver) != (options.Name == DockerDriver) {
 		if err := retireDriver(ctx, workerDirectory, earlier); err != nil {
 			return nil, nil, fmt.Errorf("change from the %s driver to the %s driver: %w", earlier.Name, options.Name, err)

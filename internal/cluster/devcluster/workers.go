@@ -66,7 +66,7 @@ func (c *Cluster) startWorkers(ctx context.Context) error {
 			return err
 		}
 		flags := []string{
-			"--stop-tasks-on-exit", fmt.Sprintf("--allow-commands=%t", c.config.AllowCommands), "--driver", bootstrap.SelectDriver(directory, c.config.Driver),
+			"--stop-tasks-on-exit", fmt.Sprintf("--allow-commands=%t", c.config.AllowCommands), "--driver", bootstrap.SelectDriver(directory, c.config.Driver, true),
 		}
 		if err := c.startNode(name, func() error { return c.nodes.StartWorker(name, flags...) }); err != nil {
 			return err
@@ -89,7 +89,7 @@ func (c *Cluster) enrolWorker(ctx context.Context, directory, region string) err
 		return err
 	}
 	key, runtime := identity.Key.Public(), api.Runtime_RUNTIME_STAND_IN
-	if bootstrap.SelectDriver(directory, c.config.Driver) == bootstrap.DockerDriver {
+	if bootstrap.SelectDriver(directory, c.config.Driver, true) == bootstrap.DockerDriver {
 		runtime = api.Runtime_RUNTIME_CONTAINER
 	}
 	return c.Client.Execute(ctx, &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: &api.WorkerSpec{
@@ -115,7 +115,9 @@ func (c *Cluster) stopLeftoverTasks() error {
 	var group errgroup.Group
 	for index := range c.countWorkerDirectories() {
 		group.Go(func() error {
-			_, closeDriver, err := bootstrap.OpenDriver(ctx, c.getWorkerDirectory(index), bootstrap.DriverOptions{StopsTasksOnClose: true})
+			directory := c.getWorkerDirectory(index)
+			options := bootstrap.DriverOptions{Name: bootstrap.SelectDriver(directory, "", true), StopsTasksOnClose: true}
+			_, closeDriver, err := bootstrap.OpenDriver(ctx, directory, options)
 			if err != nil {
 				return err
 			}

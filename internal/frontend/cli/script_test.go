@@ -56,6 +56,7 @@ func TestScripts(t *testing.T) {
 			// The race detector otherwise delays each exit by a second.
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			serverPath, err := exec.LookPath("test-server")
+			env.Setenv("DOCKER_HOST", "unix://"+filepath.Join(env.WorkDir, "absent"))
 			env.Setenv("BIN", filepath.Dir(serverPath))
 			started := newBackground(env.T(), env.WorkDir)
 			env.Values[backgroundKey{}] = started

@@ -25,7 +25,7 @@ var enforcedKeys = slices.Concat(
 		"user group_add.[] hostname labels.[] sysctls.* sysctls.[] read_only init tty stdin_open cap_add.[] cap_drop.[] security_opt.[] "+
 		"extra_hosts.* extra_hosts.[] dns.[] dns_search dns_search.[] dns_opt.[] shm_size privileged network_mode pid ipc tmpfs tmpfs.[] "+
 		"ulimits.*.* cpus mem_limit mem_reservation pids_limit"),
-	expandKeys("services.*.volumes.[].", "type source target read_only consistency volume.nocopy bind.propagation bind.create_host_path tmpfs.*"),
+	expandKeys("services.*.volumes.[].", "type source target read_only consistency volume.nocopy bind.propagation tmpfs.*"),
 	expandKeys("services.*.healthcheck.", "test test.[] interval timeout retries start_period start_interval disable"),
 	expandKeys("services.*.deploy.", "mode replicas labels.[] update_config.* rollback_config.* restart_policy.* "+
 		"placement.constraints.[] placement.preferences.[].spread placement.max_replicas_per_node "+
@@ -71,6 +71,7 @@ func reportUnenforcedKeys(project *types.Project, attributes []loader.Unsupporte
 		_, isDisabled := project.DisabledServices[service]
 		switch {
 		case isDisabled, attribute.Path.Matches("networks.*.driver") && value == "overlay":
+		case attribute.Path.Matches("services.*.volumes.[].bind.create_host_path") && !requestsHostPath(attribute.Value):
 		case slices.ContainsFunc(restrictingKeys, attribute.Path.Matches) && !slices.Contains(unrestrictedValues, value):
 			return fmt.Errorf("%s: %w", formatKey(parts), newRestrictionError(value))
 		case slices.ContainsFunc(contentKeys, attribute.Path.Matches):
@@ -82,4 +83,11 @@ func reportUnenforcedKeys(project *types.Project, attributes []loader.Unsupporte
 		}
 	}
 	return nil
+}
+
+// requestsHostPath reports whether a file itself sets create_host_path. The library also sets the key for the short
+// syntax, with a type of its own, although Swarm creates no path for that.
+func requestsHostPath(value any) bool {
+	_, isImplied := value.(types.OptOut)
+	return !isImplied && fmt.Sprint(value) != "false"
 }

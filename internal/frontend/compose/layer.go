@@ -129,12 +129,17 @@ func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConf
 		}
 		files = append(files, File{Path: path, Content: content})
 	}
-	for index, path := range include.EnvFile {
-		include.EnvFile[index] = resolvePath(path)
-	}
-	defaults, err := dotenv.GetEnvFromFile(environment, include.EnvFile)
-	if err != nil {
-		return err
+	defaults := types.Mapping{}
+	for _, path := range include.EnvFile {
+		text, err := readTextFile(resolvePath(path))
+		if err != nil {
+			return err
+		}
+		variables, err := dotenv.UnmarshalWithLookup(text, environment.Clone().Merge(defaults).Resolve)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		maps.Copy(defaults, variables)
 	}
 	return r.readFiles(ctx, files, resolvePath(cmp.Or(include.ProjectDirectory, filepath.Dir(files[0].Path))), environment.Clone().Merge(defaults), includers)
 }

@@ -134,11 +134,15 @@ func TestFileGivesTheSameStackHoweverItWasSaved(t *testing.T) {
 	}
 }
 
-func TestEnvironmentFileFromWindows(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "web.env")
-	require.NoError(t, os.WriteFile(path, []byte("\ufeffA=1\r\n# comment\r\nB=\"two words\"\r\n"), 0o600))
-	stack := loadContents(t, "services: {web: {image: nginx, env_file: ["+path+"]}}")
-	expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" env: ["A=1", "B=\"two words\""] }`)
+func TestEnvironmentFileWithAnyLineEndings(t *testing.T) {
+	for _, content := range []string{
+		"\ufeffA=1\r\n# comment\r\nB=\"two words\"\r\n", "# comment\rA=1\rB=\"two words\"\r", "A=1\r\r\nB=\"two words\"",
+	} {
+		path := filepath.Join(t.TempDir(), "web.env")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		stack := loadContents(t, "services: {web: {image: nginx, env_file: ["+path+"]}}")
+		expectServices(t, stack.Services, `name: "shop_web" stack: "shop" task { image: "nginx" env: ["A=1", "B=\"two words\""] }`)
+	}
 }
 
 func TestQuotedOperatorsAndNoBreakSpacesStayInTheCommand(t *testing.T) {

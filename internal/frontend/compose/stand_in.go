@@ -10,6 +10,9 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
+// StandInNotice is the notice of each deploy whose tasks are stand-ins.
+const StandInNotice = "no worker runs containers, so the tasks are stand-ins, which pull and run no image"
+
 // AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss. It does nothing if
 // the tasks will be containers. current is the service's task spec until now, or nil.
 func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *api.ClusterInfo) (notices []string) {
@@ -17,17 +20,21 @@ func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *ap
 	if task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
 		return nil
 	}
+	if cluster.GetFleet().GetContainerWorkers() == 0 {
+		notices = append(notices, StandInNotice)
+	}
 	for _, port := range task.Ports {
 		if port.Ingress != 0 {
 			port.Published, port.Ingress = port.Ingress, 0
-			notices = []string{"stand-ins have no routing mesh, so each replica reserves its published ports on its own worker"}
+			notices = append(notices, "stand-ins have no routing mesh, so each replica reserves its published ports on its own worker")
 		}
 	}
+	notices = slices.Compact(notices)
 	if len(task.Networks) == 1 && task.Networks[0].Name == service.Stack+"_"+defaultNetwork && !task.Networks[0].Internal {
 		task.Networks = nil
 	}
 	if settings := listContainerSettings(task); len(settings) > 0 {
-		notices = append(notices, "no worker runs containers, and stand-ins ignore "+strings.Join(settings, ", "))
+		notices = append(notices, "stand-ins ignore "+strings.Join(settings, ", "))
 	}
 	if cluster.GetFeatureLevel() < 2 {
 		notices = append(notices, reduceToLevel1(task)...)

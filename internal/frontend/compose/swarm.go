@@ -91,7 +91,7 @@ var Modes = map[string]Mode{
 
 // Apply sets the mode of service, whose restart policy is final. A job is a service that does not restart a task that succeeds.
 func (m Mode) Apply(service *api.ServiceSpec) {
-	service.Global = m.IsGlobal
+	service.Global, service.Job = m.IsGlobal, m.IsJob
 	if m.IsJob && service.Restart.GetCondition() == api.RestartCondition_RESTART_CONDITION_ANY {
 		service.Restart = cmp.Or(service.Restart, &api.RestartPolicy{})
 		service.Restart.Condition = api.RestartCondition_RESTART_CONDITION_ON_FAILURE

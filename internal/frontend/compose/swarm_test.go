@@ -37,7 +37,15 @@ func TestKeysMeanWhatTheyMeanInSwarm(t *testing.T) {
 		{"real-time signal", "stop_signal: SIGRTMIN+3", "", `task { stop_signal: "37" }`, ""},
 		{"rollback of a rollback", "deploy: {rollback_config: {failure_action: rollback, monitor: 0s}}", "", `task {} rollback {}`, ""},
 		{"restart", "restart: 'on-failure:3'", "", `task {} restart { condition: RESTART_CONDITION_ON_FAILURE max_attempts: 3 }`, ""},
-		{"job", "deploy: {mode: global-job}", "", `task {} global: true restart { condition: RESTART_CONDITION_ON_FAILURE }`, ""},
+		{"job", "deploy: {mode: global-job}", "", `task {} global: true job: true restart { condition: RESTART_CONDITION_ON_FAILURE }`, ""},
+		{
+			"created host path", "volumes: [{type: bind, source: /a, target: /b, bind: {create_host_path: true}}]", "",
+			`task { container { mounts { type: MOUNT_TYPE_BIND source: "/a" target: "/b" } } }`, "volumes.bind.create_host_path",
+		},
+		{
+			"existing host path", "volumes: ['/a:/a', {type: bind, source: /a, target: /b, bind: {create_host_path: false}}]", "",
+			`task { container { mounts [{type: MOUNT_TYPE_BIND source: "/a" target: "/a"}, {type: MOUNT_TYPE_BIND source: "/a" target: "/b"}] } }`, "",
+		},
 		{"unpublished port", "ports: [80]", "", `task { ports { target: 80 } }`, "not published"},
 		{"placeholder", "hostname: 'a{{.Task.Slot}}'", "", `task { container { hostname: "a{{.Task.Slot}}" } }`, ""},
 		{
@@ -69,7 +77,7 @@ func TestIncludeAndExtendsReadNoDotEnvFile(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "sub"), 0o700))
 	for name, content := range map[string]string{
-		".env": "TAG=leaked\n", "sub/.env": "TAG=leaked\n", "sub/app.env": "A=pa$word #9\n", "named.env": "NAME=named\n",
+		".env": "TAG=leaked\n", "sub/.env": "TAG=leaked\n", "sub/app.env": "A=pa$word #9\n", "named.env": "# comment\rNAME=named\r",
 		"sub/outer.yml": "include: [inner.yml]",
 		"sub/inner.yml": "services: {web: {extends: {file: base.yml, service: base}, environment: [TAG]}}",
 		"sub/base.yml":  "services: {base: {image: '$NAME:${TAG:-1}', env_file: app.env, command: a (b)}}",
@@ -97,8 +105,8 @@ func TestAdaptToCluster(t *testing.T) {
 			&api.ClusterInfo{FeatureLevel: 2, Fleet: &api.FleetSummary{ContainerWorkers: 1}},
 			`entrypoint_length: 1 container { user: "u" } ports { target: 2 ingress: 1 } networks { name: "shop_default" aliases: "web" }`, 0,
 		},
-		{&api.ClusterInfo{FeatureLevel: 2}, `entrypoint_length: 1 container { user: "u" } ports { target: 2 published: 1 }`, 2},
-		{&api.ClusterInfo{FeatureLevel: 1}, `ports { target: 2 published: 1 }`, 3},
+		{&api.ClusterInfo{FeatureLevel: 2}, `entrypoint_length: 1 container { user: "u" } ports { target: 2 published: 1 }`, 3},
+		{&api.ClusterInfo{FeatureLevel: 1}, `ports { target: 2 published: 1 }`, 4},
 	} {
 		stack, expected := loadContents(t, "services: {web: {image: a, entrypoint: b, user: u, ports: ['1:2']}}"), &api.ServiceSpec{}
 		require.NoError(t, prototext.Unmarshal([]byte(header+`task { image: "a" command: "b" `+test.expected+"}"), expected))

@@ -1,7 +1,6 @@
 package compose
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -35,17 +34,27 @@ func SplitCommand(text string) (words []string, notice string, err error) {
 // ReadEnvironmentFile returns the KEY=VALUE entries of a file in the format of Docker's --env-file. Values are literal:
 // quotes, # and $ mean nothing in them. A line without = takes its value from lookUp, and is omitted if that has none.
 func ReadEnvironmentFile(path string, lookUp func(key string) (string, bool)) ([]string, error) {
-	content, err := readFile(path, MaxFileBytes)
+	text, err := readTextFile(path)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := kvfile.ParseFromReader(transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(encoding.Nop.NewDecoder())), lookUp)
+	entries, err := kvfile.ParseFromReader(strings.NewReader(text), lookUp)
 	if err != nil {
 		// The library lists the bytes of a line that is not UTF-8, which may be a password.
 		cause, _, _ := strings.Cut(err.Error(), ": [")
 		return nil, fmt.Errorf("%s: %s", path, cause)
 	}
 	return entries, nil
+}
+
+// readTextFile decodes a file by its byte order mark, and converts its line endings to LF.
+func readTextFile(path string) (string, error) {
+	content, err := readFile(path, MaxFileBytes)
+	if err != nil {
+		return "", err
+	}
+	text, _, err := transform.String(unicode.BOMOverride(encoding.Nop.NewDecoder()), string(content))
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), err
 }
 
 func readFile(path string, maxBytes int) ([]byte, error) {

@@ -25,10 +25,11 @@ func (g *gateway) listCommandRoutes() []route {
 		{
 			method: http.MethodPut, path: servicePath, operationID: "deployService", summary: "Create a service or replace its spec",
 			parameters: deployParameters,
+			switches:   map[string]string{detachParameter: "Respond at the receipt, without waiting for the end of a job."},
 			describeBody: func(schemas apijson.Schemas) apijson.Object {
 				return schemas.DescribeMessage((&api.ServiceSpec{}).ProtoReflect().Descriptor())
 			},
-			describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseDeploy),
+			describeResponse: describeOutcomeSchema, handle: g.deployService,
 		},
 		{
 			method: http.MethodPost, path: servicePath + "/scale", operationID: "scaleService", summary: "Set a service's replica count",
@@ -108,26 +109,34 @@ func (g *gateway) suspendOperator(ctx context.Context, request *http.Request) (a
 	return g.newCommandHandler(parseSuspend)(ctx, request)
 }
 
-func (g *gateway) newCommandHandler(parse func(*http.Request, []byte) (*api.Operation, error)) func(context.Context, *http.Request) (any, error) {
+// operationParser returns the operation of a request with a body.
+type operationParser func(*http.Request, []byte) (*api.Operation, error)
+
+func (g *gateway) newCommandHandler(parse operationParser) func(context.Context, *http.Request) (any, error) {
 	return func(ctx context.Context, request *http.Request) (any, error) {
-		body, err := io.ReadAll(request.Body)
-		if err != nil {
-			return nil, newBadRequest("read the body, of at most %d bytes: %w", maxBodyBytes, err)
-		}
-		operation, err := parse(request, body)
-		if err == nil {
-			err = g.pinImage(ctx, operation.GetDeployService().GetSpec().GetTask())
-		}
+		operation, err := parseOperation(request, parse)
 		if err != nil {
 			return nil, err
 		}
-		pending := g.Client.Submit(operation)
-		outcome := pending.Wait(ctx)
-		if outcome.Status == client.StatusUnknown {
-			g.unknown.add(outcome.CommandID, pending)
-		}
-		return reportOutcome(outcome)
+		return reportOutcome(g.executeOperation(ctx, operation))
 	}
+}
+
+func parseOperation(request *http.Request, parse operationParser) (*api.Operation, error) {
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return nil, newBadRequest("read the body, of at most %d bytes: %w", maxBodyBytes, err)
+	}
+	return parse(request, body)
+}
+
+func (g *gateway) executeOperation(ctx context.Context, operation *api.Operation) client.Outcome {
+	pending := g.Client.Submit(operation)
+	outcome := pending.Wait(ctx)
+	if outcome.Status == client.StatusUnknown {
+		g.unknown.add(outcome.CommandID, pending)
+	}
+	return outcome
 }
 
 // getCommand responds as the request that sent the command would have, had it waited.

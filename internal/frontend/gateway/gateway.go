@@ -43,6 +43,8 @@ type route struct {
 	operationID, summary string
 	// parameters are the accepted query parameters.
 	parameters []parameter
+	// switches maps the names of further, boolean query parameters to their descriptions.
+	switches map[string]string
 	// describeBody, if the route takes a body, and describeResponse return JSON Schemas. A route that responds with
 	// plain text has no describeResponse.
 	describeBody, describeResponse func(apijson.Schemas) apijson.Object
@@ -117,7 +119,10 @@ var statusesByCode = map[api.ResultCode]int{
 func getHTTPStatus(err error) int {
 	_, isBodyTooLarge := errors.AsType[*http.MaxBytesError](err)
 	rejection, isRejected := errors.AsType[*client.RejectedError](err)
+	_, isOfJob := errors.AsType[*jobError](err)
 	switch {
+	case isOfJob:
+		return http.StatusFailedDependency
 	case isBodyTooLarge, errors.Is(err, client.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
 	case errors.Is(err, errBadRequest):
@@ -142,6 +147,9 @@ func describeError(err error) apijson.Object {
 	if failure, isCommand := errors.AsType[*commandError](err); isCommand {
 		return describeOutcome(failure.outcome)
 	}
+	if failure, isOfJob := errors.AsType[*jobError](err); isOfJob {
+		return failure.document
+	}
 	document := apijson.Object{"error": err.Error()}
 	if rejection, isRejected := errors.AsType[*client.RejectedError](err); isRejected {
 		document["code"] = apijson.FormatEnum(rejection.Code)
@@ -154,7 +162,8 @@ func describeError(err error) apijson.Object {
 func checkParameterNames(route *route, request *http.Request) error {
 	values, err := parseQueryString(request)
 	for name, given := range values {
-		if !slices.ContainsFunc(route.parameters, func(accepted parameter) bool { return string(accepted.field.Name()) == name }) {
+		hasName := func(accepted parameter) bool { return string(accepted.field.Name()) == name }
+		if !slices.ContainsFunc(route.parameters, hasName) && route.switches[name] == "" {
 			return newBadRequest("%s %s has no query parameter %.64q", route.method, route.path, name)
 		}
 		if given[0] == "" || (name == "expected_version" || name == "task_id" || name == "slot") && strings.Trim(given[0], "0") == "" {

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,6 +26,7 @@ var errorDescriptions = map[int]string{
 	http.StatusConflict:              "The cluster rejected the command: a precondition failed, or its deadline passed.",
 	http.StatusRequestEntityTooLarge: "The body is too large.",
 	http.StatusUnprocessableEntity:   "The cluster rejected the command: it exceeds a quota.",
+	http.StatusFailedDependency:      "The deploy of a job has applied, but the job has not completed.",
 	http.StatusTooManyRequests:       "Refused because of overload. A command was not sent, and will never apply.",
 	http.StatusServiceUnavailable:    "Refused: fewer than three managers are ready. A command was not sent, and will never apply.",
 	http.StatusGatewayTimeout:        "The command's outcome is unknown, and it may still apply. Resolve it with getCommand.",
@@ -65,6 +68,11 @@ func describeOperation(route *route, schemas apijson.Schemas) apijson.Object {
 	for _, parameter := range route.parameters {
 		parameters = append(parameters, apijson.Object{
 			"name": parameter.field.Name(), "in": "query", "description": parameter.description, "schema": schemas.DescribeField(parameter.field),
+		})
+	}
+	for _, name := range slices.Sorted(maps.Keys(route.switches)) {
+		parameters = append(parameters, apijson.Object{
+			"name": name, "in": "query", "description": route.switches[name], "schema": apijson.Object{"type": "boolean"},
 		})
 	}
 	content := apijson.Object{"text/plain": apijson.Object{"schema": stringSchema}}
@@ -124,6 +132,8 @@ func addOutcomeSchema(schemas apijson.Schemas, name string, required ...string) 
 		"code":            schemas.DescribeField(getField(&api.Result{}, "code")),
 		"height":          integerSchema,
 		"service_version": integerSchema,
+		"warning":         stringSchema,
+		"job":             describeJobSchema(),
 		"receipt": describeObject(apijson.Object{
 			"format": apijson.Object{"const": apijson.ReceiptFormat},
 			"proof":  apijson.Object{"type": "string", "contentEncoding": "base64"},

@@ -83,6 +83,9 @@ func checkEnum[T ~int32](subject string, value T, names map[int32]string) error 
 }
 
 func checkMode(service *api.ServiceSpec) error {
+	if service.GetJob() && service.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_ANY {
+		return errors.New("a job needs the restart condition on-failure or none")
+	}
 	if service.GetGlobal() && service.GetReplicas() != 0 {
 		return fmt.Errorf("a global service runs one task per worker and cannot have %d replicas", service.GetReplicas())
 	}

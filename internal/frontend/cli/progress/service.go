@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/frontend/jobs"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
@@ -46,28 +47,29 @@ func (g serviceGoal) isSupersededBy(current, first *api.ServiceInfo) bool {
 
 // ObserveDeploy follows the rollout of the service name.
 func ObserveDeploy(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalDeploy)
+	return observeService(conn, name, goalDeploy, false)
 }
 
 // ObserveRollback follows the rollback of the service name.
 func ObserveRollback(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalRollback)
+	return observeService(conn, name, goalRollback, false)
 }
 
 // ObserveScale follows the replica count of the service name.
 func ObserveScale(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalScale)
+	return observeService(conn, name, goalScale, false)
 }
 
 // ObserveRebalance follows the rebalancing of the service name.
 func ObserveRebalance(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalRebalance)
+	return observeService(conn, name, goalRebalance, false)
 }
 
-func observeService(conn *app.Connection, name string, goal serviceGoal) Observer {
+func observeService(conn *app.Connection, name string, goal serviceGoal, isJob bool) Observer {
 	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
 	var earlierFailure string
 	var first *api.ServiceInfo
+	var job jobs.Tracker
 	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
 	return func(ctx context.Context) (observation, error) {
 		var service *api.ServiceInfo
@@ -88,6 +90,9 @@ func observeService(conn *app.Connection, name string, goal serviceGoal) Observe
 		}
 		if goal.isSupersededBy(service, first) {
 			return observation{}, fmt.Errorf("another command has replaced revision %d of service %s by revision %d", first.Revision, name, service.Revision)
+		}
+		if (isJob || service.Spec.GetJob()) && goal != goalRebalance {
+			return describeJob(&job, service)
 		}
 		completedCount, err := countCompletedSlots(ctx, conn, service)
 		return describeProgress(service, goal, completedCount, earlierFailure), err

@@ -51,6 +51,8 @@ type observation struct {
 	isBlocked bool
 	// hasDeadline says that the cluster itself ends the wait if progress stops.
 	hasDeadline bool
+	// isJobActive says that a task of a job runs or is about to restart, which counts as progress.
+	isJobActive bool
 }
 
 func (o observation) String() string {
@@ -82,6 +84,9 @@ func (t *tracker) update(now time.Time, current observation, progressTimeout tim
 	// Only a new minimum is progress, or a crash loop would keep the wait alive.
 	if t.progressAt.IsZero() || current.remaining < t.leastRemaining {
 		t.leastRemaining, t.progressAt, t.blockedAt, t.steadyAt = current.remaining, now, now, now
+	}
+	if current.isJobActive {
+		t.progressAt = now
 	}
 	if current.done {
 		return now.Sub(t.steadyAt) >= current.stabilityPeriod, nil

@@ -42,6 +42,13 @@ func TestWaitEnds(t *testing.T) {
 			expectedAfter: 10 * time.Minute,
 		},
 		{
+			name: "one progress timeout after a job's task has last run",
+			observe: func(elapsed time.Duration) observation {
+				return observation{remaining: 1, isJobActive: elapsed <= 10*time.Minute}
+			},
+			expectedAfter: 10*time.Minute + DefaultProgressTimeout, expectedError: "no progress",
+		},
+		{
 			name: "only at the goal while the cluster enforces a deadline",
 			observe: func(elapsed time.Duration) observation {
 				return observation{hasDeadline: true, done: elapsed >= time.Hour}

@@ -148,7 +148,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 	defer cancel()
 	listed, err := d.engine.ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
 	if err != nil {
-		return fmt.Errorf("list the containers of Docker Engine: %w", err)
+		return fmt.Errorf("%w: %w", ErrEngineUnavailable, err)
 	}
 	var identities []driver.Identity
 	states := map[*task]*container.State{}

@@ -52,3 +52,6 @@ func (t *task) hasProcessExited(pid int) bool {
 	isOfContainer := func(group procfs.Cgroup) bool { return strings.Contains(group.Path, t.containerID) }
 	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(controlGroups, isOfContainer)
 }
+
+// ErrEngineUnavailable matches the error of Open if the engine does not list its containers.
+var ErrEngineUnavailable = errors.New("cannot list the containers of Docker Engine")

@@ -35,7 +35,7 @@ func NewDevCommand(a *app.App) *cobra.Command {
 	flags.StringVar(&config.Directory, "data-dir", "", "`directory` of all keys, data and logs (default ~/.local/state/quorate/dev)")
 	flagvalue.Count.Bind(flags, "workers", fmt.Sprintf("number of workers (default: as before, or %d)", devcluster.DefaultWorkers),
 		func(count uint32) { config.Workers = int(count) })
-	addDriverFlag(flags, &config.Driver)
+	addDriverFlag(flags, &config.Driver, "process")
 	flags.BoolVar(&config.AllowCommands, "allow-commands", false, "run the commands of specs instead of sleeping processes")
 	withSample := flags.Bool("sample", false, fmt.Sprintf("create a service named %s with %d replicas", workload.SampleServiceName, workload.SampleServiceReplicas))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker"
+	"github.com/quorate/quorate/internal/worker/driver/docker"
 )
 
 const (
@@ -60,7 +61,7 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 	flags.StringVar(&options.spec.Address, "address", "", "`host` at which the tasks are reachable (default: the host name)")
 	flagvalue.CPUs.Bind(flags, "cpus", "CPUs that tasks may reserve (default: all)", func(millis uint32) { options.spec.CpuMillis = millis })
 	flagvalue.Memory.Bind(flags, "memory", "memory that tasks may reserve (default: all)", func(size uint32) { options.spec.MemoryMib = size })
-	addDriverFlag(flags, &options.driverName)
+	addDriverFlag(flags, &options.driverName, "docker, or process with --allow-commands")
 	flags.BoolVar(&options.allowCommands, "allow-commands", false, "run the commands of specs, as this user and without isolation, instead of sleeping processes")
 	flags.StringVar(&options.secretsDirectory, "secrets-dir", "", "`directory` in memory for the tasks' secrets (default /dev/shm)")
 	flags.BoolVar(&options.stopTasksOnExit, "stop-tasks-on-exit", false, "stop all tasks when the worker exits")
@@ -94,11 +95,17 @@ func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOption
 		Name: options.driverName, AllowCommands: options.allowCommands, SecretsDirectory: options.secretsDirectory,
 		StopsTasksOnClose: options.stopTasksOnExit, Logger: d.logger,
 	})
+	if errors.Is(err, docker.ErrEngineUnavailable) {
+		return fmt.Errorf("%w; start the engine or set $DOCKER_HOST, or pass --driver process to run stand-ins instead of containers", err)
+	}
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeDriver(context.WithoutCancel(ctx))) }()
 	options.spec.Runtime = tasks.GetTraits().Runtime
+	if options.driverName == "" && !options.allowCommands && options.spec.Runtime != api.Runtime_RUNTIME_CONTAINER {
+		d.logger.Warn("this worker was enrolled for stand-ins, and runs no containers; to change that, drain it and start it with --driver docker")
+	}
 	identity, err := enrolWorker(ctx, a, options, d.logger)
 	if err != nil {
 		return err
@@ -151,11 +158,11 @@ func getStatedSpec(flags *api.WorkerSpec, identity worker.Identity, logger *slog
 	return spec.NormalizeWorker(stated)
 }
 
-func addDriverFlag(flags *pflag.FlagSet, name *string) {
+func addDriverFlag(flags *pflag.FlagSet, name *string, initialDefault string) {
 	const docker, process, memory = bootstrap.DockerDriver, bootstrap.ProcessDriver, bootstrap.MemoryDriver
 	flagvalue.NewChoice(map[string]string{docker: docker, process: process, memory: memory}).Bind(flags, "driver",
 		"docker runs containers on the engine at $DOCKER_HOST or the default socket; process runs stand-in processes; memory only records tasks "+
-			"(default: docker for a worker that ran with it last, else process)", func(chosen string) { *name = chosen })
+			"(default: the runtime of the last start; at first "+initialDefault+")", func(chosen string) { *name = chosen })
 }
 
 // enrolWorker applies --join and --trust, and returns the worker's identity.

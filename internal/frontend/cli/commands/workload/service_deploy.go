@@ -46,6 +46,16 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 		return setImageAndCommand(spec, arguments, command.Flags())
 	}
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
+		observe := progress.ObserveDeploy
+		if spec.Job {
+			cluster, err := conn.GetCluster(ctx)
+			if err != nil {
+				return err
+			}
+			if compose.AdaptJob(spec, cluster) {
+				observe = progress.ObserveJob
+			}
+		}
 		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, nil)
 		if err != nil {
 			return err
@@ -54,7 +64,7 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return progress.WaitAndPrint(ctx, conn, wait, outcome, []string{spec.Name}, progress.ObserveDeploy)
+		return progress.WaitAndPrint(ctx, conn, wait, outcome, []string{spec.Name}, observe)
 	})
 	return command
 }

@@ -32,7 +32,7 @@ var serviceListing = listing.Definition[*api.ServiceInfo]{
 			}
 			return "ready"
 		}),
-		"mode":  listing.NewChoiceFilter("global replicated", getServiceMode),
+		"mode":  listing.NewChoiceFilter("global global-job replicated replicated-job", getServiceMode),
 		"label": listing.NewLabelFilter(func(service *api.ServiceInfo) []*api.Label { return compose.ListSwarmLabels(service.Spec) }),
 	},
 }
@@ -40,10 +40,14 @@ var serviceListing = listing.Definition[*api.ServiceInfo]{
 func getServiceName(service *api.ServiceInfo) string { return service.GetSpec().GetName() }
 
 func getServiceMode(service *api.ServiceInfo) string {
+	mode := "replicated"
 	if service.GetSpec().GetGlobal() {
-		return "global"
+		mode = "global"
 	}
-	return "replicated"
+	if service.GetSpec().GetJob() {
+		mode += "-job"
+	}
+	return mode
 }
 
 // describeServiceStatus says all that is unusual about service.

@@ -136,6 +136,10 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err != nil {
 		return err
 	}
+	isJob := map[string]bool{}
+	for _, service := range stack.Services {
+		isJob[service.Name] = compose.AdaptJob(service, current.Cluster)
+	}
 	conn.PrintNotices(stack.AdaptToCluster(current.Services, current.Cluster))
 	if err := applyImageOptionsToStack(ctx, conn, options.image, stack, current); err != nil {
 		return err
@@ -158,6 +162,8 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		case change.Kind != compose.KindService || change.Action == compose.ActionKeep:
 		case change.Action == compose.ActionRemove:
 			observers = append(observers, progress.ObserveRemoval(conn, change.Name))
+		case isJob[change.Name]:
+			observers = append(observers, progress.ObserveJob(conn, change.Name))
 		default:
 			observers = append(observers, progress.ObserveDeploy(conn, change.Name))
 		}

@@ -1,0 +1,66 @@
+// Package jobs decides from a job's status whether it has completed or failed, for the commands and the gateway alike.
+package jobs
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+// retryPeriod is how long a job without a limit on its attempts may keep failing before it counts as failed. With the
+// default restart delay it allows three attempts, since a first one often precedes the database that it needs.
+const retryPeriod = 12 * time.Second
+
+// State is how far a job has come.
+type State string
+
+// The states of a job.
+const (
+	// StatePending means that no task runs or is about to, as when none fits on a worker.
+	StatePending State = "pending"
+	// StateStarting means that a worker is preparing a task, and none runs.
+	StateStarting State = "starting"
+	// StateRunning includes the wait for a restart.
+	StateRunning  State = "running"
+	StateComplete State = "complete"
+	StateFailed   State = "failed"
+)
+
+// Tracker follows one job. Its zero value is ready.
+type Tracker struct {
+	completedCount uint32
+	// failingSince is the time of the first failure since a replica last completed, or zero.
+	failingSince time.Time
+}
+
+// UpdateState takes the job's newest status. The error is set with StateFailed, and has the task's exit code and cause.
+func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error) {
+	if job.CompletedTasks != t.completedCount {
+		t.completedCount, t.failingSince = job.CompletedTasks, time.Time{}
+	}
+	isRetrying := job.RestartingTasks > 0 && job.LastFailure != ""
+	if isRetrying && t.failingSince.IsZero() {
+		t.failingSince = now
+	}
+	restart, name := job.Spec.GetRestart(), job.Spec.GetName()
+	// A window resets the count of attempts.
+	retriesForever := restart.GetMaxAttempts() == 0 || restart.GetWindowMs() != 0
+	// During a rollout, the counts include the outcomes of the previous revision.
+	isRolling := job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
+		job.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+	lacksWorker := job.Spec.GetGlobal() && job.DesiredTasks == 0
+	switch {
+	case !isRolling && job.FailedTasks > 0:
+		return StateFailed, fmt.Errorf("job %s failed: %s", name, job.LastFailure)
+	case !isRolling && isRetrying && retriesForever && now.Sub(t.failingSince) >= retryPeriod:
+		return StateFailed, fmt.Errorf("job %s keeps failing, and the cluster keeps restarting it: %s", name, job.LastFailure)
+	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks:
+		return StateComplete, nil
+	case job.RunningTasks > 0 || job.RestartingTasks > 0:
+		return StateRunning, nil
+	case job.StartingTasks > 0 || job.StoppingTasks > 0 || (isRolling && job.PendingTasks == 0):
+		return StateStarting, nil
+	}
+	return StatePending, nil
+}
