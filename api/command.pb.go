@@ -344,6 +344,7 @@ type Operation struct {
 	//	*Operation_CreateProposal
 	//	*Operation_ApproveProposal
 	//	*Operation_WithdrawProposal
+	//	*Operation_MoveTask
 	//	*Operation_DryRun
 	//	*Operation_UpdateNetwork
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
@@ -658,6 +659,15 @@ func (x *Operation) GetWithdrawProposal() *WithdrawProposal {
 	return nil
 }
 
+func (x *Operation) GetMoveTask() *MoveTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_MoveTask); ok {
+			return x.MoveTask
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetDryRun() *DryRun {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_DryRun); ok {
@@ -800,6 +810,10 @@ type Operation_WithdrawProposal struct {
 	WithdrawProposal *WithdrawProposal `protobuf:"bytes,45,opt,name=withdraw_proposal,json=withdrawProposal,proto3,oneof"`
 }
 
+type Operation_MoveTask struct {
+	MoveTask *MoveTask `protobuf:"bytes,50,opt,name=move_task,json=moveTask,proto3,oneof"`
+}
+
 type Operation_DryRun struct {
 	DryRun *DryRun `protobuf:"bytes,60,opt,name=dry_run,json=dryRun,proto3,oneof"`
 }
@@ -867,6 +881,8 @@ func (*Operation_CreateProposal) isOperation_Kind() {}
 func (*Operation_ApproveProposal) isOperation_Kind() {}
 
 func (*Operation_WithdrawProposal) isOperation_Kind() {}
+
+func (*Operation_MoveTask) isOperation_Kind() {}
 
 func (*Operation_DryRun) isOperation_Kind() {}
 
@@ -1149,6 +1165,68 @@ func (x *RebalanceService) GetName() string {
 	return ""
 }
 
+// MoveTask restarts a slot that has local volumes on another worker, WITHOUT their data. From feature level 3.
+type MoveTask struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Slot    uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// If empty, the scheduler chooses the worker.
+	Worker        string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveTask) Reset() {
+	*x = MoveTask{}
+	mi := &file_api_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveTask) ProtoMessage() {}
+
+func (x *MoveTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveTask.ProtoReflect.Descriptor instead.
+func (*MoveTask) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MoveTask) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *MoveTask) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *MoveTask) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
 // AddWorker enrols a worker whose key an administrator already has.
 type AddWorker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1159,7 +1237,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1249,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1262,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{8}
+	return file_api_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -1204,7 +1282,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1294,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1307,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{9}
+	return file_api_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -1252,7 +1330,7 @@ type UpdateWorker struct {
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1342,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1355,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -1320,7 +1398,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1410,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1423,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{11}
+	return file_api_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -1372,7 +1450,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1462,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1475,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{12}
+	return file_api_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -1422,7 +1500,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1512,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1525,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{13}
+	return file_api_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -1488,7 +1566,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1578,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1591,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{14}
+	return file_api_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -1533,7 +1611,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1623,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1636,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{15}
+	return file_api_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -1591,7 +1669,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1681,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1694,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{16}
+	return file_api_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -1790,7 +1868,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1880,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1893,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{17}
+	return file_api_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -1835,7 +1913,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1925,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1938,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{18}
+	return file_api_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -1880,7 +1958,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1970,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1983,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -1930,7 +2008,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2020,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2033,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -1996,7 +2074,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2086,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2099,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -2045,7 +2123,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2135,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2148,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutSecret) GetName() string {
@@ -2118,7 +2196,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2208,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2221,7 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveSecret) GetName() string {
@@ -2167,7 +2245,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2257,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2270,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -2234,7 +2312,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2324,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2337,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -2287,7 +2365,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2377,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2390,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -2332,7 +2410,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2422,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2435,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -2376,7 +2454,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2466,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2479,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -2416,7 +2494,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2506,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2519,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -2468,7 +2546,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2558,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2571,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -2515,7 +2593,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2605,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2618,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -2575,7 +2653,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2665,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2678,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -2620,7 +2698,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2710,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2723,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -2660,7 +2738,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2750,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2763,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogGrant) GetService() string {
@@ -2730,7 +2808,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2820,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2833,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -2836,7 +2914,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\xc6\x11\n" +
+	"operations\"\xfb\x11\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2871,7 +2949,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThreshold\x12E\n" +
 	"\x0fcreate_proposal\x18+ \x01(\v2\x1a.quorate.v1.CreateProposalH\x00R\x0ecreateProposal\x12H\n" +
 	"\x10approve_proposal\x18, \x01(\v2\x1b.quorate.v1.ApproveProposalH\x00R\x0fapproveProposal\x12K\n" +
-	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposal\x12-\n" +
+	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposal\x123\n" +
+	"\tmove_task\x182 \x01(\v2\x14.quorate.v1.MoveTaskH\x00R\bmoveTask\x12-\n" +
 	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
 	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetworkB\x06\n" +
 	"\x04kind\"\xef\x01\n" +
@@ -2890,7 +2969,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"&\n" +
 	"\x10RebalanceService\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"7\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"P\n" +
+	"\bMoveTask\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x16\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\"7\n" +
 	"\tAddWorker\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"8\n" +
 	"\n" +
@@ -3027,7 +3110,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -3039,46 +3122,47 @@ var file_api_command_proto_goTypes = []any{
 	(*RemoveService)(nil),        // 7: quorate.v1.RemoveService
 	(*RollbackService)(nil),      // 8: quorate.v1.RollbackService
 	(*RebalanceService)(nil),     // 9: quorate.v1.RebalanceService
-	(*AddWorker)(nil),            // 10: quorate.v1.AddWorker
-	(*JoinWorker)(nil),           // 11: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),         // 12: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),         // 13: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),       // 14: quorate.v1.RemoveOperator
-	(*UpdateOperator)(nil),       // 15: quorate.v1.UpdateOperator
-	(*SuspendOperator)(nil),      // 16: quorate.v1.SuspendOperator
-	(*SetApprovalThreshold)(nil), // 17: quorate.v1.SetApprovalThreshold
-	(*AccessChange)(nil),         // 18: quorate.v1.AccessChange
-	(*CreateProposal)(nil),       // 19: quorate.v1.CreateProposal
-	(*ApproveProposal)(nil),      // 20: quorate.v1.ApproveProposal
-	(*WithdrawProposal)(nil),     // 21: quorate.v1.WithdrawProposal
-	(*Proposal)(nil),             // 22: quorate.v1.Proposal
-	(*RevokeJoinToken)(nil),      // 23: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),            // 24: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),         // 25: quorate.v1.RemoveSecret
-	(*ReshareSecret)(nil),        // 26: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),     // 27: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),      // 28: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil),  // 29: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),    // 30: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),       // 31: quorate.v1.GrantLogAccess
-	(*SetFeatureLevel)(nil),      // 32: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 33: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 34: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 35: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 36: quorate.v1.LogGrant
-	(*Result)(nil),               // 37: quorate.v1.Result
-	(*Operator)(nil),             // 38: quorate.v1.Operator
-	(*JoinToken)(nil),            // 39: quorate.v1.JoinToken
-	(*UpdateNetwork)(nil),        // 40: quorate.v1.UpdateNetwork
-	(*ServiceSpec)(nil),          // 41: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 42: quorate.v1.WorkerSpec
-	(Availability)(0),            // 43: quorate.v1.Availability
-	(*Label)(nil),                // 44: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 45: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 46: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 47: quorate.v1.SecretShares
-	(*Manager)(nil),              // 48: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 49: quorate.v1.KeyOffer
+	(*MoveTask)(nil),             // 10: quorate.v1.MoveTask
+	(*AddWorker)(nil),            // 11: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 12: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 13: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 14: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 15: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 16: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 17: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 18: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 19: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 20: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 21: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 22: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 23: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 24: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 25: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 26: quorate.v1.RemoveSecret
+	(*ReshareSecret)(nil),        // 27: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 28: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 29: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 30: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 31: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 32: quorate.v1.GrantLogAccess
+	(*SetFeatureLevel)(nil),      // 33: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 34: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 35: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 36: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 37: quorate.v1.LogGrant
+	(*Result)(nil),               // 38: quorate.v1.Result
+	(*Operator)(nil),             // 39: quorate.v1.Operator
+	(*JoinToken)(nil),            // 40: quorate.v1.JoinToken
+	(*UpdateNetwork)(nil),        // 41: quorate.v1.UpdateNetwork
+	(*ServiceSpec)(nil),          // 42: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 43: quorate.v1.WorkerSpec
+	(Availability)(0),            // 44: quorate.v1.Availability
+	(*Label)(nil),                // 45: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 46: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 47: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 48: quorate.v1.SecretShares
+	(*Manager)(nil),              // 49: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 50: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -3087,66 +3171,67 @@ var file_api_command_proto_depIdxs = []int32{
 	7,  // 3: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
 	8,  // 4: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
 	9,  // 5: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
-	10, // 6: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
-	12, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
-	13, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
-	11, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	38, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
-	14, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	39, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	23, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	24, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	25, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	26, // 16: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	27, // 17: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	28, // 18: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	29, // 19: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	30, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	31, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	32, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	33, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	34, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	15, // 25: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	16, // 26: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	17, // 27: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	19, // 28: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	20, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	21, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	35, // 31: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	40, // 32: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	41, // 33: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 34: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	42, // 35: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	42, // 36: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	43, // 37: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	44, // 38: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	45, // 39: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	38, // 40: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	14, // 41: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	27, // 42: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	30, // 43: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	32, // 44: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	33, // 45: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	15, // 46: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	16, // 47: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	17, // 48: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	40, // 49: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	18, // 50: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	18, // 51: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 52: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	46, // 53: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	47, // 54: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	44, // 55: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	47, // 56: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	48, // 57: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	49, // 58: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 59: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	36, // 60: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	11, // 6: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
+	13, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
+	14, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
+	12, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
+	39, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	15, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
+	40, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	24, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	25, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	26, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	27, // 16: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	28, // 17: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	29, // 18: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	30, // 19: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	31, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	32, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	33, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	34, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	35, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	16, // 25: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	17, // 26: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	18, // 27: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	20, // 28: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	21, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	22, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	10, // 31: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
+	36, // 32: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	41, // 33: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	42, // 34: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 35: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	43, // 36: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	43, // 37: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	44, // 38: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	45, // 39: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	46, // 40: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	39, // 41: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	15, // 42: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	28, // 43: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	31, // 44: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	33, // 45: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	34, // 46: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	16, // 47: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	17, // 48: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	18, // 49: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	41, // 50: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	19, // 51: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	19, // 52: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 53: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	47, // 54: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	48, // 55: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	45, // 56: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	48, // 57: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	49, // 58: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	50, // 59: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 60: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	37, // 61: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3188,12 +3273,13 @@ func file_api_command_proto_init() {
 		(*Operation_CreateProposal)(nil),
 		(*Operation_ApproveProposal)(nil),
 		(*Operation_WithdrawProposal)(nil),
+		(*Operation_MoveTask)(nil),
 		(*Operation_DryRun)(nil),
 		(*Operation_UpdateNetwork)(nil),
 	}
-	file_api_command_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[17].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -3211,7 +3297,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1143,8 +1143,10 @@ type FleetSummary struct {
 	PausedRollouts uint64 `protobuf:"varint,14,opt,name=paused_rollouts,json=pausedRollouts,proto3" json:"paused_rollouts,omitempty"`
 	// The workers with RUNTIME_CONTAINER.
 	ContainerWorkers uint64 `protobuf:"varint,15,opt,name=container_workers,json=containerWorkers,proto3" json:"container_workers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Tasks that cannot start, move or be replaced until a worker that has their data is available. From feature level 3.
+	TasksAwaitingData uint64 `protobuf:"varint,50,opt,name=tasks_awaiting_data,json=tasksAwaitingData,proto3" json:"tasks_awaiting_data,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FleetSummary) Reset() {
@@ -1278,6 +1280,13 @@ func (x *FleetSummary) GetPausedRollouts() uint64 {
 func (x *FleetSummary) GetContainerWorkers() uint64 {
 	if x != nil {
 		return x.ContainerWorkers
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetTasksAwaitingData() uint64 {
+	if x != nil {
+		return x.TasksAwaitingData
 	}
 	return 0
 }
@@ -1727,7 +1736,7 @@ type TaskInfo struct {
 	// Whether the task is in its worker's assignment.
 	Assigned bool  `protobuf:"varint,8,opt,name=assigned,proto3" json:"assigned,omitempty"`
 	ExitCode int32 `protobuf:"varint,9,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	// Why the task is pending or has exited.
+	// Why the task is pending, has exited, or stays on a worker that is draining or down.
 	Message     string  `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	Cause       *Cause  `protobuf:"bytes,11,opt,name=cause,proto3" json:"cause,omitempty"`
 	UpdatedAtMs int64   `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
@@ -2157,6 +2166,8 @@ type WorkerInfo struct {
 	LacksEngine bool `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	// The tasks that were told to stop and have not exited. Set only in the result of a query with workers.
 	StoppingTaskCount *uint32 `protobuf:"varint,30,opt,name=stopping_task_count,json=stoppingTaskCount,proto3,oneof" json:"stopping_task_count,omitempty"`
+	// On a draining or down worker, the assigned tasks that stay there because of their volumes. From feature level 3.
+	PinnedTaskCount uint32 `protobuf:"varint,50,opt,name=pinned_task_count,json=pinnedTaskCount,proto3" json:"pinned_task_count,omitempty"`
 	// From feature level 3.
 	Tunnel        *WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	Problem       *WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -2281,6 +2292,13 @@ func (x *WorkerInfo) GetLacksEngine() bool {
 func (x *WorkerInfo) GetStoppingTaskCount() uint32 {
 	if x != nil && x.StoppingTaskCount != nil {
 		return *x.StoppingTaskCount
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetPinnedTaskCount() uint32 {
+	if x != nil {
+		return x.PinnedTaskCount
 	}
 	return 0
 }
@@ -3055,7 +3073,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xbd\x04\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xed\x04\n" +
 	"\fFleetSummary\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\x04R\bservices\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\x04R\aworkers\x12!\n" +
@@ -3073,7 +3091,8 @@ const file_api_query_proto_rawDesc = "" +
 	"lost_tasks\x18\f \x01(\x04R\tlostTasks\x12+\n" +
 	"\x11degraded_services\x18\r \x01(\x04R\x10degradedServices\x12'\n" +
 	"\x0fpaused_rollouts\x18\x0e \x01(\x04R\x0epausedRollouts\x12+\n" +
-	"\x11container_workers\x18\x0f \x01(\x04R\x10containerWorkers\"\x95\x01\n" +
+	"\x11container_workers\x18\x0f \x01(\x04R\x10containerWorkers\x12.\n" +
+	"\x13tasks_awaiting_data\x182 \x01(\x04R\x11tasksAwaitingData\"\x95\x01\n" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
@@ -3153,7 +3172,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
 	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
-	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\x88\x05\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xb4\x05\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -3170,7 +3189,8 @@ const file_api_query_proto_rawDesc = "" +
 	"lacksLease\x12.\n" +
 	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
 	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x123\n" +
-	"\x13stopping_task_count\x18\x1e \x01(\rH\x00R\x11stoppingTaskCount\x88\x01\x01\x120\n" +
+	"\x13stopping_task_count\x18\x1e \x01(\rH\x00R\x11stoppingTaskCount\x88\x01\x01\x12*\n" +
+	"\x11pinned_task_count\x182 \x01(\rR\x0fpinnedTaskCount\x120\n" +
 	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
 	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblemB\x16\n" +
 	"\x14_stopping_task_count\"\xce\x01\n" +

@@ -243,6 +243,7 @@ func (m *FleetSummary) CloneVT() *FleetSummary {
 	r.DegradedServices = m.DegradedServices
 	r.PausedRollouts = m.PausedRollouts
 	r.ContainerWorkers = m.ContainerWorkers
+	r.TasksAwaitingData = m.TasksAwaitingData
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -481,6 +482,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.LacksLease = m.LacksLease
 	r.HasDuplicateAgent = m.HasDuplicateAgent
 	r.LacksEngine = m.LacksEngine
+	r.PinnedTaskCount = m.PinnedTaskCount
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
 	if rhs := m.StoppingTaskCount; rhs != nil {
@@ -1176,6 +1178,9 @@ func (this *FleetSummary) EqualVT(that *FleetSummary) bool {
 	if this.ContainerWorkers != that.ContainerWorkers {
 		return false
 	}
+	if this.TasksAwaitingData != that.TasksAwaitingData {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1583,6 +1588,9 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 		return false
 	}
 	if p, q := this.StoppingTaskCount, that.StoppingTaskCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.PinnedTaskCount != that.PinnedTaskCount {
 		return false
 	}
 	if !this.Tunnel.EqualVT(that.Tunnel) {
@@ -2587,6 +2595,13 @@ func (m *FleetSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TasksAwaitingData != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TasksAwaitingData))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ContainerWorkers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContainerWorkers))
 		i--
@@ -3414,6 +3429,13 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.PinnedTaskCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedTaskCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.StoppingTaskCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StoppingTaskCount))
@@ -4430,6 +4452,9 @@ func (m *FleetSummary) SizeVT() (n int) {
 	if m.ContainerWorkers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContainerWorkers))
 	}
+	if m.TasksAwaitingData != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TasksAwaitingData))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4784,6 +4809,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	}
 	if m.StoppingTaskCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.StoppingTaskCount))
+	}
+	if m.PinnedTaskCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinnedTaskCount))
 	}
 	if m.Tunnel != nil {
 		l = m.Tunnel.SizeVT()
@@ -7096,6 +7124,25 @@ func (m *FleetSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContainerWorkers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TasksAwaitingData", wireType)
+			}
+			m.TasksAwaitingData = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TasksAwaitingData |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9413,6 +9460,25 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoppingTaskCount = &v
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinnedTaskCount", wireType)
+			}
+			m.PinnedTaskCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinnedTaskCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tunnel", wireType)

@@ -120,6 +120,63 @@ func (MountType) EnumDescriptor() ([]byte, []int) {
 	return file_api_spec_proto_rawDescGZIP(), []int{1}
 }
 
+// MountScope says where the data of a volume or bind mount is, and so where and when its task may be replaced.
+type MountScope int32
+
+const (
+	// The scope follows from the other fields of the mount. See Mount.ResolveScope.
+	MountScope_MOUNT_SCOPE_AUTO MountScope = 0
+	// Each worker has its own data, so a slot stays on the worker on which it first ran.
+	MountScope_MOUNT_SCOPE_LOCAL MountScope = 1
+	// All workers see the same data. A task that writes it moves only after its stop is confirmed.
+	MountScope_MOUNT_SCOPE_SHARED MountScope = 2
+	// The data may be lost, and two tasks may write it at once.
+	MountScope_MOUNT_SCOPE_DISPOSABLE MountScope = 3
+)
+
+// Enum value maps for MountScope.
+var (
+	MountScope_name = map[int32]string{
+		0: "MOUNT_SCOPE_AUTO",
+		1: "MOUNT_SCOPE_LOCAL",
+		2: "MOUNT_SCOPE_SHARED",
+		3: "MOUNT_SCOPE_DISPOSABLE",
+	}
+	MountScope_value = map[string]int32{
+		"MOUNT_SCOPE_AUTO":       0,
+		"MOUNT_SCOPE_LOCAL":      1,
+		"MOUNT_SCOPE_SHARED":     2,
+		"MOUNT_SCOPE_DISPOSABLE": 3,
+	}
+)
+
+func (x MountScope) Enum() *MountScope {
+	p := new(MountScope)
+	*p = x
+	return p
+}
+
+func (x MountScope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MountScope) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_spec_proto_enumTypes[2].Descriptor()
+}
+
+func (MountScope) Type() protoreflect.EnumType {
+	return &file_api_spec_proto_enumTypes[2]
+}
+
+func (x MountScope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MountScope.Descriptor instead.
+func (MountScope) EnumDescriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{2}
+}
+
 // FailureAction is what a failed rollout does.
 type FailureAction int32
 
@@ -154,11 +211,11 @@ func (x FailureAction) String() string {
 }
 
 func (FailureAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[2].Descriptor()
+	return file_api_spec_proto_enumTypes[3].Descriptor()
 }
 
 func (FailureAction) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[2]
+	return &file_api_spec_proto_enumTypes[3]
 }
 
 func (x FailureAction) Number() protoreflect.EnumNumber {
@@ -167,7 +224,7 @@ func (x FailureAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureAction.Descriptor instead.
 func (FailureAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{2}
+	return file_api_spec_proto_rawDescGZIP(), []int{3}
 }
 
 // RestartCondition selects the exits after which a task is replaced.
@@ -204,11 +261,11 @@ func (x RestartCondition) String() string {
 }
 
 func (RestartCondition) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[3].Descriptor()
+	return file_api_spec_proto_enumTypes[4].Descriptor()
 }
 
 func (RestartCondition) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[3]
+	return &file_api_spec_proto_enumTypes[4]
 }
 
 func (x RestartCondition) Number() protoreflect.EnumNumber {
@@ -217,7 +274,7 @@ func (x RestartCondition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestartCondition.Descriptor instead.
 func (RestartCondition) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{3}
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
 }
 
 // Availability says whether a worker accepts and keeps tasks.
@@ -254,11 +311,11 @@ func (x Availability) String() string {
 }
 
 func (Availability) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[4].Descriptor()
+	return file_api_spec_proto_enumTypes[5].Descriptor()
 }
 
 func (Availability) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[4]
+	return &file_api_spec_proto_enumTypes[5]
 }
 
 func (x Availability) Number() protoreflect.EnumNumber {
@@ -267,7 +324,7 @@ func (x Availability) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Availability.Descriptor instead.
 func (Availability) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 // Role is the set of operations that an operator may run. Each role includes the ones before it.
@@ -310,11 +367,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[5].Descriptor()
+	return file_api_spec_proto_enumTypes[6].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[5]
+	return &file_api_spec_proto_enumTypes[6]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -323,7 +380,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
 }
 
 // Label is a key and a value. Lists of labels are sorted by key, because map fields have no canonical encoding.
@@ -1059,8 +1116,10 @@ type Mount struct {
 	// 0 selects the engine's default.
 	TmpfsSizeBytes uint64 `protobuf:"varint,10,opt,name=tmpfs_size_bytes,json=tmpfsSizeBytes,proto3" json:"tmpfs_size_bytes,omitempty"`
 	TmpfsMode      uint32 `protobuf:"varint,11,opt,name=tmpfs_mode,json=tmpfsMode,proto3" json:"tmpfs_mode,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 3. Not for tmpfs.
+	Scope         MountScope `protobuf:"varint,50,opt,name=scope,proto3,enum=quorate.v1.MountScope" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mount) Reset() {
@@ -1168,6 +1227,13 @@ func (x *Mount) GetTmpfsMode() uint32 {
 		return x.TmpfsMode
 	}
 	return 0
+}
+
+func (x *Mount) GetScope() MountScope {
+	if x != nil {
+		return x.Scope
+	}
+	return MountScope_MOUNT_SCOPE_AUTO
 }
 
 // ConfigFile is a read-only file in a container. Its content is part of the spec, so managers and viewers can read it.
@@ -1770,8 +1836,10 @@ type UpdatePolicy struct {
 	FailureAction FailureAction `protobuf:"varint,6,opt,name=failure_action,json=failureAction,proto3,enum=quorate.v1.FailureAction" json:"failure_action,omitempty"`
 	// How long the rollout may make no progress. 0 selects the default.
 	ProgressDeadlineMs uint32 `protobuf:"varint,7,opt,name=progress_deadline_ms,json=progressDeadlineMs,proto3" json:"progress_deadline_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The order stop-first was stated, so drains and rebalances follow it too. It excludes start_first. From feature level 3.
+	StopFirst     bool `protobuf:"varint,50,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdatePolicy) Reset() {
@@ -1851,6 +1919,13 @@ func (x *UpdatePolicy) GetProgressDeadlineMs() uint32 {
 		return x.ProgressDeadlineMs
 	}
 	return 0
+}
+
+func (x *UpdatePolicy) GetStopFirst() bool {
+	if x != nil {
+		return x.StopFirst
+	}
+	return false
 }
 
 // RestartPolicy controls the replacement of tasks that exit.
@@ -2553,7 +2628,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x06Ulimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04soft\x18\x02 \x01(\x12R\x04soft\x12\x12\n" +
-	"\x04hard\x18\x03 \x01(\x12R\x04hard\"\xfe\x02\n" +
+	"\x04hard\x18\x03 \x01(\x12R\x04hard\"\xac\x03\n" +
 	"\x05Mount\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.quorate.v1.MountTypeR\x04type\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -2567,7 +2642,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x10tmpfs_size_bytes\x18\n" +
 	" \x01(\x04R\x0etmpfsSizeBytes\x12\x1d\n" +
 	"\n" +
-	"tmpfs_mode\x18\v \x01(\rR\ttmpfsMode\"\x8a\x01\n" +
+	"tmpfs_mode\x18\v \x01(\rR\ttmpfsMode\x12,\n" +
+	"\x05scope\x182 \x01(\x0e2\x16.quorate.v1.MountScopeR\x05scope\"\x8a\x01\n" +
 	"\n" +
 	"ConfigFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2616,7 +2692,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\tPlacement\x12 \n" +
 	"\vconstraints\x18\x01 \x03(\tR\vconstraints\x12\x16\n" +
 	"\x06spread\x18\x02 \x03(\tR\x06spread\x125\n" +
-	"\x17max_replicas_per_worker\x18\x03 \x01(\rR\x14maxReplicasPerWorker\"\xd0\x02\n" +
+	"\x17max_replicas_per_worker\x18\x03 \x01(\rR\x14maxReplicasPerWorker\"\xef\x02\n" +
 	"\fUpdatePolicy\x12%\n" +
 	"\vparallelism\x18\x01 \x01(\rH\x00R\vparallelism\x88\x01\x01\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\rR\adelayMs\x12\x1f\n" +
@@ -2626,7 +2702,9 @@ const file_api_spec_proto_rawDesc = "" +
 	"monitor_ms\x18\x04 \x01(\rH\x01R\tmonitorMs\x88\x01\x01\x12&\n" +
 	"\x0fmax_failure_ppm\x18\x05 \x01(\rR\rmaxFailurePpm\x12@\n" +
 	"\x0efailure_action\x18\x06 \x01(\x0e2\x19.quorate.v1.FailureActionR\rfailureAction\x120\n" +
-	"\x14progress_deadline_ms\x18\a \x01(\rR\x12progressDeadlineMsB\x0e\n" +
+	"\x14progress_deadline_ms\x18\a \x01(\rR\x12progressDeadlineMs\x12\x1d\n" +
+	"\n" +
+	"stop_first\x182 \x01(\bR\tstopFirstB\x0e\n" +
 	"\f_parallelismB\r\n" +
 	"\v_monitor_ms\"\xb8\x01\n" +
 	"\rRestartPolicy\x12:\n" +
@@ -2690,7 +2768,13 @@ const file_api_spec_proto_rawDesc = "" +
 	"\tMountType\x12\x15\n" +
 	"\x11MOUNT_TYPE_VOLUME\x10\x00\x12\x13\n" +
 	"\x0fMOUNT_TYPE_BIND\x10\x01\x12\x14\n" +
-	"\x10MOUNT_TYPE_TMPFS\x10\x02*c\n" +
+	"\x10MOUNT_TYPE_TMPFS\x10\x02*m\n" +
+	"\n" +
+	"MountScope\x12\x14\n" +
+	"\x10MOUNT_SCOPE_AUTO\x10\x00\x12\x15\n" +
+	"\x11MOUNT_SCOPE_LOCAL\x10\x01\x12\x16\n" +
+	"\x12MOUNT_SCOPE_SHARED\x10\x02\x12\x1a\n" +
+	"\x16MOUNT_SCOPE_DISPOSABLE\x10\x03*c\n" +
 	"\rFailureAction\x12\x18\n" +
 	"\x14FAILURE_ACTION_PAUSE\x10\x00\x12\x1b\n" +
 	"\x17FAILURE_ACTION_CONTINUE\x10\x01\x12\x1b\n" +
@@ -2723,69 +2807,71 @@ func file_api_spec_proto_rawDescGZIP() []byte {
 	return file_api_spec_proto_rawDescData
 }
 
-var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_spec_proto_goTypes = []any{
 	(Runtime)(0),              // 0: quorate.v1.Runtime
 	(MountType)(0),            // 1: quorate.v1.MountType
-	(FailureAction)(0),        // 2: quorate.v1.FailureAction
-	(RestartCondition)(0),     // 3: quorate.v1.RestartCondition
-	(Availability)(0),         // 4: quorate.v1.Availability
-	(Role)(0),                 // 5: quorate.v1.Role
-	(*Label)(nil),             // 6: quorate.v1.Label
-	(*ServiceSpec)(nil),       // 7: quorate.v1.ServiceSpec
-	(*TaskSpec)(nil),          // 8: quorate.v1.TaskSpec
-	(*ContainerSpec)(nil),     // 9: quorate.v1.ContainerSpec
-	(*Ulimit)(nil),            // 10: quorate.v1.Ulimit
-	(*Mount)(nil),             // 11: quorate.v1.Mount
-	(*ConfigFile)(nil),        // 12: quorate.v1.ConfigFile
-	(*NetworkAttachment)(nil), // 13: quorate.v1.NetworkAttachment
-	(*Grant)(nil),             // 14: quorate.v1.Grant
-	(*SecretReference)(nil),   // 15: quorate.v1.SecretReference
-	(*Port)(nil),              // 16: quorate.v1.Port
-	(*HealthCheck)(nil),       // 17: quorate.v1.HealthCheck
-	(*Placement)(nil),         // 18: quorate.v1.Placement
-	(*UpdatePolicy)(nil),      // 19: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),     // 20: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),        // 21: quorate.v1.WorkerSpec
-	(*Operator)(nil),          // 22: quorate.v1.Operator
-	(*OperatorBounds)(nil),    // 23: quorate.v1.OperatorBounds
-	(*JoinToken)(nil),         // 24: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 25: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 26: quorate.v1.SecretShares
+	(MountScope)(0),           // 2: quorate.v1.MountScope
+	(FailureAction)(0),        // 3: quorate.v1.FailureAction
+	(RestartCondition)(0),     // 4: quorate.v1.RestartCondition
+	(Availability)(0),         // 5: quorate.v1.Availability
+	(Role)(0),                 // 6: quorate.v1.Role
+	(*Label)(nil),             // 7: quorate.v1.Label
+	(*ServiceSpec)(nil),       // 8: quorate.v1.ServiceSpec
+	(*TaskSpec)(nil),          // 9: quorate.v1.TaskSpec
+	(*ContainerSpec)(nil),     // 10: quorate.v1.ContainerSpec
+	(*Ulimit)(nil),            // 11: quorate.v1.Ulimit
+	(*Mount)(nil),             // 12: quorate.v1.Mount
+	(*ConfigFile)(nil),        // 13: quorate.v1.ConfigFile
+	(*NetworkAttachment)(nil), // 14: quorate.v1.NetworkAttachment
+	(*Grant)(nil),             // 15: quorate.v1.Grant
+	(*SecretReference)(nil),   // 16: quorate.v1.SecretReference
+	(*Port)(nil),              // 17: quorate.v1.Port
+	(*HealthCheck)(nil),       // 18: quorate.v1.HealthCheck
+	(*Placement)(nil),         // 19: quorate.v1.Placement
+	(*UpdatePolicy)(nil),      // 20: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 21: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 22: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 23: quorate.v1.Operator
+	(*OperatorBounds)(nil),    // 24: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 25: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 26: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 27: quorate.v1.SecretShares
 }
 var file_api_spec_proto_depIdxs = []int32{
-	6,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
-	8,  // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
-	18, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	19, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	19, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	20, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
-	15, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	17, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	16, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	7,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
+	9,  // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
+	19, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
+	20, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	20, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	21, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	16, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	18, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	17, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
 	0,  // 9: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
-	9,  // 10: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
-	13, // 11: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
-	6,  // 12: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
-	10, // 13: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
-	11, // 14: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
-	12, // 15: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
-	6,  // 16: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
+	10, // 10: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
+	14, // 11: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	7,  // 12: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
+	11, // 13: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	12, // 14: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	13, // 15: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	7,  // 16: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
 	1,  // 17: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
-	6,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
-	2,  // 19: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	3,  // 20: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	6,  // 21: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	0,  // 22: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	5,  // 23: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	23, // 24: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	6,  // 25: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	2,  // 19: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
+	3,  // 20: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	4,  // 21: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	7,  // 22: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	0,  // 23: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	6,  // 24: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	24, // 25: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	7,  // 26: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -2802,7 +2888,7 @@ func file_api_spec_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

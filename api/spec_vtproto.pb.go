@@ -281,6 +281,7 @@ func (m *Mount) CloneVT() *Mount {
 	r.Propagation = m.Propagation
 	r.TmpfsSizeBytes = m.TmpfsSizeBytes
 	r.TmpfsMode = m.TmpfsMode
+	r.Scope = m.Scope
 	if rhs := m.VolumeOptions; rhs != nil {
 		tmpContainer := make([]*Label, len(rhs))
 		for k, v := range rhs {
@@ -487,6 +488,7 @@ func (m *UpdatePolicy) CloneVT() *UpdatePolicy {
 	r.MaxFailurePpm = m.MaxFailurePpm
 	r.FailureAction = m.FailureAction
 	r.ProgressDeadlineMs = m.ProgressDeadlineMs
+	r.StopFirst = m.StopFirst
 	if rhs := m.Parallelism; rhs != nil {
 		tmpVal := *rhs
 		r.Parallelism = &tmpVal
@@ -1213,6 +1215,9 @@ func (this *Mount) EqualVT(that *Mount) bool {
 	if this.TmpfsMode != that.TmpfsMode {
 		return false
 	}
+	if this.Scope != that.Scope {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1504,6 +1509,9 @@ func (this *UpdatePolicy) EqualVT(that *UpdatePolicy) bool {
 		return false
 	}
 	if this.ProgressDeadlineMs != that.ProgressDeadlineMs {
+		return false
+	}
+	if this.StopFirst != that.StopFirst {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2542,6 +2550,13 @@ func (m *Mount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Scope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scope))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TmpfsMode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TmpfsMode))
 		i--
@@ -3142,6 +3157,18 @@ func (m *UpdatePolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StopFirst {
+		i--
+		if m.StopFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ProgressDeadlineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgressDeadlineMs))
@@ -4040,6 +4067,9 @@ func (m *Mount) SizeVT() (n int) {
 	if m.TmpfsMode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TmpfsMode))
 	}
+	if m.Scope != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4280,6 +4310,9 @@ func (m *UpdatePolicy) SizeVT() (n int) {
 	}
 	if m.ProgressDeadlineMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProgressDeadlineMs))
+	}
+	if m.StopFirst {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6768,6 +6801,25 @@ func (m *Mount) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			m.Scope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Scope |= MountScope(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8250,6 +8302,26 @@ func (m *UpdatePolicy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StopFirst = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,6 +84,14 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 				return s.orchestrator.RebalanceService(r.command.ID, rebalance)
 			},
 		}),
+		defineOperation((*api.Operation).GetMoveTask, operationDefinition[*api.MoveTask]{
+			action: "service.move", featureLevel: 3, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks,
+			getTarget: (*api.MoveTask).GetService,
+			apply: func(s *State, r *request, move *api.MoveTask) error {
+				return s.orchestrator.MoveTask(r.command.ID, move)
+			},
+			summarize: func(move *api.MoveTask) string { return "slot " + formatNumber(move.Slot) + ", without its data" },
+		}),
 		defineOperation((*api.Operation).GetGrantLogAccess, operationDefinition[*api.GrantLogAccess]{
 			action: "service.logs", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
 			getTarget: (*api.GrantLogAccess).GetService,

@@ -192,6 +192,10 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 	confirmed.Started = progress.Started || startedCount >= certificate.Witnesses
 	confirmed.Healthy = progress.Healthy || healthyCount >= certificate.Witnesses
 	confirmed.Failing = progress.Failing || failingCount >= certificate.Witnesses
+	if progress.IgnoresStart {
+		// The claims stay stored, so that managers do not repeat them in every report.
+		confirmed.Started, confirmed.Healthy, confirmed.Failing = progress.Started, progress.Healthy, progress.Failing
+	}
 	exit := confirmExit(&claims, progress.Stopping)
 	if confirmed != progress || exit.exited {
 		s.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{

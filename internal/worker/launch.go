@@ -68,7 +68,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 		request.Secrets, err = listSecretValues(fetches)
 	}
 	isImmediate := a.launcher.traits.IsImmediate
-	if err == nil && (len(request.Secrets) < len(fetches) || isImmediate && isSlotOccupied) {
+	if err == nil && (len(request.Secrets) < len(fetches) || (isImmediate && (isSlotOccupied || assigned.Held))) {
 		for _, fetch := range fetches {
 			usedFetches[fetch] = true
 		}

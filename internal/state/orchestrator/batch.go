@@ -111,7 +111,7 @@ func (c *rolloutController) findWorkerForUpdate(s *store.Service, number uint32)
 
 // stopsReadyTask reports whether updating sl would stop a ready task before its replacement is ready.
 func (c *rolloutController) stopsReadyTask(s *store.Service, sl *store.Slot) bool {
-	return sl.TaskID != 0 && c.store.FindTask(sl.TaskID).IsServing() && !s.GetRolloutPolicy().GetStartFirst()
+	return sl.TaskID != 0 && c.store.FindTask(sl.TaskID).IsServing() && !c.startsFirst(s)
 }
 
 // canStopReadyTask reports whether fewer replicas are unready than the parallelism allows, whatever made them so.
@@ -173,7 +173,11 @@ func (c *rolloutController) updateUnassignedSlot(s *store.Service, number uint32
 		c.revisions.revisitSlot(s, number, r.Cause)
 	case w != nil:
 		next.Revision, next.Rollout, next.Restart = s.Config.Number, r.Number, nil
-		c.tasks.startTask(s, number, next, w.Index)
+		if affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, number); affinity.Permits(w) {
+			c.startSuccessor(s, number, next, w.Index)
+		} else {
+			c.store.WriteSlot(s, number, next.Vacate(next.Cause))
+		}
 		c.countBatchSlot(r)
 	case next.Rollout != 0 && !next.Exempt && c.isPendingBecauseOfUpdate(s, number):
 		c.addToBatch(s, number, false)
@@ -200,16 +204,16 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
 		return
 	case next.Phase == store.PhaseVacant && c.pullsBeforeStop(s, next.PredecessorID):
-		if !c.holdBesidePredecessor(s, number, &next) {
+		// fillSlots places a stateful task, after it has checked the slot's affinity.
+		if c.store.UsesData(c.store.FindTask(next.PredecessorID)) || !c.holdBesidePredecessor(s, number, &next) {
 			c.store.WriteSlot(s, number, &next)
 		}
-	case c.tasks.canReinstate(&next) && !s.GetRolloutPolicy().GetStartFirst() && !c.store.IsLevel1():
+	case c.tasks.canReinstate(&next) && !c.startsFirst(s) && !c.store.IsLevel1():
 		// The predecessor is left from a start-first update or a move. It is replaced like any other task.
 		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
 		c.revisions.revisitSlot(s, number, r.Cause)
 		return
-	case next.Phase == store.PhaseAwaitingExit && outdated &&
-		c.scheduler.AcceptsInSlot(c.store.GetWorkerOf(next.PredecessorID), s.Config.ParsedRevision, number):
+	case next.Phase == store.PhaseAwaitingExit && outdated && c.canReplaceOnWorker(s, number, c.store.GetWorkerOf(next.PredecessorID)):
 		// The worker starts a task only after the previous one of its slot has exited. Replacing the task on the same
 		// worker is therefore stop-first, without the consensus round that would confirm the exit.
 		c.tasks.startTask(s, number, store.Slot{Cause: r.Cause, Revision: next.Revision, Rollout: r.Number}, store.GetWorkerIndex(next.PredecessorID))
@@ -222,6 +226,12 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 		c.store.WriteSlot(s, number, &next)
 	}
 	c.countBatchSlot(r)
+}
+
+// canReplaceOnWorker reports whether w, which has the stopping task of a slot, may get its next one.
+func (c *rolloutController) canReplaceOnWorker(s *store.Service, number uint32, w *store.Worker) bool {
+	affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, number)
+	return affinity.Permits(w) && c.scheduler.AcceptsInSlot(w, s.Config.ParsedRevision, number)
 }
 
 // isExempt returns slot.exempt for a slot that joins the batch without a task. Pending replicas of the same service
@@ -246,16 +256,17 @@ func (c *rolloutController) countBatchSlot(r *store.Rollout) {
 func (c *rolloutController) retireTask(s *store.Service, current store.Slot) store.Slot {
 	cause := s.Rollout.Cause
 	current.Restart = nil
-	if current.TaskID == 0 || current.PredecessorID != 0 {
+	if current.TaskID == 0 || current.PredecessorID != 0 || current.AwaitedTaskID != 0 {
 		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		return *current.Vacate(cause)
 	}
-	if !c.store.GetWorkerOf(current.TaskID).IsOperable() && (s.IsGlobal() || !s.GetRolloutPolicy().GetStartFirst()) {
+	usesData := c.store.UsesData(c.store.FindTask(current.TaskID))
+	if !c.store.GetWorkerOf(current.TaskID).IsOperable() && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
 		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		current.Exempt = true
 		return *current.Vacate(cause)
 	}
-	if s.GetRolloutPolicy().GetStartFirst() && c.store.FindTask(current.TaskID).IsReady() ||
+	if c.startsFirst(s) && c.store.FindTask(current.TaskID).IsReady() ||
 		c.store.IsLevel1() && c.store.IsWorkerDown(store.GetWorkerIndex(current.TaskID)) {
 		return *current.Demote(cause)
 	}

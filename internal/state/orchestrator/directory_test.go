@@ -11,7 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-func newContainerSimulation(t *testing.T, workerCount int) *simulation {
+func newContainerSimulation(t reporter, workerCount int) *simulation {
 	s := newSimulation(t)
 	s.addWorkers(0, workerCount, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
 	return s

@@ -47,7 +47,11 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}
-		if vacant != nil && c.rollouts.holdBesidePredecessor(s, number, vacant) {
+		if vacant == nil && c.addRestrictedSlot(s, r) {
+			targets = nil
+			continue
+		}
+		if vacant != nil && (c.placeRestrictedSlot(s, number, *vacant) || c.rollouts.holdBesidePredecessor(s, number, vacant)) {
 			targets = nil
 			continue
 		}
@@ -55,7 +59,7 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 			// The block has one selector, which this search resets.
 			targets = nil
 			if workerIndex, found := c.scheduler.NewTargetSelector(s, r).Exclude(vacant.Restart.FailedWorkers).Peek(); found {
-				c.tasks.startTask(s, number, *vacant, workerIndex)
+				c.rollouts.startSuccessor(s, number, *vacant, workerIndex)
 				continue
 			}
 		}
@@ -64,12 +68,14 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		}
 		workerIndex, found := targets.Peek()
 		if !found {
+			c.placeRestrictedSlots(s, r)
 			return true
 		}
 		if targets.Advance(); vacant != nil {
-			c.tasks.startTask(s, number, *vacant, workerIndex)
+			c.rollouts.startSuccessor(s, number, *vacant, workerIndex)
 		} else {
-			c.addSlot(s, r, workerIndex)
+			c.tasks.startTask(s, c.selectNewSlot(s), c.makeNewSlot(s, r), workerIndex)
+			finishResizeStep(s)
 		}
 	}
 	return false
@@ -80,6 +86,18 @@ func findVacantSlot(s *store.Service, r *store.ParsedRevision) (number uint32, v
 	if number, vacant = s.FindFirstSlot(store.PhaseVacant); vacant == nil || s.GetSlotRevision(vacant) == r {
 		return number, vacant
 	}
+	if s.PhaseCounts[store.PhaseUnplaced] > 0 {
+		// Unplaced slots have the same readiness as vacant ones.
+		for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseVacant)) {
+			number = store.GetSlotNumber(key)
+			if vacant = s.GetSlot(number); vacant.Phase != store.PhaseVacant {
+				break
+			} else if s.GetSlotRevision(vacant) == r {
+				return number, vacant
+			}
+		}
+		return 0, nil
+	}
 	for _, class := range [...]store.Readiness{store.ReadinessUnassigned, store.ReadinessUnassigned | store.ReadinessCovered} {
 		if number = s.FindUnreadySlot(class, r); number != 0 {
 			return number, s.GetSlot(number)
@@ -88,15 +106,28 @@ func findVacantSlot(s *store.Service, r *store.ParsedRevision) (number uint32, v
 	return 0, nil
 }
 
-// addSlot starts a missing replica with revision r.
-func (c *replicaController) addSlot(s *store.Service, r *store.ParsedRevision, workerIndex uint32) {
+// addRestrictedSlot adds a missing replica with revision r if its data restricts it, and reports whether it did.
+func (c *replicaController) addRestrictedSlot(s *store.Service, r *store.ParsedRevision) bool {
+	if !r.Template.Data.IsStateful() {
+		return false
+	}
+	number := c.selectNewSlot(s)
+	if !c.scheduler.FindAffinity(r, number).IsRestricted {
+		return false
+	}
+	c.placeRestrictedSlot(s, number, c.makeNewSlot(s, r))
+	finishResizeStep(s)
+	return true
+}
+
+// makeNewSlot returns the slot of a missing replica with revision r, and counts it if it joins the rollout's batch.
+func (c *replicaController) makeNewSlot(s *store.Service, r *store.ParsedRevision) store.Slot {
 	next := store.Slot{Cause: s.Resizes[0].Cause, Revision: r.Number}
 	if s.IsNextSlotInRollout() {
 		next.Rollout = s.Rollout.Number
 		c.rollouts.countBatchSlot(&s.Rollout)
 	}
-	c.tasks.startTask(s, s.Slots.FindFreeIndex()+1, next, workerIndex)
-	finishResizeStep(s)
+	return next
 }
 
 // releaseDueRestarts makes the slots vacant whose restart timer has expired.

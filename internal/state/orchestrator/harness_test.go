@@ -49,9 +49,15 @@ const newestFeatureLevel = 3
 // level1Reporter makes the simulations that it is passed to start at feature level 1.
 type level1Reporter struct{ reporter }
 
+// level2Reporter does the same for feature level 2.
+type level2Reporter struct{ reporter }
+
 func getFeatureLevel(t reporter) uint32 {
-	if _, isLevel1 := t.(level1Reporter); isLevel1 {
+	switch t.(type) {
+	case level1Reporter:
 		return 1
+	case level2Reporter:
+		return 2
 	}
 	return newestFeatureLevel
 }

@@ -9,16 +9,43 @@ import (
 
 // A stop-first update of containers pulls before it stops. The old task stays assigned, as the slot's predecessor, while
 // the new one is held: its worker prepares it and does not start it. The old task thus stays an endpoint during the pull,
-// and a pull that fails costs no replica.
+// and a pull that fails costs no replica. A move that has to stop first holds the new task in the same way. If the two
+// are on different workers, the new one stays held until the exit of the old one is confirmed.
+
+// startsFirst reports whether the rollout of s starts a task before it stops the old one.
+func (c *rolloutController) startsFirst(s *store.Service) bool {
+	return s.GetRolloutPolicy().GetStartFirst() && !isExclusive(c.store, s.Config.Template)
+}
 
 // pullsBeforeStop reports whether the rollout keeps the task with id until its successor is prepared.
 func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 	t, r := c.store.FindTask(id), s.Config.ParsedRevision
-	if !t.IsServing() || !c.tasks.holdsSuccessor(s, id, r) {
+	if c.store.UsesData(t) && !t.IsStopping() && !c.store.GetWorkerOf(id).CanAct() {
+		// Nothing can replace the task before its worker returns.
+		return true
+	}
+	if !t.IsServing() || !r.Template.Spec.IsContainer() || !c.tasks.holdsSuccessor(s, id, r) {
 		return false
 	}
-	needsPull := r.Template.Spec.GetImage() != t.Template.Spec.GetImage() || r.Template.Spec.GetUnresolvedImage()
-	return needsPull && (c.findWorkerToHoldOn(s, id, r) != nil || !hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil)
+	hasNewImage := r.Template.Spec.GetImage() != t.Template.Spec.GetImage() || r.Template.Spec.GetUnresolvedImage()
+	switch {
+	case c.findWorkerToHoldOn(s, id, r) != nil:
+		return hasNewImage
+	case c.gainsNothingByStop(s, t):
+		return true
+	}
+	needsPull := hasNewImage || !c.store.IsBelowLevel3()
+	return needsPull && !hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil
+}
+
+// gainsNothingByStop reports whether the stop of t, whose worker does not take its successor, would leave that successor
+// without a worker all the same. t then keeps running for as long as the update has to wait.
+func (c *rolloutController) gainsNothingByStop(s *store.Service, t *store.Task) bool {
+	if c.store.IsBelowLevel3() || s.IsGlobal() {
+		return false
+	}
+	isAdmitted := s.Config.Placement.Admits(c.store.GetWorkerOf(t.ID).Terms)
+	return !isAdmitted || c.scheduler.FindVolumeAffinity(s.Config.ParsedRevision, t.Slot).IsRestricted
 }
 
 // hasUnplacedReplicas reports whether a task that is held on another worker than its predecessor's may take the room of a
@@ -46,15 +73,30 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 func (c *rolloutController) holdBesidePredecessor(s *store.Service, number uint32, vacant *store.Slot) bool {
 	w := c.findWorkerToHoldOn(s, vacant.PredecessorID, s.GetSlotRevision(vacant))
 	if w != nil {
-		c.tasks.startTask(s, number, *vacant, w.Index)
+		c.startSuccessor(s, number, *vacant, w.Index)
 	}
 	return w != nil
+}
+
+// startSuccessor is taskController.startTask for a slot that has had a task. A stand-in has nothing to prepare, so
+// its hold ends at once.
+func (c *rolloutController) startSuccessor(s *store.Service, number uint32, next store.Slot, workerIndex uint32) {
+	if c.tasks.awaitLastTask(s, number, next, workerIndex) {
+		return
+	}
+	c.tasks.startTask(s, number, next, workerIndex)
+	if next.PredecessorID == 0 {
+		return
+	}
+	if t := c.store.FindTask(s.GetSlot(number).TaskID); t.Held && !t.Template.Spec.IsContainer() {
+		c.endHold(s, t)
+	}
 }
 
 // endHolds continues the slots whose held task has been prepared, once all status updates and commands of the block are
 // known.
 func (c *rolloutController) endHolds() {
-	for _, id := range c.preparedTasks {
+	for _, id := range c.work.preparedTasks {
 		if t := c.store.FindTask(id); t != nil && t.Held && !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Removed {
 			c.endHold(c.store.EditServiceOf(t), t)
 		}
@@ -63,33 +105,60 @@ func (c *rolloutController) endHolds() {
 
 func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 	current, cause := s.GetSlot(t.Slot), store.DeferCause(cmp.Or(s.Rollout.Cause, t.Cause))
-	predecessor, vacant := c.store.FindTask(current.PredecessorID), current.Vacate(cause)
+	if current.AwaitedTaskID != 0 {
+		return
+	}
+	predecessor := c.store.FindTask(current.PredecessorID)
+	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(current), t.Slot)
+	sharesWorker := predecessor != nil && store.GetWorkerIndex(predecessor.ID) == store.GetWorkerIndex(t.ID)
+	mustStopFirst := predecessor != nil && c.tasks.mustStopFirst(s, predecessor, t.Template)
+	isMove := current.Moving && mustStopFirst && !s.Rollout.WaitsFor(current)
+	if isMove {
+		cause = store.DeferCause(t.Cause)
+	}
+	vacant := current.Vacate(cause)
 	c.revisions.recordProgress(s, current, false)
 	c.store.Queues.Enqueue(s)
 	switch {
-	case predecessor == nil:
-		c.releaseTask(t)
-	case predecessor.ID == t.ID:
+	case current.PredecessorID == t.ID:
 		// The held task is itself being moved.
 		c.tasks.stopTaskImmediately(t, cause, reasonOfWorker)
-	case predecessor.IsServing() && c.tasks.canReinstate(vacant) && !c.canStopPredecessor(s, current):
+	case !affinity.Permits(c.store.GetWorkerOf(t.ID)):
+		// An earlier task may still be running elsewhere, or has left its data there.
+		c.tasks.stopTask(t.ID, cause, reasonCanceled)
+		c.store.WriteSlot(s, t.Slot, vacant)
+	case predecessor == nil:
+		c.releaseTask(t)
+	case isMove && c.tasks.canReinstate(vacant) && (sharesWorker || s.Scan.Cause == nil):
+		// The reason for the move has ended during the pull.
+		c.tasks.stopTask(t.ID, cause, reasonCanceled)
+		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))
+		if c.tasks.isOutdated(s, predecessor.ID) {
+			c.revisions.revisitSlot(s, t.Slot, cause)
+		}
+	case !isMove && predecessor.IsServing() && c.tasks.canReinstate(vacant) && !c.canStopPredecessor(s, current):
 		// The service has changed during the pull. The rollout takes the slot again when it may.
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
 		s.Rollout.BatchRemaining += uint32(store.CountIf(s.Rollout.WaitsFor(current) && s.Rollout.BatchRemaining < spec.GetBatchSize(s.GetRolloutPolicy())))
 		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))
 		c.revisions.revisitSlot(s, t.Slot, cause)
-	case store.GetWorkerIndex(predecessor.ID) == store.GetWorkerIndex(t.ID):
+	case sharesWorker:
 		// The worker starts a task only after the previous one of its slot has exited.
 		c.tasks.stopTask(predecessor.ID, cause, reasonUpdated)
 		c.releaseTask(t)
 		c.tasks.dropPredecessor(s, t.Slot)
-	case c.tasks.canReinstate(vacant):
-		// Another worker cannot wait for that exit. The slot's next task finds the image where t was.
-		c.tasks.stopTask(predecessor.ID, cause, reasonUpdated)
-		c.tasks.stopTask(t.ID, cause, reasonCanceled)
-		c.store.WriteSlot(s, t.Slot, &store.Slot{
-			Phase: store.PhaseAwaitingExit, PredecessorID: predecessor.ID, Cause: cause, Revision: current.Revision, Rollout: current.Rollout,
-		})
+	case c.tasks.canReinstate(vacant) && c.store.IsBelowLevel3():
+		c.endLevel2Hold(s, t, cause)
+	case c.tasks.canReinstate(vacant) || mustStopFirst:
+		// Another worker cannot wait for that exit, so t stays held until the exit is confirmed.
+		c.tasks.stopTask(predecessor.ID, cause, getReplacementReason(t))
+		next := *current
+		next.PredecessorID, next.AwaitedTaskID = 0, predecessor.ID
+		c.store.WriteSlot(s, t.Slot, next.Settle())
+		if c.store.GetWorkerOf(predecessor.ID).IsEvictedOrInoperable() {
+			c.tasks.releaseAwaitingSlot(predecessor)
+			c.endHold(s, t)
+		}
 	default:
 		// The predecessor has to leave its worker, so it runs until t is ready, as in any move.
 		c.releaseTask(t)
@@ -99,13 +168,18 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot) bool {
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
-	mayDisplace := hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID)
+	mayDisplace := hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID) &&
+		!c.gainsNothingByStop(s, c.store.FindTask(sl.PredecessorID))
 	return !mayDisplace && s.Rollout.IsActive() && s.Rollout.WaitsFor(sl) && c.findUnreadyOutdatedSlot(s) == 0 && c.canStopReadyTask(s, 1)
 }
 
 func (c *rolloutController) releaseTask(t *store.Task) {
 	released := *t
 	released.Held = false
+	if !c.store.IsBelowLevel3() {
+		// The timeout of its start begins now.
+		released.UpdatedAtMs = c.store.TimeMs
+	}
 	c.store.WriteTask(t, &released)
 	c.store.MarkAssignmentChanged(c.store.EditWorker(store.GetWorkerIndex(t.ID)))
 }

@@ -88,11 +88,11 @@ func TestUpdateOntoAnotherWorkerPullsFirstAndStaysStopFirst(t *testing.T) {
 	deployOnWorker("v2", "worker-1")
 	oldID, heldID := s.requireAssigned(0, "v1"), s.requireAssigned(1, "v2(held)")
 	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Prepared: true})
-	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Exited: true})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Prepared: true})
 	s.requireAssigned(0, "")
-	s.requireAssigned(1, "")
+	s.requireAssigned(1, "v2(held)")
 	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: oldID, Exited: true})
-	s.requireAssigned(1, "v2")
+	s.require(s.requireAssigned(1, "v2") == heldID, "the prepared task was replaced")
 }
 
 func TestNewRegistryCredentialsReplaceNoTask(t *testing.T) {

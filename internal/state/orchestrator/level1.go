@@ -15,16 +15,8 @@ const (
 	level1MaxVersion = 1_000_000_000
 )
 
-// RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and EndBlock.
-func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
-	if o.store.IsBelowLevel3() && level >= 3 {
-		o.store.UnblockServices()
-		defer o.store.MigrateLevel2Directory()
-	}
-	wasLevel1 := o.store.IsLevel1()
-	if o.store.FeatureLevel = level; !wasLevel1 || o.store.IsLevel1() {
-		return
-	}
+// migrateLevel1 adapts the records of feature level 1 to level 2.
+func (o *Orchestrator) migrateLevel1() {
 	o.store.Level1BusyBlocks = 0
 	if o.store.ServiceSequence > uint64(o.store.ServicesByName.Len()) {
 		o.store.RemovedServiceVersion = level1MaxVersion

@@ -67,6 +67,11 @@ const (
 	// failureEventIntervalMs is the least time between two equally severe events about the exits of one service.
 	failureEventIntervalMs = 600_000
 
+	// maxTimeoutDoublings bounds how far the timeout of a slot's start grows with each worker on which it has failed.
+	maxTimeoutDoublings = 4
+	// removalMarginMs is the time for a worker that is up to learn of its removal.
+	removalMarginMs = 10_000
+
 	rebalanceIntervalMs = 1000
 	rebalancePasses     = 3
 )

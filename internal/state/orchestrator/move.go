@@ -7,8 +7,8 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// Drains and rebalances move a task by starting its replacement first. A move counts against the service's
-// disruption budget until the replacement is ready.
+// Drains and rebalances move a task by starting its replacement first, unless taskController.mustStopFirst says
+// otherwise. A move counts against the service's disruption budget until the replacement is ready.
 
 func canMove(s *store.Service) bool {
 	return s.MovingCount < spec.GetDisruptionBudget(s.Config.Spec, s.Replicas)
@@ -57,7 +57,7 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 	c.store.Block.Cost += store.SlotWriteCost
 	// The replacement of a task that cannot become ready would hold the disruption budget for good.
 	r, t := s.GetSlotRevision(current), c.store.FindTask(current.TaskID)
-	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || !t.IsReady() && !c.store.IsLevel1() {
+	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || (!t.IsReady() && !c.store.IsLevel1()) || isPinned(c.store, t) {
 		return
 	}
 	source := c.store.GetWorkerOf(current.TaskID)
@@ -69,10 +69,10 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 		append(targets.ListCountsAround(source.Index), source.AssignedCount-1)) < 0
 	s.TaskCounts.Add(source.Index, 1)
 	c.store.Block.Cost, c.store.Block.SearchCost = c.store.Block.Cost+c.store.Block.SearchCost, 0
-	if improves && !source.Down {
+	if improves && !source.Down && (source.IsOperable() || !c.store.UsesData(t)) {
 		next := current.Demote(s.Scan.Cause)
 		next.Moving = true
-		c.tasks.startTask(s, number, *next, target)
+		c.rollouts.startSuccessor(s, number, *next, target)
 		s.Scan.Moved, s.Scan.ResumeClockMs = true, c.store.ClockMs+rebalanceIntervalMs
 	}
 }

@@ -6,13 +6,14 @@
 //
 // The steps belong to controllers, from the top down:
 //
-//	workerController    drains, evictions and freed capacity (reconcile_worker.go, eviction.go, recovery.go, waiters.go)
+//	workerController    drains, evictions and freed capacity (reconcile_worker.go, eviction.go, recovery.go, waiters.go, timeout.go)
 //	replicaController   scaling, restarts and moves (fill.go, scale_down.go, move.go, global.go)
 //	rolloutController   rolling updates and rollbacks (rollout.go, batch.go, hold.go)
 //	taskController      the start and the stop of one task (task.go)
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
-// The behavior of feature level 1 is in the files level1*.go, and in branches on Store.IsLevel1.
+// volumes.go has the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
+// branches on Store.IsLevel1 and Store.IsBelowLevel3.
 package orchestrator
 
 import (
@@ -60,7 +61,6 @@ func (o *Orchestrator) Fork() *Orchestrator {
 	forked := o.store.Fork()
 	fork := &Orchestrator{store: forked, scheduler: o.scheduler.Fork(forked), signer: o.signer, effects: o.effects, work: o.work}
 	fork.connectControllers()
-	fork.rollouts.preparedTasks = o.rollouts.preparedTasks
 	return fork
 }
 
@@ -78,6 +78,7 @@ func (o *Orchestrator) connectControllers() {
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
 func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 	o.store.Block.Height, o.work.initialQueueSequence = height, o.store.Queues.Sequence
+	o.work.previousClockMs = o.store.ClockMs
 	if clusterTimeMs > o.store.TimeMs {
 		stepMs := min(clusterTimeMs-o.store.TimeMs, maxClockStepMs)
 		hasManagerOutageEnded := clusterTimeMs-o.store.TimeMs >= minManagerOutageMs
@@ -99,13 +100,14 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 	o.work.budget = available
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
+	o.workers.checkTimeouts()
 	o.rollouts.endHolds()
 	o.fireTimers()
 	o.reconcileServices()
 
 	effects := Effects{ChangedWorkers: o.store.SealBlock(jobs, hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
 	o.scheduler.ReleaseMemory()
-	o.signer, o.rollouts.preparedTasks = "", nil
+	o.signer = ""
 	o.effects, o.work = effectRecorder{store: o.store}, workQueue{store: o.store}
 	return effects
 }

@@ -27,11 +27,13 @@ func drawOne[T any](t *rapid.T, label string, values ...T) T {
 
 // getRuntime returns the runtime of all workers and services of a test.
 func getRuntime(t *rapid.T) api.Runtime {
-	if strings.HasSuffix(t.Name(), "WithContainers") {
+	if strings.HasSuffix(t.Name(), "WithContainers") || hasVolumes(t) {
 		return api.Runtime_RUNTIME_CONTAINER
 	}
 	return api.Runtime_RUNTIME_STAND_IN
 }
+
+func hasVolumes(t *rapid.T) bool { return strings.HasSuffix(t.Name(), "WithVolumes") }
 
 func drawWorkerSpec(t *rapid.T, number int) *api.WorkerSpec {
 	worker := makeWorkerSpec(number)
@@ -75,6 +77,10 @@ func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
 			MaxAttempts: drawOne[uint32](t, "attempts", 0, 1),
 		},
 	}
+	if hasVolumes(t) {
+		service.Task.Container = &api.ContainerSpec{Mounts: drawOne(t, "mounts", mountChoices...)}
+		service.Update.StopFirst = !service.Update.StartFirst && rapid.Bool().Draw(t, "stop first")
+	}
 	if !service.GetGlobal() {
 		service.Replicas = new(rapid.Uint32Range(0, 12).Draw(t, "replicas"))
 		service.Placement.MaxReplicasPerWorker = drawOne[uint32](t, "replica limit", 0, 0, 1, 2)
@@ -87,6 +93,10 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 	id, name := s.nextCommandID(), drawOne(t, "service", "a", "b", "c", "global")
 	number := rapid.IntRange(0, workerCount).Draw(t, "worker")
 	workerName := fmt.Sprintf("worker-%d", number)
+	if hasVolumes(t) && rapid.IntRange(0, 15).Draw(t, "move") == 15 {
+		operation := &api.MoveTask{Service: name, Slot: rapid.Uint32Range(0, 3).Draw(t, "slot"), Worker: drawOne(t, "target", "", workerName)}
+		return func(o *Orchestrator) { _ = o.MoveTask(id, operation) }
+	}
 	switch drawOne(t, "operation", "status updates", "deploy", "status updates", "deploy", "scale", "availability", "exit", "down", "up", "status updates",
 		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret", "condition") {
 	case "deploy":
@@ -179,6 +189,10 @@ func TestRandomHistoriesKeepInvariantsAndConvergeWithContainers(t *testing.T) {
 	TestRandomHistoriesKeepInvariantsAndConverge(t)
 }
 
+func TestRandomHistoriesKeepInvariantsAndConvergeWithVolumes(t *testing.T) {
+	TestRandomHistoriesKeepInvariantsAndConverge(t)
+}
+
 func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := runRandomBlocks(t, rapid.IntRange(1, 8).Draw(t, "worker count"), applyOperations)
@@ -220,10 +234,17 @@ func (s *simulation) checkConverged(current *store.Service) {
 		"service has not converged: %v", info)
 	for _, assigned := range s.listAssignedTasks(current.GetName()) {
 		w, limit := s.getWorker(assigned.GetWorker()), info.GetSpec().GetPlacement().GetMaxReplicasPerWorker()
+		if isPinned(s.fleet.store, s.fleet.store.FindTask(assigned.GetId())) {
+			continue
+		}
 		awaitsOthers := current.IsGlobal() && slices.ContainsFunc(s.fleet.store.Workers.Get(w.GetIndex()).Tasks, func(t *store.Task) bool { return !t.Template.Global })
 		s.require((w.GetAvailability() != drain || awaitsOthers) && satisfiesConstraints(w.GetSpec(), info.GetSpec()), "task %v must not stay on %v", assigned, w)
 		s.require(limit == 0 || s.fleet.store.Workers.Get(w.GetIndex()).CountAssignedTasks(current.ID) <= limit, "%v has too many replicas", w)
 	}
+}
+
+func TestRestoredAndForkedFleetsContinueIdenticallyWithVolumes(t *testing.T) {
+	TestRestoredAndForkedFleetsContinueIdentically(t)
 }
 
 func TestRestoredAndForkedFleetsContinueIdentically(t *testing.T) {

@@ -30,8 +30,8 @@ func (o *Orchestrator) checkSpecQuota(existing *store.Service, next *api.Service
 	addedBytes := next.SizeVT()
 	switch {
 	case existing != nil:
-		if revisions := existing.Config.Revisions; len(revisions) == maxRevisions {
-			addedBytes -= revisions[0].GetSpec().SizeVT()
+		if index := selectEvictedRevision(o.store, existing.Config.Revisions); index >= 0 {
+			addedBytes -= existing.Config.Revisions[index].GetSpec().SizeVT()
 		}
 	case o.store.Services.Len() >= store.MaxServices:
 		return rejection.New(code, "the cluster has reached its quota of %d services", store.MaxServices)

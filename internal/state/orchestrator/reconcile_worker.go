@@ -107,23 +107,28 @@ func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *
 	}
 	s := c.store.FindService(t.Template.ServiceID)
 	current := s.GetSlot(t.Slot)
-	next, reinstates, mustMove := *current, false, w.IsDraining() || c.tasks.isExcluded(w, t)
+	next, reinstates, usesData := *current, false, c.store.UsesData(t)
+	// A task that uses data outlasts an eviction, and moves only if its data can follow and its stop can be confirmed.
+	isEvicted := w.Evicted && !usesData
+	isMovable := !usesData || (!isPinned(c.store, t) && w.CanAct())
+	mustMove := isMovable && (w.IsDraining() || c.tasks.isExcluded(w, t))
+	hasPredecessor := current.PredecessorID != 0 || current.AwaitedTaskID != 0
 	switch isCurrent := current.TaskID == t.ID; {
-	case isCurrent && (w.Evicted || mustMove) && (current.PredecessorID != 0 || c.canMoveAtOnce(s, w, t)):
+	case isCurrent && (isEvicted || mustMove) && (hasPredecessor || c.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
 		c.tasks.stopTask(t.ID, cause, reasonOfWorker)
 		next = *current.Vacate(cause)
 		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.shouldReinstate(s, &next)
-	case isCurrent && w.Evicted:
+	case isCurrent && isEvicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.Demote(cause)
-		next.Exempt = true
+		next.Exempt, next.Moving = true, false
 	case isCurrent && mustMove && current.Phase != store.PhaseDisplaced:
-		next.Phase, next.Cause = store.PhaseDisplaced, cause
+		next.Phase, next.Cause, next.Moving = store.PhaseDisplaced, cause, false
 	case isCurrent && !mustMove && current.Phase == store.PhaseDisplaced:
 		next = *current.Settle()
-	case !isCurrent && w.Evicted && current.Phase == store.PhaseFinished:
+	case !isCurrent && isEvicted && current.Phase == store.PhaseFinished:
 		next = *current.Vacate(cause)
 	case !isCurrent && w.Evicted && (current.Moving || current.Phase == store.PhaseVacant && !current.Exempt && !c.store.IsLevel1()):
 		next.Moving, next.Exempt = false, current.Phase == store.PhaseVacant

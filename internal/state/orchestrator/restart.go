@@ -40,7 +40,14 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 func recordOutcome(r *store.RestartState, workerIndex uint32, exitCode int32) {
 	if r.Failed = exitCode != 0; !r.Failed || r.ConsecutiveExits == 0 {
 		r.FailedWorkers = nil
-	} else if slices.Contains(r.FailedWorkers, workerIndex) {
+	} else {
+		addFailedWorker(r, workerIndex)
+	}
+}
+
+// addFailedWorker makes the slot's next task avoid a worker.
+func addFailedWorker(r *store.RestartState, workerIndex uint32) {
+	if slices.Contains(r.FailedWorkers, workerIndex) {
 		// No other worker was left, so all but this one get another attempt.
 		r.FailedWorkers = []uint32{workerIndex}
 	} else {

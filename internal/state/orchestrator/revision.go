@@ -39,7 +39,10 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 		s.Scan = store.Scan{Cause: cause}
 	}
 	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: c.store.TimeMs}
-	kept := previous.Revisions[max(0, len(previous.Revisions)+1-maxRevisions):]
+	kept := previous.Revisions
+	if index := selectEvictedRevision(c.store, kept); index >= 0 {
+		kept = slices.Concat(kept[:index], kept[index+1:])
+	}
 	next := *previous
 	next.ParsedRevision, next.Revisions = store.ParseRevision(s.ID, added), append(slices.Clip(kept), added)
 	if c.store.IsLevel1() {
@@ -62,6 +65,28 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(s), false, "", store.FailureEvent{}
 	}
 	c.store.SetConfig(s, &next)
+	retryUnplacedSlots(c.store, s)
+}
+
+// selectEvictedRevision returns the index of the revision that makes room for the next one, or -1 if there is room.
+// Of two neighbors that differ only in secret versions, a rollback needs only one, so rotations evict no other spec.
+func selectEvictedRevision(st *store.Store, revisions []*api.Revision) int {
+	if len(revisions) < maxRevisions {
+		return -1
+	}
+	hasSucceeded := func(index int) bool {
+		return revisions[index].GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+	}
+	for index := 0; index < len(revisions)-1 && !st.IsBelowLevel3(); index++ {
+		switch {
+		case !spec.ServiceEqualsExceptSecretVersions(revisions[index].GetSpec(), revisions[index+1].GetSpec()):
+		case !hasSucceeded(index) || hasSucceeded(index+1):
+			return index
+		case index+1 < len(revisions)-1:
+			return index + 1
+		}
+	}
+	return 0
 }
 
 // evaluateRevision returns the outcome of the current revision so far.

@@ -19,9 +19,6 @@ type rolloutController struct {
 	work      *workQueue
 	revisions *revisionController
 	tasks     *taskController
-
-	// preparedTasks lists the held tasks that the status updates of the current block have reported as prepared.
-	preparedTasks []uint64
 }
 
 func (c *rolloutController) advanceRollout(s *store.Service) {
@@ -149,6 +146,7 @@ func (c *rolloutController) completeRollout(s *store.Service) {
 		}
 		next.Retained, s.RevisedSlots = nil, table.Map[uint64, struct{}]{}
 		c.store.SetConfig(s, &next)
+		retryUnplacedSlots(c.store, s)
 	}
 	c.effects.emitEvent("rollout.completed", s.GetName(), fmt.Sprintf("revision %d", s.Config.Number))
 }

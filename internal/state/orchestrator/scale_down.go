@@ -7,10 +7,16 @@ import (
 )
 
 // removeExcessSlots scales a service down. It removes, in order, the slots that serve nothing, those of a revision
-// that has failed, those that are being replaced, and those on the most crowded workers.
+// that has failed, those that are being replaced, and those on the most crowded workers. The replicas of
+// a service with local volumes are not interchangeable, so it loses its newest.
 func (c *replicaController) removeExcessSlots(s *store.Service) {
 	var crowded *scheduler.Selector
 	for s.Slots.Len() > int(s.Replicas) && c.work.hasBudget() {
+		if hasPinnedSlots(c.store, s) {
+			c.tasks.removeSlot(s, findHighestSlot(s), s.Resizes[0].Cause, getScaleDownReason(s))
+			finishResizeStep(s)
+			continue
+		}
 		number, canary := c.findUnavailableSlot(s)
 		if canary != nil && number == 0 && s.Slots.Len() == int(s.Replicas)+1 {
 			// The batch must not take ready slots in place of the unready ones that were removed.

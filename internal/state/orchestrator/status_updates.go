@@ -14,6 +14,9 @@ import (
 // ApplyStatusUpdate applies a confirmed status update. It ignores an unknown task, and deletes one that has exited.
 func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 	t := o.store.FindTask(statusUpdate.GetTaskId())
+	if t != nil && !t.Started && mayHaveRun(statusUpdate) {
+		o.tasks.recordVolumes(t)
+	}
 	switch {
 	case t == nil:
 	case statusUpdate.GetExited() && t.IsStopping():
@@ -23,7 +26,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		o.applyExit(t, statusUpdate)
 	case t.Held:
 		if statusUpdate.GetPrepared() {
-			o.rollouts.preparedTasks = append(o.rollouts.preparedTasks, t.ID)
+			o.work.preparedTasks = append(o.work.preparedTasks, t.ID)
 		}
 	case statusUpdate.GetFailing() && !t.Failing:
 		// The worker stops the task by itself, and the restart policy applies at the exit.
@@ -49,11 +52,20 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 	}
 }
 
+// mayHaveRun reports whether statusUpdate shows that its task has had a process. A task that fails before that has no exit
+// status, and a stopped one is confirmed without its exit code.
+func mayHaveRun(statusUpdate *statepb.TaskStatusUpdate) bool {
+	return statusUpdate.GetStarted() || statusUpdate.GetHealthy() || statusUpdate.GetFailing() || statusUpdate.GetExitCode() > 0
+}
+
 // applyExit handles the exit of a task that was not told to stop.
 func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) {
 	s := o.store.EditServiceOf(t)
 	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.GetWorkerOf(t.ID).Spec.GetName()}
 	description := o.recordExit(s, t, statusUpdate)
+	if statusUpdate.GetExitCode() == 0 {
+		o.tasks.recordVolumes(t)
+	}
 	o.store.WriteTask(t, nil)
 	o.effects.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
 	o.store.Queues.Enqueue(s)
@@ -69,6 +81,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		// The task has done its work during a move, so its replacement is the one that must stop.
 		previous.PredecessorID = previous.TaskID
 	}
+	previous.AwaitedTaskID = 0
 	next := previous.Vacate(cause)
 	next.Rollout, next.Exempt = 0, false
 	next.Restart, next.Phase = o.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())

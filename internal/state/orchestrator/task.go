@@ -53,26 +53,47 @@ func (c *taskController) deferSlots(s *store.Service, p store.Phase) {
 	}
 }
 
-// releaseAwaitingSlot makes the slot vacant that waits for the exit of a stopping task, if there is one.
+// releaseAwaitingSlot continues the slot that waits for the exit of a stopping task, if there is one.
 func (c *taskController) releaseAwaitingSlot(t *store.Task) {
 	s, w := c.store.FindService(t.Template.ServiceID), c.store.GetWorkerOf(t.ID)
-	if s.PhaseCounts[store.PhaseAwaitingExit] == 0 {
+	if s.PhaseCounts[store.PhaseAwaitingExit]+s.PhaseCounts[store.PhaseStarting] == 0 {
 		return
 	}
 	sl := s.GetSlot(t.Slot)
+	if sl != nil && sl.AwaitedTaskID == t.ID {
+		next := *sl
+		next.AwaitedTaskID = c.findStoppingTask(w, s, t.Slot)
+		c.store.WriteSlot(c.store.EditServiceOf(t), t.Slot, next.Settle())
+		if next.AwaitedTaskID == 0 {
+			c.work.preparedTasks = append(c.work.preparedTasks, sl.TaskID)
+		}
+		return
+	}
 	if sl == nil || sl.Phase != store.PhaseAwaitingExit || sl.PredecessorID != t.ID {
 		return
 	}
 	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || w.IsEvictedOrInoperable()}.Vacate(sl.Cause)
-	// t may never have started, because an earlier task of the slot is still stopping.
-	for _, earlier := range w.Tasks {
-		if earlier.IsStopping() && earlier.Slot == t.Slot && earlier.Template.ServiceID == s.ID && !w.IsEvictedOrInoperable() && !c.store.IsLevel1() {
-			next.Phase, next.PredecessorID = store.PhaseAwaitingExit, earlier.ID
-		}
+	next.Moving, next.Restart = sl.Moving, sl.Restart
+	if id := c.findStoppingTask(w, s, t.Slot); id != 0 {
+		next.Phase, next.PredecessorID = store.PhaseAwaitingExit, id
 	}
 	s = c.store.EditServiceOf(t)
 	c.store.WriteSlot(s, t.Slot, next)
 	c.store.Queues.Enqueue(s)
+}
+
+// findStoppingTask returns the newest task on w that a slot still has to wait for, or 0. The slot's last task may never
+// have started, because an earlier one is still stopping.
+func (c *taskController) findStoppingTask(w *store.Worker, s *store.Service, number uint32) (id uint64) {
+	if w.IsEvictedOrInoperable() || c.store.IsLevel1() {
+		return 0
+	}
+	for _, earlier := range w.Tasks {
+		if earlier.IsStopping() && earlier.Slot == number && earlier.Template.ServiceID == s.ID && !c.isOverdue(earlier) {
+			id = earlier.ID
+		}
+	}
+	return id
 }
 
 // dropPredecessor records that the predecessor of a slot has left its assignment.
@@ -147,11 +168,52 @@ func (c *taskController) isOutdated(s *store.Service, id uint64) bool {
 
 // holdsSuccessor reports whether a new task of r is held beside the task with PredecessorID, which may be 0.
 func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, r *store.ParsedRevision) bool {
-	if predecessorID == 0 || !r.Template.Spec.IsContainer() || s.GetRolloutPolicy().GetStartFirst() {
+	if predecessorID == 0 {
 		return false
 	}
 	predecessor := c.store.FindTask(predecessorID)
-	return !predecessor.IsStopping() && !predecessor.Template.RunsLike(r.Template)
+	switch {
+	case predecessor.IsStopping():
+		return false
+	case c.mustStopFirst(s, predecessor, r.Template):
+		return true
+	case !r.Template.Spec.IsContainer() || s.GetRolloutPolicy().GetStartFirst():
+		return false
+	}
+	// An update of only the placement rules takes the task to a worker that may lack the image.
+	changesWorker := !c.store.IsBelowLevel3() && c.isOutdated(s, predecessorID) && !c.isExcluded(c.store.GetWorkerOf(predecessorID), predecessor)
+	return changesWorker || !predecessor.Template.RunsLike(r.Template)
+}
+
+// mustStopFirst reports whether a task of successor may not start before t has exited, even if t has to leave its worker.
+// A stated order gives way to an eviction, and the protection of data does not.
+func (c *taskController) mustStopFirst(s *store.Service, t *store.Task, successor *store.Template) bool {
+	if isExclusive(c.store, successor) {
+		return true
+	}
+	return statesStopFirst(s) && !c.store.GetWorkerOf(t.ID).IsEvictedOrInoperable()
+}
+
+func statesStopFirst(s *store.Service) bool {
+	return s.Config.Spec.GetUpdate().GetStopFirst() && !s.GetRolloutPolicy().GetStartFirst()
+}
+
+// awaitLastTask makes a slot without tasks wait instead of starting one on the worker with workerIndex, if the stated order
+// of s requires that. It reports whether it did.
+func (c *taskController) awaitLastTask(s *store.Service, number uint32, next store.Slot, workerIndex uint32) bool {
+	if next.PredecessorID != 0 || !statesStopFirst(s) {
+		return false
+	}
+	w := c.store.GetWorkerOf(c.store.LocateNewestTask(s.GetSlot(number)).ID)
+	if w == nil || w.Index == workerIndex {
+		return false
+	}
+	if next.PredecessorID = c.findStoppingTask(w, s, number); next.PredecessorID == 0 {
+		return false
+	}
+	next.Phase, next.Cause = store.PhaseAwaitingExit, store.DeferCause(next.Cause)
+	c.store.WriteSlot(s, number, &next)
+	return true
 }
 
 // stopTaskImmediately stops an assigned task at once, without waiting for a replacement.
@@ -178,7 +240,7 @@ func (c *taskController) completeSlot(s *store.Service, t *store.Task) {
 		c.revisions.wakeRollout(s)
 	}
 	next := *s.GetSlot(t.Slot)
-	if next.TaskID != t.ID || next.PredecessorID == 0 && next.Rollout == 0 {
+	if next.TaskID != t.ID || (next.PredecessorID == 0 && next.Rollout == 0 && !next.Moving) {
 		return
 	}
 	c.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))

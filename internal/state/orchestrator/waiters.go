@@ -12,6 +12,9 @@ func (c *workerController) wakeWaiters() {
 	slices.Sort(c.store.Block.FreedWorkers)
 	for _, index := range slices.Compact(c.store.Block.FreedWorkers) {
 		w := c.store.Workers.Get(index)
+		if w == nil || w.ReconcileCause == nil {
+			c.replicas.wakeRestrictedSlots(index)
+		}
 		// A reconciliation frees its worker again.
 		if w == nil || w.ReconcileCause != nil {
 			continue

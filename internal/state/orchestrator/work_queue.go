@@ -15,6 +15,12 @@ type workQueue struct {
 	// initialQueueSequence is the sequence number of the backlog at the start of the block.
 	initialQueueSequence uint64
 
+	// previousClockMs is the clock before the block.
+	previousClockMs int64
+
+	// preparedTasks lists the held tasks that may be released at the end of the block.
+	preparedTasks []uint64
+
 	foregroundServices []foregroundService
 	foregroundWorkers  []uint32
 }

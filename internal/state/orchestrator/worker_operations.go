@@ -106,11 +106,20 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	}
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
+	var writers []*store.Task
 	for _, t := range slices.Clone(w.Tasks) {
+		// The task may have run without a confirmed start.
+		o.tasks.recordVolumes(t)
 		if !t.IsStopping() {
 			o.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
 		}
 		o.tasks.deleteStoppedTask(t.ID)
+		if !w.Down && o.store.UsesData(t) && t.Template.Data.WritesShared {
+			writers = append(writers, t)
+		}
+	}
+	for _, t := range writers {
+		o.tasks.delaySuccessor(t, cause)
 	}
 	for serviceIndex := range o.store.GlobalServices.All() {
 		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
@@ -121,6 +130,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
 	o.finishTunnelUpgrade()
+	o.replicas.wakeRestrictedSlots(w.Index)
 	return w.Index, nil
 }
 
@@ -134,6 +144,9 @@ func (o *Orchestrator) SetWorkerDown(index uint32) {
 	wasPaused := o.store.AreEvictionsPaused()
 	next := w.WorkerStatus
 	next.Down, next.EvictionClockMs = true, o.store.ClockMs+store.EvictionDelayMs
+	if !o.store.IsBelowLevel3() {
+		next.DownAtMs = o.store.TimeMs
+	}
 	if next.ReconcileCause == nil && !o.store.IsLevel1() {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
 	}
@@ -152,7 +165,7 @@ func (o *Orchestrator) SetWorkerUp(index uint32) {
 	}
 	o.workers.recordReturn(w)
 	next := w.WorkerStatus
-	next.Down, next.Evicted, next.EvictionClockMs = false, false, 0
+	next.Down, next.Evicted, next.EvictionClockMs, next.DownAtMs = false, false, 0, 0
 	if next.ReconcileCause == nil {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}
 	}

@@ -75,6 +75,7 @@ func (q *Reader) describeWorker(w *store.Worker, scope spec.Scope) *api.WorkerIn
 		ReservedCpuMillis: w.Reserved.CPUMillis, ReservedMemoryMib: w.Reserved.MemoryMiB, LacksLease: w.LacksLease, HasDuplicateAgent: w.HasDuplicateAgent,
 		TaskCount: w.AssignedCount, Message: q.explainWorker(w, scope), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
 		Tunnel: w.Tunnel, Problem: w.Problem,
+		PinnedTaskCount: q.countPinnedTasks(w),
 	}
 }
 
@@ -101,9 +102,11 @@ func formatTaskAddress(t *store.Task) string {
 
 // explainWorker says what keeps tasks on a worker that is draining or down. It names only the services in scope.
 func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
-	switch {
+	switch pinned := q.explainPinnedTasks(w, scope); {
 	case w.AssignedCount == 0 || w.KeepsTasks():
 		return explainCondition(w)
+	case pinned != "":
+		return pinned
 	case w.AwaitsEviction() && q.store.AreEvictionsPaused():
 		return q.store.ExplainPausedEvictions() + "; drain the worker to replace its tasks"
 	case w.AwaitsEviction() && q.store.AwaitsRecovery(w):
@@ -116,6 +119,9 @@ func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.
 	var example *store.Task
 	for _, t := range w.Tasks {
+		if q.scheduler.IsPinnedTask(t) {
+			continue
+		}
 		if s := q.store.FindService(t.Template.ServiceID); !t.IsStopping() && !s.Removed && scope.Covers(s.GetName()) {
 			if example = t; s.GetSlot(t.Slot).PredecessorID == t.ID {
 				break

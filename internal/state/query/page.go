@@ -190,7 +190,7 @@ func listSection(start pagePosition, current section, next func(first uint64) (k
 
 // addTasks lists the tasks of each slot, the replicas without a slot, the stopping tasks and the recent exits.
 func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
-	pendingReason := cmp.Or(p.scheduler.ExplainPending(s), "waiting for the scheduler")
+	pendingReason := cmp.Or(p.scheduler.ExplainBlocked(s), "waiting for the scheduler")
 	sections := [...]struct {
 		seek func(first uint64) (uint64, bool)
 		add  func(key uint64)
@@ -207,7 +207,7 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 				id, _, found := s.StoppingTasks.Seek(first)
 				return id, found
 			},
-			func(id uint64) { addItem(p, &p.result.Tasks, p.store.DescribeTask(p.store.FindTask(id))) },
+			func(id uint64) { addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(id))) },
 		},
 		sectionExits: {
 			func(first uint64) (uint64, bool) { return first, first < uint64(len(s.Exits)) },
@@ -233,14 +233,14 @@ func (p *pageBuilder) addSlotTasks(s *store.Service, number uint32, pendingReaso
 	sl := s.GetSlot(number)
 	switch {
 	case sl.TaskID != 0:
-		addItem(p, &p.result.Tasks, p.store.DescribeTask(p.store.FindTask(sl.TaskID)))
+		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.TaskID)))
 	case sl.Phase == store.PhaseVacant:
 		addItem(p, &p.result.Tasks, describePendingTask(s, number, sl.Cause, pendingReason))
 	case sl.Phase != store.PhaseFinished:
 		addItem(p, &p.result.Tasks, describePendingTask(s, number, sl.Cause, p.scheduler.ExplainSlot(s, number)))
 	}
 	if sl.PredecessorID != 0 && sl.Phase != store.PhaseAwaitingExit {
-		addItem(p, &p.result.Tasks, p.store.DescribeTask(p.store.FindTask(sl.PredecessorID)))
+		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.PredecessorID)))
 	}
 }
 
@@ -269,7 +269,7 @@ func (p *pageBuilder) addWorkerTasks(w *store.Worker) {
 		if !p.reserve(pagePosition{name: w.Spec.GetName(), key: t.ID}) {
 			return
 		}
-		addItem(p, &p.result.Tasks, p.store.DescribeTask(t))
+		addItem(p, &p.result.Tasks, p.describeTask(t))
 	}
 }
 

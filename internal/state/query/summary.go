@@ -37,6 +37,7 @@ func (q *Reader) Summarize() *api.FleetSummary {
 		DownWorkers:    uint64(q.store.Totals.DownWorkers),
 		UnfinishedWork: uint64(unfinished),
 
-		ContainerWorkers: uint64(q.store.WorkerSets.CountContainerWorkers()),
+		ContainerWorkers:  uint64(q.store.WorkerSets.CountContainerWorkers()),
+		TasksAwaitingData: q.countTasksAwaitingData(),
 	})
 }

@@ -10,8 +10,11 @@ import (
 
 // TaskProgress is what the state has confirmed about a task.
 type TaskProgress struct {
-	WorkerIndex                               uint32
+	WorkerIndex uint32
+	// Held is set while the state waits for the task to be prepared.
 	Held, Started, Healthy, Failing, Stopping bool
+	// IgnoresStart is set while the task is held, prepared or not.
+	IgnoresStart bool
 }
 
 // GetTaskProgress finds a task. found is false once its exit is confirmed or its worker is removed.
@@ -20,8 +23,10 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 	if t == nil {
 		return TaskProgress{}, false
 	}
+	isHeld := t.Held && !t.IsStopping()
 	return TaskProgress{
-		WorkerIndex: store.GetWorkerIndex(taskID), Held: t.Held && !t.IsStopping(),
+		WorkerIndex: store.GetWorkerIndex(taskID), IgnoresStart: t.Held && !q.store.IsBelowLevel3(),
+		Held:    isHeld && q.store.FindService(t.Template.ServiceID).GetSlot(t.Slot).AwaitedTaskID == 0,
 		Started: t.Started, Healthy: t.Healthy, Failing: t.Failing, Stopping: t.IsStopping(),
 	}, true
 }

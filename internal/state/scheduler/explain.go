@@ -74,8 +74,22 @@ func (sc *Scheduler) explainUnschedulable(r *store.ParsedRevision) string {
 	return fmt.Sprintf("no suitable worker among %d: %s", sc.store.Workers.Len(), strings.Join(reasons, "; "))
 }
 
-// explainUnplaced says why a slot of a global service has no task.
+// ExplainBlocked says why the vacant slots and the missing replicas of a service fit on no worker. It is empty if they do.
+func (sc *Scheduler) ExplainBlocked(s *store.Service) string {
+	if s.IsGlobal() || s.PhaseCounts[store.PhaseUnplaced] == 0 {
+		return sc.ExplainPending(s)
+	}
+	if !s.Blocked {
+		return ""
+	}
+	return sc.explainUnschedulable(s.GetNewSlotRevision())
+}
+
+// explainUnplaced says why a slot that depends on one worker has no task.
 func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
+	if !s.IsGlobal() {
+		return sc.explainAffinity(s, number)
+	}
 	w := sc.store.Workers.Get(number - 1)
 	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != ShortageNone {
 		return fmt.Sprintf("%s on worker %s", shortageDescriptions[kind], w.Spec.GetName())
@@ -101,6 +115,9 @@ func (sc *Scheduler) ExplainSlot(s *store.Service, number uint32) string {
 	case store.PhaseDisplaced:
 		return fmt.Sprintf("the disruption budget of %d is in use", spec.GetDisruptionBudget(s.Config.Spec, s.Replicas))
 	case store.PhaseStarting:
+		if sl.AwaitedTaskID != 0 {
+			return fmt.Sprintf("task %d has not stopped yet", sl.AwaitedTaskID)
+		}
 		return sc.ExplainUnreadyTask(sc.store.FindTask(sl.TaskID))
 	}
 	return "waiting for the scheduler"

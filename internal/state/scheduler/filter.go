@@ -82,10 +82,13 @@ func (sc *Scheduler) HasRoom(w *store.Worker, r *store.ParsedRevision, slotNumbe
 }
 
 // AcceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still
-// updates and restarts the global tasks that it has, which have nowhere else to go.
+// updates and restarts the global tasks that it has, which have nowhere else to go. A paused one does the same for the
+// tasks whose local volumes it has.
 func (sc *Scheduler) AcceptsInSlot(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
-	return (w.IsSchedulable() || r.Template.Global && !w.Down && w.IsOperable() && !sc.ReleasesGlobalSlots(w)) &&
-		r.Placement.Admits(w.Terms) && sc.HasRoom(w, r, slotNumber)
+	affinity := sc.FindVolumeAffinity(r, slotNumber)
+	isOwnTask := (r.Template.Global && !sc.ReleasesGlobalSlots(w)) || (affinity.IsRestricted && !w.IsDraining())
+	isAvailable := w.IsSchedulable() || (isOwnTask && w.CanAct())
+	return isAvailable && affinity.Permits(w) && r.Placement.Admits(w.Terms) && sc.HasRoom(w, r, slotNumber)
 }
 
 // ReleasesGlobalSlots reports whether the global tasks of w must stop. On a draining worker they serve the other tasks,

@@ -1,7 +1,8 @@
 // Package scheduler decides on which worker a task starts, and from which worker a scale-down takes one.
 //
 // It reads the store and writes no record: package orchestrator acts on its choices. filter.go says whether a task fits
-// on a worker, selector.go ranks the workers on which it fits, and explain.go says why it fits on none. Searches add
+// on a worker, selector.go ranks the workers on which it fits, affinity.go restricts a slot to the workers that its
+// data allows, and explain.go says why a task fits on none. Searches add
 // their work to the block's SearchCost, so they belong inside a block. Checks and explanations only read.
 package scheduler
 
@@ -26,7 +27,11 @@ func (sc *Scheduler) Fork(forked *store.Store) Scheduler {
 
 // FindWorker returns the worker on which the slot with number would start a task of r, or nil.
 func (sc *Scheduler) FindWorker(s *store.Service, r *store.ParsedRevision, number uint32) *store.Worker {
-	if !s.IsGlobal() {
+	if affinity := sc.FindVolumeAffinity(r, number); affinity.IsRestricted {
+		if w := affinity.Worker; w != nil && sc.AcceptsInSlot(w, r, number) {
+			return w
+		}
+	} else if !s.IsGlobal() {
 		if index, found := sc.NewTargetSelector(s, r).Peek(); found {
 			return sc.store.Workers.Get(index)
 		}

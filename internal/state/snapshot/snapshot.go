@@ -23,6 +23,7 @@ import (
 //	service count; for each: ServiceRecord, ServiceHistoryRecord, slot count, SlotRecords
 //	worker count; for each: WorkerRecord, task count, TaskRecords
 //	the keys of removed workers, as many as FleetRecord.removal_count implies
+//	VolumeLocationRecords, as many as FleetRecord.volume_location_count
 const formatVersion = 1
 
 // templateKey identifies a template in a snapshot.
@@ -69,6 +70,7 @@ func Write(st *store.Store, writer *table.Writer) {
 		}
 	}
 	st.Trees.Removals.WriteSnapshot(writer)
+	st.Volumes.WriteSnapshot(writer)
 }
 
 // loader rebuilds a fleet, and shares equal templates and causes between its tasks.
@@ -97,6 +99,7 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 		reader.Fail(l.readWorker())
 	}
 	l.store.Trees.Removals.ReadSnapshot(reader)
+	l.store.Volumes.ReadSnapshot(reader, record.GetVolumeLocationCount())
 	if reader.Err() == nil {
 		reader.Fail(l.checkAllSlots())
 	}
@@ -117,7 +120,8 @@ func (l *loader) readService() error {
 		return fmt.Errorf("service %d has no revision or repeats an index", record.GetId())
 	}
 	for position, revision := range revisions {
-		if revision.GetRevision() != revisions[0].GetRevision()+uint64(position) || revision.GetSpec().GetTask() == nil {
+		isAscending := position == 0 || revision.GetRevision() > revisions[position-1].GetRevision()
+		if !isAscending || revision.GetSpec().GetTask() == nil {
 			return fmt.Errorf("revision %d of service %d is out of order or has no task spec", revision.GetRevision(), record.GetId())
 		}
 	}
@@ -231,6 +235,10 @@ func (l *loader) checkSlots(s *store.Service) error {
 			t := l.store.FindTask(id)
 			return id != 0 && (t == nil || t.Template.ServiceID != s.ID || t.Slot != index+1 || t.IsStopping() != (sl.Phase == store.PhaseAwaitingExit))
 		})
+		if id := sl.AwaitedTaskID; id != 0 {
+			awaited := l.store.FindTask(id)
+			dangling = dangling || awaited == nil || !awaited.IsStopping() || sl.TaskID == 0 || sl.PredecessorID != 0
+		}
 		if dangling || s.IsGlobal() && !s.Removed && l.store.Workers.Get(index) == nil {
 			return stable.Errorf("slot %d of service %q refers to a missing task or worker", index+1, s.GetName())
 		}

@@ -22,7 +22,7 @@ var safeFields = map[string]string{
 	"ContainerSpec": `user groups hostname labels cpu_limit_millis memory_limit_bytes pids_limit ulimits cap_drop read_only
 		no_new_privileges init tty open_stdin mounts configs extra_hosts dns_servers dns_search dns_options shm_size_bytes`,
 	"Ulimit":            "soft",
-	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode",
+	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode scope",
 	"ConfigFile":        "name target content uid gid mode",
 	"NetworkAttachment": "aliases internal",
 	"SecretReference":   "target version digest directory uid gid mode registry_credentials",
@@ -30,7 +30,7 @@ var safeFields = map[string]string{
 	"HealthCheck": `command http_port http_path tcp_port interval_ms timeout_ms retries start_period_ms image_command
 		disabled start_interval_ms`,
 	"Placement":     "constraints spread max_replicas_per_worker",
-	"UpdatePolicy":  "parallelism delay_ms start_first monitor_ms max_failure_ppm failure_action progress_deadline_ms",
+	"UpdatePolicy":  "parallelism delay_ms start_first stop_first monitor_ms max_failure_ppm failure_action progress_deadline_ms",
 	"RestartPolicy": "condition delay_ms max_attempts window_ms",
 	"Label":         "key value",
 }

@@ -14,6 +14,16 @@ func EqualsExceptSecretVersions(a, b *api.TaskSpec) bool {
 	return clearSecretVersions(a).EqualVT(clearSecretVersions(b))
 }
 
+// ServiceEqualsExceptSecretVersions is EqualsExceptSecretVersions for service specs.
+func ServiceEqualsExceptSecretVersions(a, b *api.ServiceSpec) bool {
+	if len(a.GetTask().GetSecrets()) == 0 || !EqualsExceptSecretVersions(a.GetTask(), b.GetTask()) {
+		return false
+	}
+	a = a.CloneVT()
+	a.Task = b.GetTask()
+	return a.EqualVT(b)
+}
+
 // clearSecretVersions returns a copy of task whose secret references have no version.
 func clearSecretVersions(task *api.TaskSpec) *api.TaskSpec {
 	task = task.CloneVT()

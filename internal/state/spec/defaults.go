@@ -60,3 +60,11 @@ func GetRestartDelayMs(policy *api.RestartPolicy) int64 {
 func GetDisruptionBudget(service *api.ServiceSpec, replicaCount uint32) uint32 {
 	return cmp.Or(service.GetMaxDisruptions(), max(1, (replicaCount+defaultDisruptionDivisor-1)/defaultDisruptionDivisor))
 }
+
+// GetMaxStopMs returns the longest time that a worker takes to stop a task: the stop delay and the grace period.
+func GetMaxStopMs(task *api.TaskSpec) int64 {
+	const defaultStopDelayMs, defaultGracePeriodMs = 2000, 10_000
+	delayMs := cmp.Or(task.StopDelayMs, new(uint32(defaultStopDelayMs)))
+	gracePeriodMs := cmp.Or(task.StopGracePeriodMs, new(uint32(defaultGracePeriodMs)))
+	return int64(*delayMs) + int64(*gracePeriodMs)
+}

@@ -76,6 +76,12 @@ func checkMount(mount *api.Mount) error {
 	}
 	// allowed gets the fields that apply to the mount's type.
 	allowed := &api.Mount{Type: mount.GetType(), Target: mount.GetTarget(), ReadOnly: mount.GetReadOnly()}
+	if _, isKnown := api.MountScope_name[int32(mount.GetScope())]; !isKnown {
+		return fmt.Errorf("unknown mount scope %d", int32(mount.GetScope()))
+	}
+	if mount.GetType() != api.MountType_MOUNT_TYPE_TMPFS {
+		allowed.Scope = mount.GetScope()
+	}
 	var err error
 	switch mount.GetType() {
 	case api.MountType_MOUNT_TYPE_VOLUME:

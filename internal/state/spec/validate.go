@@ -99,6 +99,9 @@ func checkUpdatePolicy(subject string, policy *api.UpdatePolicy) error {
 	if policy.GetMaxFailurePpm() > partsPerMillion {
 		return fmt.Errorf("%s failure ratio of %d parts per million is above 1", subject, policy.GetMaxFailurePpm())
 	}
+	if policy.GetStartFirst() && policy.GetStopFirst() {
+		return fmt.Errorf("the %s order cannot be both start-first and stop-first", subject)
+	}
 	if subject == "rollback" && policy.GetFailureAction() == api.FailureAction_FAILURE_ACTION_ROLLBACK {
 		return errors.New("the failure action of a rollback must be pause or continue")
 	}

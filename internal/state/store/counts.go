@@ -77,7 +77,7 @@ func (s *Service) GetMissingCount() uint32 {
 // GetPendingCount returns the number of tasks that fit on no worker.
 func (s *Service) GetPendingCount() uint32 {
 	if s.Blocked {
-		return s.GetMissingCount() + s.PhaseCounts[PhaseVacant]
+		return s.GetMissingCount() + s.PhaseCounts[PhaseVacant] + s.PhaseCounts[PhaseUnplaced]
 	}
 	return s.PhaseCounts[PhaseUnplaced]
 }

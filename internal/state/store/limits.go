@@ -17,6 +17,11 @@ const (
 	// MaxWorkerTasks is the largest number of tasks on one worker, stopping ones included.
 	MaxWorkerTasks = 4096
 
+	// maxTrackedVolumes is the number of local mounts of a task whose location is stored. One is enough to pin its slot.
+	maxTrackedVolumes = 8
+	// maxVolumeLocations is the number of locations above which those that no service mounts any more are deleted.
+	maxVolumeLocations = 1 << 18
+
 	// MaxTotalSpecBytes bounds the encoded specs of all services, earlier revisions included.
 	MaxTotalSpecBytes = 256 << 20
 	// maxWorkerSpecKiB keeps an assignment update with all its task specs below api.MaxMessageBytes.

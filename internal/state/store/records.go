@@ -18,6 +18,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
 		SubnetOffset: st.subnetOffset, Network: st.Network,
+		VolumeLocationCount: uint64(st.Volumes.locations.Len()),
 	}
 }
 
@@ -38,6 +39,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
 		Tunnel: w.Tunnel, Problem: w.Problem,
+		DownAtMs: w.DownAtMs,
 	}
 }
 
@@ -48,6 +50,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		ReconcileCause: record.GetReviewCause(), Relabeled: record.GetRelabeled(), EvictionClockMs: record.GetEvictionClockMs(),
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
 		Tunnel: record.GetTunnel(), Problem: record.GetProblem(),
+		DownAtMs: record.GetDownAtMs(),
 	}
 }
 
@@ -58,6 +61,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 		Failing: t.Failing,
 		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
+		DataDiscarded: t.DataDiscarded,
 	}
 }
 
@@ -68,7 +72,8 @@ func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 		Failing: record.GetFailing(),
 		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
-		Held: record.GetHeld(),
+		Held:          record.GetHeld(),
+		DataDiscarded: record.GetDataDiscarded(),
 	}
 }
 
@@ -77,6 +82,7 @@ func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32,
 	*record = statepb.SlotRecord{
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.Phase), TaskId: sl.TaskID, PredecessorId: sl.PredecessorID,
 		Moving: sl.Moving, Rollout: sl.Rollout, Cause: sl.Cause, Revision: sl.Revision, Exempt: sl.Exempt,
+		AwaitedTaskId: sl.AwaitedTaskID, AwaitedWorker: sl.AwaitedWorker,
 	}
 	if last := sl.lastTask; last != nil {
 		record.LastTaskId, record.LastWorker = last.ID, last.Worker
@@ -94,6 +100,7 @@ func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
 	sl := &Slot{
 		Phase: Phase(record.GetPhase()), TaskID: record.GetTaskId(), PredecessorID: record.GetPredecessorId(),
 		Moving: record.GetMoving(), Rollout: record.GetRollout(), Cause: record.GetCause(), Revision: record.GetRevision(), Exempt: record.GetExempt(),
+		AwaitedTaskID: record.GetAwaitedTaskId(), AwaitedWorker: record.GetAwaitedWorker(),
 	}
 	if id := record.GetLastTaskId(); id != 0 {
 		sl.lastTask = &TaskLocation{id, record.GetLastWorker()}

@@ -186,11 +186,15 @@ func (s *Service) GetGlobalSlotRevision(sl *Slot, w *Worker) *ParsedRevision {
 func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
 	const notFound = api.ResultCode_RESULT_CODE_NOT_FOUND
 	earlier, oldest := s.Config.Revisions[:len(s.Config.Revisions)-1], s.Config.Revisions[0].GetRevision()
+	index := slices.IndexFunc(earlier, func(stored *api.Revision) bool { return stored.GetRevision() == number })
 	switch {
 	case len(earlier) == 0:
 		return nil, rejection.New(notFound, "service %q has no earlier revision", s.GetName())
-	case number >= oldest && number < s.Config.Number:
-		return earlier[number-oldest], nil
+	case index >= 0:
+		return earlier[index], nil
+	case number > oldest && number < s.Config.Number:
+		return nil, rejection.New(notFound, "service %q no longer keeps revision %d, which differed from a neighbor only in secret versions",
+			s.GetName(), number)
 	case number != 0:
 		return nil, rejection.New(notFound, "service %q has no earlier revision %d; it keeps %d to %d", s.GetName(), number, oldest, s.Config.Number-1)
 	}

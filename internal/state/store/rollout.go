@@ -79,7 +79,8 @@ func (r *Rollout) WaitsFor(sl *Slot) bool { return sl.Rollout != 0 && sl.Rollout
 // fits on no worker.
 func (s *Service) IsBatchUnfinished() bool {
 	batch := s.Rollout.Batch
-	isBlocked := s.Blocked || s.IsGlobal() && s.PhaseCounts[PhaseVacant] == 0
+	mayBeUnplaced := s.IsGlobal() || s.PhaseCounts[PhaseUnplaced] > 0
+	isBlocked := s.Blocked || (mayBeUnplaced && s.PhaseCounts[PhaseVacant] == 0)
 	return batch.Total > 0 && (!isBlocked || batch.Total > batch.Exempt)
 }
 

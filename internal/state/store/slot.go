@@ -13,7 +13,8 @@ const (
 	PhaseFinished Phase = iota + 1
 	// PhaseDelayed means that the task has exited, and the next one waits for the restart timer.
 	PhaseDelayed
-	// PhaseUnplaced means that the task of a global service does not fit on the slot's worker.
+	// PhaseUnplaced means that the slot depends on one worker, which cannot take its task: the slot's own worker for a
+	// global service, and otherwise AwaitedWorker.
 	PhaseUnplaced
 	// PhaseVacant means that the slot needs a task now.
 	PhaseVacant
@@ -33,6 +34,8 @@ type Slot struct {
 	TaskID uint64
 	// PredecessorID is the task that stays assigned until TaskID is ready or, in PhaseAwaitingExit, the stopping one.
 	PredecessorID uint64
+	// AwaitedTaskID is set while TaskID is held and prepared. It is the stopping task whose exit releases TaskID.
+	AwaitedTaskID uint64
 	// lastTask is the task that the next one replaces, while TaskID is 0. WriteSlot maintains it.
 	lastTask *TaskLocation
 	// Cause is why the slot needs another task.
@@ -42,7 +45,10 @@ type Slot struct {
 	Revision uint64
 	// Rollout is the number of the rollout whose batch waits for the slot, or 0.
 	Rollout uint32
-	Phase   Phase
+	// AwaitedWorker is, in PhaseUnplaced of a replicated service, the index of the worker that has the slot's data or its
+	// previous task, or NoWorker.
+	AwaitedWorker uint32
+	Phase         Phase
 	// Moving is set while the slot counts against the disruption budget.
 	Moving bool
 	// Exempt is set while the slot has no task for a reason other than an update, such as an eviction. A rollout does
@@ -53,7 +59,7 @@ type Slot struct {
 // Settle returns the slot in the phase of an assigned task that may stay on its worker.
 func (sl Slot) Settle() *Slot {
 	sl.Phase, sl.Cause = PhaseSteady, nil
-	if sl.PredecessorID != 0 || sl.Rollout != 0 {
+	if sl.PredecessorID != 0 || sl.Rollout != 0 || sl.AwaitedTaskID != 0 || sl.Moving {
 		sl.Phase = PhaseStarting
 	}
 	return &sl
@@ -62,6 +68,9 @@ func (sl Slot) Settle() *Slot {
 // Vacate returns the slot without its task, which the caller has stopped.
 func (sl Slot) Vacate(cause *api.Cause) *Slot {
 	sl.TaskID, sl.Phase, sl.Cause = 0, PhaseVacant, cause
+	if sl.AwaitedTaskID != 0 {
+		sl.Phase, sl.PredecessorID, sl.AwaitedTaskID = PhaseAwaitingExit, sl.AwaitedTaskID, 0
+	}
 	return &sl
 }
 
@@ -110,6 +119,7 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 	if previous != nil {
 		before = *previous
 		s.indexSlot(number, previous, -1)
+		st.Volumes.indexWaiter(s, number, previous, -1)
 	}
 	if next != nil {
 		if next.TaskID != 0 || st.IsLevel1() {
@@ -117,8 +127,12 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 		} else if last := st.LocateNewestTask(previous); last.ID != 0 {
 			next.lastTask = new(last)
 		}
+		if next.Phase != PhaseUnplaced {
+			next.AwaitedWorker = 0
+		}
 		after = *next
 		s.indexSlot(number, next, 1)
+		st.Volumes.indexWaiter(s, number, next, 1)
 	}
 	if before.TaskID != after.TaskID && before.TaskID != 0 {
 		s.TaskCounts.Add(GetWorkerIndex(before.TaskID), -1)

@@ -29,6 +29,8 @@ type Task struct {
 	Lost bool
 	// Held is set while the worker may only prepare the task.
 	Held bool
+	// DataDiscarded is set on a stopping task whose slot an operator has moved away from its local volumes.
+	DataDiscarded bool
 }
 
 // GetWorkerIndex returns the index of the worker of the task with taskID.
@@ -115,6 +117,9 @@ func (st *Store) WriteTask(previous, next *Task) {
 	if next == nil || after.assigned < before.assigned {
 		st.MarkFreed(w)
 	}
+	if subject.Template.Data.IsStateful() {
+		st.Volumes.replaceUser(previous, next)
+	}
 	st.publishEndpoint(s, subject, next)
 	st.Log.logTask(subject.ID, next)
 }
@@ -129,7 +134,7 @@ func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
 	}
 	switch {
 	case w.Down:
-		info.State = api.TaskState_TASK_STATE_LOST
+		info.State, info.UpdatedAtMs = api.TaskState_TASK_STATE_LOST, max(t.UpdatedAtMs, w.DownAtMs)
 	case t.IsStopping():
 		info.State = api.TaskState_TASK_STATE_STOPPING
 	case t.Failing:

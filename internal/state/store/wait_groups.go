@@ -121,7 +121,7 @@ func (w *Worker) CouldRun(r *ParsedRevision) bool {
 
 // MarkFreed notes that a task that did not fit on w may fit now.
 func (st *Store) MarkFreed(w *Worker) {
-	if st.WaitGroups.Len() > 0 || len(st.GlobalServices) > 0 {
+	if st.WaitGroups.Len() > 0 || len(st.GlobalServices) > 0 || st.Volumes.waiters.Len() > 0 {
 		st.Block.FreedWorkers = append(st.Block.FreedWorkers, w.Index)
 	}
 }

@@ -40,6 +40,8 @@ type WorkerStatus struct {
 	DrainCause   *api.Cause
 	Availability api.Availability
 	Down         bool
+	// DownAtMs is the cluster time at which the worker was marked down. It is 0 below feature level 3.
+	DownAtMs int64
 	// EvictionClockMs is the time from which a down worker may be evicted.
 	EvictionClockMs int64
 	// Evicted is set once the rate limit has allowed the replacement of a down worker's tasks.
@@ -60,6 +62,9 @@ func (w *WorkerStatus) IsDraining() bool {
 
 // IsOperable reports whether the worker, while it is up, can start and stop tasks.
 func (w *WorkerStatus) IsOperable() bool { return !w.LacksLease && !w.LacksEngine }
+
+// CanAct reports whether the worker starts and stops tasks, and confirms it.
+func (w *WorkerStatus) CanAct() bool { return !w.Down && w.IsOperable() }
 
 // IsSchedulable reports whether the worker takes new tasks.
 func (w *WorkerStatus) IsSchedulable() bool {

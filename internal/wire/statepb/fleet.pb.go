@@ -48,6 +48,8 @@ type FleetRecord struct {
 	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
 	// clusters on one machine get different subnets. 0 until then.
 	SubnetOffset uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
+	// The number of VolumeLocationRecords.
+	VolumeLocationCount uint64 `protobuf:"varint,50,opt,name=volume_location_count,json=volumeLocationCount,proto3" json:"volume_location_count,omitempty"`
 	// From feature level 3.
 	Network       *api.NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -182,6 +184,13 @@ func (x *FleetRecord) GetSubnetOffset() uint32 {
 	return 0
 }
 
+func (x *FleetRecord) GetVolumeLocationCount() uint64 {
+	if x != nil {
+		return x.VolumeLocationCount
+	}
+	return 0
+}
+
 func (x *FleetRecord) GetNetwork() *api.NetworkSettings {
 	if x != nil {
 		return x.Network
@@ -210,6 +219,8 @@ type WorkerRecord struct {
 	LacksEngine       bool       `protobuf:"varint,22,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	// Where the search for the next task's address begins.
 	AddressCursor uint32 `protobuf:"varint,30,opt,name=address_cursor,json=addressCursor,proto3" json:"address_cursor,omitempty"`
+	// The cluster time at which the worker was marked down. From feature level 3.
+	DownAtMs int64 `protobuf:"varint,50,opt,name=down_at_ms,json=downAtMs,proto3" json:"down_at_ms,omitempty"`
 	// From feature level 3.
 	Tunnel        *api.WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	Problem       *api.WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -345,6 +356,13 @@ func (x *WorkerRecord) GetAddressCursor() uint32 {
 	return 0
 }
 
+func (x *WorkerRecord) GetDownAtMs() int64 {
+	if x != nil {
+		return x.DownAtMs
+	}
+	return 0
+}
+
 func (x *WorkerRecord) GetTunnel() *api.WorkerTunnel {
 	if x != nil {
 		return x.Tunnel
@@ -443,8 +461,10 @@ type TaskRecord struct {
 	RunningClockMs         int64      `protobuf:"varint,13,opt,name=running_clock_ms,json=runningClockMs,proto3" json:"running_clock_ms,omitempty"`
 	Cause                  *api.Cause `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`
 	// AssignedTask.address.
-	Address       uint32 `protobuf:"fixed32,30,opt,name=address,proto3" json:"address,omitempty"`
-	Held          bool   `protobuf:"varint,15,opt,name=held,proto3" json:"held,omitempty"`
+	Address uint32 `protobuf:"fixed32,30,opt,name=address,proto3" json:"address,omitempty"`
+	Held    bool   `protobuf:"varint,15,opt,name=held,proto3" json:"held,omitempty"`
+	// An operator has moved the slot away from this task's local volumes.
+	DataDiscarded bool `protobuf:"varint,50,opt,name=data_discarded,json=dataDiscarded,proto3" json:"data_discarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +618,13 @@ func (x *TaskRecord) GetHeld() bool {
 	return false
 }
 
+func (x *TaskRecord) GetDataDiscarded() bool {
+	if x != nil {
+		return x.DataDiscarded
+	}
+	return false
+}
+
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
 type SlotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -615,8 +642,12 @@ type SlotRecord struct {
 	// No update is the cause if the slot's next task fits on no worker.
 	Exempt bool `protobuf:"varint,11,opt,name=exempt,proto3" json:"exempt,omitempty"`
 	// The slot's last task and its worker, while it has none. From feature level 2.
-	LastTaskId    uint64 `protobuf:"varint,40,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
-	LastWorker    string `protobuf:"bytes,41,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
+	LastTaskId uint64 `protobuf:"varint,40,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
+	LastWorker string `protobuf:"bytes,41,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
+	// The stopping task whose exit releases the slot's held task. From feature level 3.
+	AwaitedTaskId uint64 `protobuf:"varint,50,opt,name=awaited_task_id,json=awaitedTaskId,proto3" json:"awaited_task_id,omitempty"`
+	// The index of the worker that an unplaced slot of a replicated service waits for. From feature level 3.
+	AwaitedWorker uint32 `protobuf:"varint,51,opt,name=awaited_worker,json=awaitedWorker,proto3" json:"awaited_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +773,90 @@ func (x *SlotRecord) GetLastWorker() string {
 	return ""
 }
 
+func (x *SlotRecord) GetAwaitedTaskId() uint64 {
+	if x != nil {
+		return x.AwaitedTaskId
+	}
+	return 0
+}
+
+func (x *SlotRecord) GetAwaitedWorker() uint32 {
+	if x != nil {
+		return x.AwaitedWorker
+	}
+	return 0
+}
+
+// VolumeLocationRecord names the worker that has one local volume of one slot. A record with only a key is a deletion.
+type VolumeLocationRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The service's name, a zero byte, the slot number and a hash of the volume's source.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	WorkerKey     []byte `protobuf:"bytes,2,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
+	WorkerName    string `protobuf:"bytes,3,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
+	ServiceId     uint64 `protobuf:"varint,4,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeLocationRecord) Reset() {
+	*x = VolumeLocationRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeLocationRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeLocationRecord) ProtoMessage() {}
+
+func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeLocationRecord.ProtoReflect.Descriptor instead.
+func (*VolumeLocationRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VolumeLocationRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *VolumeLocationRecord) GetWorkerKey() []byte {
+	if x != nil {
+		return x.WorkerKey
+	}
+	return nil
+}
+
+func (x *VolumeLocationRecord) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+func (x *VolumeLocationRecord) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
 // RestartRecord is the history of a slot's exits.
 type RestartRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +875,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +887,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +900,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestartRecord) GetDueClockMs() int64 {
@@ -867,7 +982,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +994,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1007,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -1025,7 +1140,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1152,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1165,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -1093,7 +1208,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1220,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1233,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -1233,7 +1348,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1360,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1373,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -1316,7 +1431,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1443,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1456,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -1391,7 +1506,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\x80\x05\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xb4\x05\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1407,8 +1522,9 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
-	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x125\n" +
-	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"\x99\x05\n" +
+	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x122\n" +
+	"\x15volume_location_count\x182 \x01(\x04R\x13volumeLocationCount\x125\n" +
+	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"\xb7\x05\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1426,13 +1542,15 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"lacksLease\x12.\n" +
 	"\x13has_duplicate_agent\x18\x15 \x01(\bR\x11hasDuplicateAgent\x12!\n" +
 	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x12%\n" +
-	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\x120\n" +
+	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\x12\x1c\n" +
+	"\n" +
+	"down_at_ms\x182 \x01(\x03R\bdownAtMs\x120\n" +
 	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
 	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x9c\x04\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xc3\x04\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1453,7 +1571,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x10running_clock_ms\x18\r \x01(\x03R\x0erunningClockMs\x12'\n" +
 	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
 	"\aaddress\x18\x1e \x01(\aR\aaddress\x12\x12\n" +
-	"\x04held\x18\x0f \x01(\bR\x04held\"\xa0\x03\n" +
+	"\x04held\x18\x0f \x01(\bR\x04held\x12%\n" +
+	"\x0edata_discarded\x182 \x01(\bR\rdataDiscarded\"\xef\x03\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1472,7 +1591,17 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\flast_task_id\x18( \x01(\x04R\n" +
 	"lastTaskId\x12\x1f\n" +
 	"\vlast_worker\x18) \x01(\tR\n" +
-	"lastWorker\"\x91\x02\n" +
+	"lastWorker\x12&\n" +
+	"\x0fawaited_task_id\x182 \x01(\x04R\rawaitedTaskId\x12%\n" +
+	"\x0eawaited_worker\x183 \x01(\rR\rawaitedWorker\"\x87\x01\n" +
+	"\x14VolumeLocationRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"worker_key\x18\x02 \x01(\fR\tworkerKey\x12\x1f\n" +
+	"\vworker_name\x18\x03 \x01(\tR\n" +
+	"workerName\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x04 \x01(\x04R\tserviceId\"\x91\x02\n" +
 	"\rRestartRecord\x12 \n" +
 	"\fdue_clock_ms\x18\x01 \x01(\x03R\n" +
 	"dueClockMs\x12&\n" +
@@ -1548,52 +1677,53 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),          // 0: quorate.v1.FleetRecord
 	(*WorkerRecord)(nil),         // 1: quorate.v1.WorkerRecord
 	(*TemplateRecord)(nil),       // 2: quorate.v1.TemplateRecord
 	(*TaskRecord)(nil),           // 3: quorate.v1.TaskRecord
 	(*SlotRecord)(nil),           // 4: quorate.v1.SlotRecord
-	(*RestartRecord)(nil),        // 5: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),        // 6: quorate.v1.ServiceRecord
-	(*ResizeRecord)(nil),         // 7: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),        // 8: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),           // 9: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil), // 10: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),  // 11: quorate.v1.NetworkSettings
-	(*api.WorkerSpec)(nil),       // 12: quorate.v1.WorkerSpec
-	(api.Availability)(0),        // 13: quorate.v1.Availability
-	(*api.Cause)(nil),            // 14: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),     // 15: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),    // 16: quorate.v1.WorkerProblem
-	(api.RolloutState)(0),        // 17: quorate.v1.RolloutState
-	(*api.Revision)(nil),         // 18: quorate.v1.Revision
-	(*api.TaskInfo)(nil),         // 19: quorate.v1.TaskInfo
+	(*VolumeLocationRecord)(nil), // 5: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),        // 6: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),        // 7: quorate.v1.ServiceRecord
+	(*ResizeRecord)(nil),         // 8: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),        // 9: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),           // 10: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil), // 11: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),  // 12: quorate.v1.NetworkSettings
+	(*api.WorkerSpec)(nil),       // 13: quorate.v1.WorkerSpec
+	(api.Availability)(0),        // 14: quorate.v1.Availability
+	(*api.Cause)(nil),            // 15: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),     // 16: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),    // 17: quorate.v1.WorkerProblem
+	(api.RolloutState)(0),        // 18: quorate.v1.RolloutState
+	(*api.Revision)(nil),         // 19: quorate.v1.Revision
+	(*api.TaskInfo)(nil),         // 20: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	11, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	12, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	13, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	14, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	14, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	15, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	16, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	12, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	13, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	14, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	15, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	15, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	16, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	17, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	2,  // 7: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	14, // 8: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	14, // 9: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	5,  // 10: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	7,  // 11: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	8,  // 12: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	9,  // 13: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	14, // 14: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	17, // 15: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	14, // 16: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	14, // 17: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	18, // 18: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	18, // 19: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	19, // 20: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	18, // 21: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	15, // 8: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	15, // 9: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	6,  // 10: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	8,  // 11: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	9,  // 12: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	10, // 13: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	15, // 14: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	18, // 15: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	15, // 16: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	15, // 17: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	19, // 18: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	19, // 19: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	20, // 20: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	19, // 21: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1606,14 +1736,14 @@ func file_internal_wire_statepb_fleet_proto_init() {
 	if File_internal_wire_statepb_fleet_proto != nil {
 		return
 	}
-	file_internal_wire_statepb_fleet_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_wire_statepb_fleet_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

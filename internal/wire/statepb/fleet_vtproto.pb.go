@@ -40,6 +40,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.RecoveryGraceMs = m.RecoveryGraceMs
 	r.RemovalCount = m.RemovalCount
 	r.SubnetOffset = m.SubnetOffset
+	r.VolumeLocationCount = m.VolumeLocationCount
 	r.Network = m.Network.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -71,6 +72,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.HasDuplicateAgent = m.HasDuplicateAgent
 	r.LacksEngine = m.LacksEngine
 	r.AddressCursor = m.AddressCursor
+	r.DownAtMs = m.DownAtMs
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -128,6 +130,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.Cause = m.Cause.CloneVT()
 	r.Address = m.Address
 	r.Held = m.Held
+	r.DataDiscarded = m.DataDiscarded
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -162,6 +165,8 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.Exempt = m.Exempt
 	r.LastTaskId = m.LastTaskId
 	r.LastWorker = m.LastWorker
+	r.AwaitedTaskId = m.AwaitedTaskId
+	r.AwaitedWorker = m.AwaitedWorker
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -170,6 +175,34 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 }
 
 func (m *SlotRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *VolumeLocationRecord) CloneVT() *VolumeLocationRecord {
+	if m == nil {
+		return (*VolumeLocationRecord)(nil)
+	}
+	r := new(VolumeLocationRecord)
+	r.WorkerName = m.WorkerName
+	r.ServiceId = m.ServiceId
+	if rhs := m.Key; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Key = tmpBytes
+	}
+	if rhs := m.WorkerKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.WorkerKey = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *VolumeLocationRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -407,6 +440,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 	if this.SubnetOffset != that.SubnetOffset {
 		return false
 	}
+	if this.VolumeLocationCount != that.VolumeLocationCount {
+		return false
+	}
 	if !this.Network.EqualVT(that.Network) {
 		return false
 	}
@@ -466,6 +502,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if this.AddressCursor != that.AddressCursor {
+		return false
+	}
+	if this.DownAtMs != that.DownAtMs {
 		return false
 	}
 	if !this.Tunnel.EqualVT(that.Tunnel) {
@@ -566,6 +605,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 	if this.Address != that.Address {
 		return false
 	}
+	if this.DataDiscarded != that.DataDiscarded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -621,11 +663,45 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 	if this.LastWorker != that.LastWorker {
 		return false
 	}
+	if this.AwaitedTaskId != that.AwaitedTaskId {
+		return false
+	}
+	if this.AwaitedWorker != that.AwaitedWorker {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *SlotRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*SlotRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *VolumeLocationRecord) EqualVT(that *VolumeLocationRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.Key) != string(that.Key) {
+		return false
+	}
+	if string(this.WorkerKey) != string(that.WorkerKey) {
+		return false
+	}
+	if this.WorkerName != that.WorkerName {
+		return false
+	}
+	if this.ServiceId != that.ServiceId {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *VolumeLocationRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*VolumeLocationRecord)
 	if !ok {
 		return false
 	}
@@ -996,6 +1072,13 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.VolumeLocationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeLocationCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SubnetOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubnetOffset))
 		i--
@@ -1132,6 +1215,13 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.DownAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownAtMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.AddressCursor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressCursor))
@@ -1346,6 +1436,18 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DataDiscarded {
+		i--
+		if m.DataDiscarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Address != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Address))
@@ -1506,6 +1608,20 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitedWorker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedWorker))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.AwaitedTaskId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedTaskId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.LastWorker) > 0 {
 		i -= len(m.LastWorker)
 		copy(dAtA[i:], m.LastWorker)
@@ -1596,6 +1712,65 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *VolumeLocationRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *VolumeLocationRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *VolumeLocationRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.WorkerName) > 0 {
+		i -= len(m.WorkerName)
+		copy(dAtA[i:], m.WorkerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WorkerName)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.WorkerKey) > 0 {
+		i -= len(m.WorkerKey)
+		copy(dAtA[i:], m.WorkerKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WorkerKey)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -2256,6 +2431,9 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.SubnetOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubnetOffset))
 	}
+	if m.VolumeLocationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VolumeLocationCount))
+	}
 	if m.Network != nil {
 		l = m.Network.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2314,6 +2492,9 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	}
 	if m.AddressCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AddressCursor))
+	}
+	if m.DownAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownAtMs))
 	}
 	if m.Tunnel != nil {
 		l = m.Tunnel.SizeVT()
@@ -2408,6 +2589,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Address != 0 {
 		n += 6
 	}
+	if m.DataDiscarded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2459,6 +2643,37 @@ func (m *SlotRecord) SizeVT() (n int) {
 	l = len(m.LastWorker)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitedTaskId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedTaskId))
+	}
+	if m.AwaitedWorker != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedWorker))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *VolumeLocationRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Key)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.WorkerKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.WorkerName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ServiceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3004,6 +3219,25 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeLocationCount", wireType)
+			}
+			m.VolumeLocationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeLocationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Network", wireType)
@@ -3410,6 +3644,25 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AddressCursor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownAtMs", wireType)
+			}
+			m.DownAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DownAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4042,6 +4295,26 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Address = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DataDiscarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DataDiscarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4389,6 +4662,214 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastWorker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedTaskId", wireType)
+			}
+			m.AwaitedTaskId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedTaskId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedWorker", wireType)
+			}
+			m.AwaitedWorker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedWorker |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *VolumeLocationRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: VolumeLocationRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: VolumeLocationRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Key = append(m.Key[:0], dAtA[iNdEx:postIndex]...)
+			if m.Key == nil {
+				m.Key = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WorkerKey = append(m.WorkerKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.WorkerKey == nil {
+				m.WorkerKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WorkerName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceId", wireType)
+			}
+			m.ServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

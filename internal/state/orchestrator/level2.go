@@ -1,0 +1,92 @@
+package orchestrator
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and EndBlock.
+func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
+	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
+	if reachesLevel3 {
+		o.store.UnblockServices()
+	}
+	o.store.FeatureLevel = level
+	if reachesLevel2 {
+		o.migrateLevel1()
+	}
+	if reachesLevel3 {
+		o.store.MigrateLevel2Directory()
+		o.migrateLevel2()
+	}
+}
+
+// migrateLevel2 pins each slot to the worker that has its data, which feature level 2 did not record.
+func (o *Orchestrator) migrateLevel2() {
+	for _, index := range o.store.ServicesByName.All() {
+		s := o.store.Services.Get(index)
+		isStateful := func(r *store.ParsedRevision) bool { return r.Template.Data.IsStateful() }
+		if s.IsGlobal() || !slices.ContainsFunc(slices.Collect(s.Config.ListSlotRevisions()), isStateful) {
+			continue
+		}
+		s = o.store.EditService(index)
+		for slotIndex, sl := s.Slots.Seek(0); sl != nil; slotIndex, sl = s.Slots.Seek(slotIndex + 1) {
+			o.migrateLevel2Slot(s, slotIndex+1, sl)
+		}
+		o.store.Queues.Enqueue(s)
+	}
+}
+
+func (o *Orchestrator) migrateLevel2Slot(s *store.Service, number uint32, sl *store.Slot) {
+	t, predecessor := o.store.FindTask(sl.TaskID), o.store.FindTask(sl.PredecessorID)
+	if o.store.UsesData(predecessor) && !predecessor.IsStopping() && (t == nil || !t.Held) {
+		// The predecessor has the data, and its replacement has never been ready. The move or update starts again.
+		cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: o.store.GetWorkerOf(predecessor.ID).Spec.GetName()}
+		if t != nil {
+			o.tasks.stopTask(t.ID, cause, reasonCanceled)
+		}
+		o.store.WriteSlot(s, number, o.tasks.reinstate(sl))
+		if o.tasks.isOutdated(s, predecessor.ID) {
+			o.revisions.revisitSlot(s, number, cause)
+		}
+		o.tasks.discardData(o.store.FindTask(sl.TaskID))
+		t = predecessor
+	}
+	for _, user := range [...]*store.Task{t, predecessor} {
+		if !o.store.UsesData(user) {
+			continue
+		}
+		if user.Started {
+			o.tasks.recordVolumes(user)
+		}
+		w := o.store.EditWorker(store.GetWorkerIndex(user.ID))
+		if next := w.WorkerStatus; next.ReconcileCause == nil {
+			next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}
+			o.store.SetWorkerStatus(w, next)
+		}
+	}
+	// An earlier task that is still stopping, such as an evicted one, must not take the location back.
+	for _, user := range slices.Collect(o.store.ListVolumeUsers(s.GetName(), number)) {
+		if t != nil && user.IsStopping() && store.GetWorkerIndex(user.ID) != store.GetWorkerIndex(t.ID) && t.Started {
+			o.tasks.discardData(user)
+		}
+	}
+	if t == nil && predecessor == nil {
+		if w, err := o.store.FindWorkerByName(o.store.LocateNewestTask(sl).Worker); err == nil {
+			o.store.SetVolumeLocations(s.GetSlotRevision(sl).Template, number, w)
+		}
+	}
+}
+
+// endLevel2Hold stops the predecessor of the held task t, which is on another worker, and discards t. The slot's next task
+// usually finds the image where t was.
+func (c *rolloutController) endLevel2Hold(s *store.Service, t *store.Task, cause *api.Cause) {
+	current := s.GetSlot(t.Slot)
+	c.tasks.stopTask(current.PredecessorID, cause, reasonUpdated)
+	c.tasks.stopTask(t.ID, cause, reasonCanceled)
+	c.store.WriteSlot(s, t.Slot, &store.Slot{
+		Phase: store.PhaseAwaitingExit, PredecessorID: current.PredecessorID, Cause: cause, Revision: current.Revision, Rollout: current.Rollout,
+	})
+}

@@ -1,0 +1,97 @@
+package orchestrator
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// A worker can send heartbeats and no status updates. Every wait for one of its tasks therefore has a timeout: the
+// service's progress deadline, plus the time that its spec allows a task to stop and to become healthy. The exception is
+// a task that may be using data, which no timeout makes safe to replace.
+//
+// A timer for each task would cost every scale command. Instead, the worker with index n is checked whenever the clock
+// passes n modulo store.MaxWorkers, which is once in 66 s.
+
+func (c *workerController) checkTimeouts() {
+	if c.store.IsBelowLevel3() {
+		return
+	}
+	for clockMs := c.work.previousClockMs; clockMs < c.store.ClockMs; {
+		first := uint32(clockMs % store.MaxWorkers)
+		index, w := c.store.Workers.Seek(first)
+		if w == nil {
+			index = store.MaxWorkers - 1
+		}
+		clockMs += int64(index-first) + 1
+		// An eviction replaces the tasks of a down worker.
+		if w != nil && clockMs <= c.store.ClockMs && !w.Down {
+			c.checkTimeoutsOf(w)
+		}
+	}
+}
+
+func (c *workerController) checkTimeoutsOf(w *store.Worker) {
+	var waitingIDs []uint64
+	for _, t := range w.Tasks {
+		if t.IsStopping() || !t.IsReady() {
+			waitingIDs = append(waitingIDs, t.ID)
+		}
+	}
+	for _, id := range waitingIDs {
+		switch t := c.store.FindTask(id); {
+		case !c.tasks.isOverdue(t):
+		case t.IsStopping():
+			c.tasks.releaseAwaitingSlot(t)
+		default:
+			c.replaceOverdueTask(t)
+		}
+	}
+}
+
+// isOverdue reports whether t, which is stopping or unready, has had no status update for longer than its timeout.
+func (c *taskController) isOverdue(t *store.Task) bool {
+	if c.store.IsBelowLevel3() {
+		return false
+	}
+	s := c.store.FindService(t.Template.ServiceID)
+	timeoutMs := spec.GetProgressDeadlineMs(s.Config.Spec.GetUpdate())
+	if sl := s.GetSlot(t.Slot); sl != nil && sl.Restart != nil && !t.IsStopping() {
+		// An image whose pull outlasts the timeout on every worker must start in the end.
+		timeoutMs <<= min(len(sl.Restart.FailedWorkers), maxTimeoutDoublings)
+	}
+	timeoutMs += spec.GetMaxStopMs(t.Template.Spec) + int64(t.Template.Spec.GetHealthCheck().GetStartPeriodMs())
+	return c.store.TimeMs-t.UpdatedAtMs > timeoutMs
+}
+
+// replaceOverdueTask gives the slot of the unready task t to another worker, if one has room.
+func (c *workerController) replaceOverdueTask(t *store.Task) {
+	s := c.store.FindService(t.Template.ServiceID)
+	sl, workerIndex := s.GetSlot(t.Slot), store.GetWorkerIndex(t.ID)
+	// An active rollout has its own deadline. A started task that nothing waits for is left to its health check.
+	isWaitedFor := !t.Started || sl.Moving || sl.PredecessorID != 0
+	isPrepared := sl.AwaitedTaskID != 0 || slices.Contains(c.work.preparedTasks, t.ID)
+	hasOtherTimeout := isPrepared || (s.Rollout.IsActive() && s.Rollout.WaitsFor(sl))
+	if sl.TaskID != t.ID || !isWaitedFor || hasOtherTimeout || s.IsGlobal() || s.Removed || c.store.UsesData(t) {
+		return
+	}
+	r := s.GetSlotRevision(sl)
+	_, hasOtherWorker := c.scheduler.NewTargetSelector(s, r).Exclude([]uint32{workerIndex}).Peek()
+	if !hasOtherWorker || c.scheduler.FindVolumeAffinity(r, t.Slot).IsRestricted {
+		return
+	}
+	name := c.store.GetWorkerOf(t.ID).Spec.GetName()
+	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: name}
+	s = c.store.EditServiceOf(t)
+	c.tasks.stopTask(t.ID, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
+	next := sl.Vacate(cause)
+	next.Restart = &store.RestartState{}
+	if sl.Restart != nil {
+		*next.Restart = *sl.Restart
+	}
+	addFailedWorker(next.Restart, workerIndex)
+	c.store.WriteSlot(s, t.Slot, next)
+	c.store.Queues.Enqueue(s)
+}

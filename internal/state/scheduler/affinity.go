@@ -1,0 +1,193 @@
+package scheduler
+
+import (
+	"fmt"
+
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// Affinity is the restriction that a slot's data puts on the worker of its next task. The zero value is none.
+type Affinity struct {
+	// IsRestricted is set if no worker but Worker may get the task. If Worker is nil, none may.
+	IsRestricted bool
+	Worker       *store.Worker
+	// Blocker is a task of the slot that may still be running. No other task may start before its exit is confirmed.
+	Blocker *store.Task
+
+	// volume is the local volume that restricts the slot, if one does. workerName is where it is, and otherName is a second
+	// worker that has a local volume of the slot.
+	volume, workerName, otherName string
+}
+
+// GetAwaitedWorker returns the Slot.AwaitedWorker of a slot that a cannot place.
+func (a *Affinity) GetAwaitedWorker() uint32 {
+	switch {
+	case a.Blocker != nil:
+		return store.GetWorkerIndex(a.Blocker.ID)
+	case a.Worker != nil:
+		return a.Worker.Index
+	}
+	return store.NoWorker
+}
+
+// Permits reports whether the slot's next task may be assigned to w.
+func (a *Affinity) Permits(w *store.Worker) bool {
+	return !a.IsRestricted || (a.Blocker == nil && a.Worker != nil && a.Worker.Index == w.Index)
+}
+
+// addVolume restricts a to w, which has volume. w is nil if it has been removed.
+func (a *Affinity) addVolume(volume, workerName string, w *store.Worker) {
+	if !a.IsRestricted {
+		*a = Affinity{IsRestricted: true, Worker: w, volume: volume, workerName: workerName}
+	} else if a.otherName == "" && (a.Worker != w || a.workerName != workerName) {
+		a.Worker, a.otherName = nil, workerName
+	}
+}
+
+// FindVolumeAffinity returns the restriction by the local volumes that the slot with number has used, and that r mounts.
+func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) (affinity Affinity) {
+	template := r.Template
+	if !template.Data.IsPinned() || template.Global || sc.store.IsBelowLevel3() {
+		return affinity
+	}
+	for _, volume := range template.Data.LocalVolumes {
+		location := sc.store.Volumes.FindLocation(template.ServiceName, number, volume)
+		if location == nil {
+			continue
+		}
+		// An operator who has removed both the service and the worker has given up the data.
+		if w := sc.findWorkerOf(location); w != nil || location.GetServiceId() == template.ServiceID {
+			affinity.addVolume(volume.Name, location.GetWorkerName(), w)
+		}
+	}
+	if affinity.IsRestricted {
+		return affinity
+	}
+	// The location is recorded when a start is confirmed, and a task may have written before that.
+	for t := range sc.store.ListVolumeUsers(template.ServiceName, number) {
+		if volume, found := findCommonVolume(template, t.Template); found && !t.DataDiscarded {
+			w := sc.store.GetWorkerOf(t.ID)
+			affinity.addVolume(volume.Name, w.Spec.GetName(), w)
+			break
+		}
+	}
+	return affinity
+}
+
+func (sc *Scheduler) findWorkerOf(location *statepb.VolumeLocationRecord) *store.Worker {
+	if index, found := sc.store.WorkersByKey.Get(string(location.GetWorkerKey())); found {
+		return sc.store.Workers.Get(index)
+	}
+	return nil
+}
+
+func findCommonVolume(first, second *store.Template) (common store.LocalVolume, found bool) {
+	for _, volume := range first.Data.LocalVolumes {
+		for _, other := range second.Data.LocalVolumes {
+			if volume == other {
+				return volume, true
+			}
+		}
+	}
+	return store.LocalVolume{}, false
+}
+
+// FindAffinity is FindVolumeAffinity, and also keeps an exclusive task from running beside an earlier task of its slot. A
+// worker starts a task only after the previous one of its slot has exited, so the worker of a stopping task may get the
+// next one at once. An assigned task restricts nothing while its worker can stop it, because its successor is held.
+func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affinity {
+	affinity := sc.FindVolumeAffinity(r, number)
+	if !r.Template.Data.IsExclusive || r.Template.Global || sc.store.IsBelowLevel3() {
+		return affinity
+	}
+	for t := range sc.store.ListVolumeUsers(r.Template.ServiceName, number) {
+		w := sc.store.GetWorkerOf(t.ID)
+		canAct := w.CanAct()
+		switch {
+		case canAct && !t.IsStopping() && t.Template.ServiceID == r.Template.ServiceID:
+		case !canAct && t.DataDiscarded && !t.Template.Data.WritesShared:
+			// The task can write only data that an operator has given up.
+		case canAct && t.IsStopping() && !affinity.IsRestricted:
+			affinity = Affinity{IsRestricted: true, Worker: w}
+		case !canAct || !t.IsStopping() || affinity.Worker != w:
+			affinity.IsRestricted, affinity.Blocker = true, t
+		}
+	}
+	return affinity
+}
+
+// explainAffinity says why the slot with number of a replicated service is unplaced.
+func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
+	r := s.GetSlotRevision(s.GetSlot(number))
+	a := sc.FindAffinity(r, number)
+	hint := formatMoveHint(s.GetName(), number)
+	switch {
+	case a.Blocker != nil && (a.volume == "" || a.Blocker.DataDiscarded || a.Blocker.Template.Data.WritesShared):
+		return sc.explainBlocker(a.Blocker)
+	case a.otherName != "":
+		return fmt.Sprintf("its local volumes are on two workers, %s and %s; %s", a.workerName, a.otherName, hint)
+	case a.volume != "":
+		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", a.volume, a.workerName, sc.ExplainRefusal(a.Worker, r, number), hint)
+	case a.Worker != nil:
+		return fmt.Sprintf("the previous task has not stopped yet on worker %s, and may still write its volumes", a.Worker.Spec.GetName())
+	}
+	return "waiting for the scheduler"
+}
+
+func formatMoveHint(serviceName string, number uint32) string {
+	return fmt.Sprintf("'service move %s.%d --without-data' starts it on another worker", serviceName, number)
+}
+
+func (sc *Scheduler) explainBlocker(t *store.Task) string {
+	w := sc.store.GetWorkerOf(t.ID)
+	name := w.Spec.GetName()
+	if w.CanAct() {
+		return fmt.Sprintf("task %d has not stopped yet on worker %s, and may still write its volumes", t.ID, name)
+	}
+	return fmt.Sprintf("task %d may still write its volumes on worker %s; if that machine is off, 'node rm %s' releases them", t.ID, name, name)
+}
+
+// ExplainRefusal says why w, which is nil if it has been removed, does not take a task of r in the slot with number.
+func (sc *Scheduler) ExplainRefusal(w *store.Worker, r *store.ParsedRevision, number uint32) string {
+	switch {
+	case w == nil:
+		return "has been removed"
+	case w.Down:
+		return "is down"
+	case !w.IsOperable():
+		return "cannot start tasks"
+	case w.IsDraining():
+		return "is draining"
+	}
+	for _, constraint := range r.Placement.Constraints {
+		if placement := (spec.Placement{Constraints: []spec.Constraint{constraint}}); !placement.Admits(w.Terms) {
+			return "does not satisfy the constraint " + spec.Quote(constraint.Expression)
+		}
+	}
+	if kind := sc.FindShortage(w, r, number); kind != ShortageNone {
+		return "has no room: " + shortageDescriptions[kind]
+	}
+	return "is paused"
+}
+
+// ExplainPinnedTask says why the assigned task t stays on a worker that is draining or down, or returns "" if its data is
+// no reason for that.
+func (sc *Scheduler) ExplainPinnedTask(t *store.Task) string {
+	w, data := sc.store.GetWorkerOf(t.ID), &t.Template.Data
+	switch {
+	case !sc.IsPinnedTask(t):
+		return ""
+	case w.Down && data.WritesShared:
+		return sc.explainBlocker(t)
+	}
+	return fmt.Sprintf("stays on worker %s, which has its volume %s; %s",
+		w.Spec.GetName(), data.LocalVolumes[0].Name, formatMoveHint(t.Template.ServiceName, t.Slot))
+}
+
+// IsPinnedTask reports whether t is assigned to a worker that is draining or down, and stays there because of its data.
+func (sc *Scheduler) IsPinnedTask(t *store.Task) bool {
+	w := sc.store.GetWorkerOf(t.ID)
+	return !t.IsStopping() && sc.store.UsesData(t) && (w.Down || (w.IsDraining() && t.Template.Data.IsPinned()))
+}

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"path"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// NoWorker is the Slot.AwaitedWorker of a slot that only a command can release.
+const NoWorker = MaxWorkers
+
+// DataUse says what the mounts of a template demand of the orchestrator.
+type DataUse struct {
+	// LocalVolumes holds the local mounts. They pin a slot to the worker that has their data.
+	LocalVolumes []LocalVolume
+	// IsExclusive is set if the task writes a local or shared mount, so that no other task of its slot may run beside it.
+	IsExclusive bool
+	// WritesShared is set if the task writes a shared mount.
+	WritesShared bool
+}
+
+// LocalVolume is a volume or bind mount whose data is on one worker.
+type LocalVolume struct {
+	// Name is the volume's name, or a path on the worker.
+	Name string
+	hash string
+}
+
+// IsPinned reports whether the task has a local mount.
+func (d *DataUse) IsPinned() bool { return len(d.LocalVolumes) > 0 }
+
+// IsStateful reports whether the task has data that a replacement could lose.
+func (d *DataUse) IsStateful() bool { return d.IsExclusive || d.IsPinned() }
+
+const volumeHashBytes = 16
+
+func classifyMounts(taskSpec *api.TaskSpec) (use DataUse) {
+	if !taskSpec.IsContainer() {
+		return use
+	}
+	for _, mount := range taskSpec.GetContainer().GetMounts() {
+		scope, isWritable := mount.ResolveScope(), !mount.GetReadOnly()
+		use.IsExclusive = use.IsExclusive || (isWritable && scope != api.MountScope_MOUNT_SCOPE_DISPOSABLE)
+		use.WritesShared = use.WritesShared || (isWritable && scope == api.MountScope_MOUNT_SCOPE_SHARED)
+		if scope != api.MountScope_MOUNT_SCOPE_LOCAL || len(use.LocalVolumes) == maxTrackedVolumes {
+			continue
+		}
+		name := path.Clean(mount.GetSource())
+		if mount.GetSource() == "" {
+			name = "at " + path.Clean(mount.GetTarget())
+		}
+		hash := sha256.Sum256([]byte(name))
+		use.LocalVolumes = append(use.LocalVolumes, LocalVolume{Name: name, hash: string(hash[:volumeHashBytes])})
+	}
+	return use
+}
+
+// volumes says where the data of slots is, and who uses it. Its keys start with a service's name and not with its ID,
+// because a service that is removed and created again mounts the same volumes. All are empty without stateful tasks.
+type volumes struct {
+	// locations is keyed by makeSlotPrefix and LocalVolume.hash. Its records are immutable.
+	locations table.Map[string, *statepb.VolumeLocationRecord]
+
+	// Derived.
+
+	// users holds the stateful tasks of replicated services that may have a process, by makeSlotPrefix and task ID.
+	users table.Map[string, struct{}]
+	// waiters holds the unplaced slots of replicated services, by awaited worker, service index and slot number.
+	waiters table.Map[uint64, struct{}]
+	// lostCount is the number of users that are assigned and lost.
+	lostCount int
+}
+
+func (v *volumes) fork() volumes {
+	return volumes{locations: v.locations.Fork(), users: v.users.Fork(), waiters: v.waiters.Fork(), lostCount: v.lostCount}
+}
+
+const slotPrefixSuffixBytes = 1 + 4
+
+func makeSlotPrefix(serviceName string, number uint32) string {
+	return string(binary.BigEndian.AppendUint32([]byte(serviceName+"\x00"), number))
+}
+
+// UsesData reports whether t, which may be nil, is a stateful task of a replicated service that its worker may start.
+// Such a task is never replaced while it may still be running.
+func (st *Store) UsesData(t *Task) bool { return !st.IsBelowLevel3() && isVolumeUser(t) }
+
+func isVolumeUser(t *Task) bool {
+	return t != nil && !t.Held && !t.Template.Global && t.Template.Data.IsStateful()
+}
+
+func (v *volumes) replaceUser(previous, next *Task) {
+	makeKey := func(t *Task) string {
+		return string(binary.BigEndian.AppendUint64([]byte(makeSlotPrefix(t.Template.ServiceName, t.Slot)), t.ID))
+	}
+	if isVolumeUser(previous) {
+		v.users.Delete(makeKey(previous))
+		v.lostCount -= CountIf(previous.Lost && !previous.IsStopping())
+	}
+	if isVolumeUser(next) {
+		v.users.Set(makeKey(next), struct{}{})
+		v.lostCount += CountIf(next.Lost && !next.IsStopping())
+	}
+}
+
+// ListVolumeUsers iterates over the tasks of a slot for which UsesData holds, those of removed services included.
+func (st *Store) ListVolumeUsers(serviceName string, number uint32) iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		prefix := makeSlotPrefix(serviceName, number)
+		for key := range st.Volumes.users.Ascend(prefix) {
+			if !strings.HasPrefix(key, prefix) || !yield(st.FindTask(binary.BigEndian.Uint64([]byte(key[len(prefix):])))) {
+				return
+			}
+		}
+	}
+}
+
+// HasUsers reports whether any stateful task may have a process.
+func (v *volumes) HasUsers() bool { return v.users.Len() > 0 }
+
+// CountWaiting returns the number of unplaced slots and lost tasks that wait for a worker because of their data.
+func (v *volumes) CountWaiting() int { return v.waiters.Len() + v.lostCount }
+
+func makeWaiterKey(workerIndex, serviceIndex, number uint32) uint64 {
+	return (uint64(workerIndex)<<ServiceIndexBits|uint64(serviceIndex))<<SlotNumberBits | uint64(number)
+}
+
+func (v *volumes) indexWaiter(s *Service, number uint32, sl *Slot, delta int) {
+	if sl.Phase == PhaseUnplaced && !s.IsGlobal() {
+		indexKey(&v.waiters, makeWaiterKey(sl.AwaitedWorker, s.GetIndex(), number), delta)
+	}
+}
+
+// SlotReference identifies a slot of any service.
+type SlotReference struct{ ServiceIndex, Number uint32 }
+
+// ListWaiters returns the unplaced slots that wait for the worker with workerIndex.
+func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
+	end := makeWaiterKey(workerIndex+1, 0, 0)
+	for key := range v.waiters.Ascend(makeWaiterKey(workerIndex, 0, 0)) {
+		if key >= end {
+			break
+		}
+		slots = append(slots, SlotReference{GetServiceIndex(key >> SlotNumberBits), GetSlotNumber(key)})
+	}
+	return slots
+}
+
+// FindLocation returns where a slot has used volume, or nil. The record must not be modified.
+func (v *volumes) FindLocation(serviceName string, number uint32, volume LocalVolume) *statepb.VolumeLocationRecord {
+	location, _ := v.locations.Get(makeSlotPrefix(serviceName, number) + volume.hash)
+	return location
+}
+
+// SeekLocatedSlot returns the lowest slot number from first on that has used a local volume, or 0.
+func (v *volumes) SeekLocatedSlot(serviceName string, first uint32) uint32 {
+	key, _, _ := v.locations.Seek(makeSlotPrefix(serviceName, first))
+	if rest, found := strings.CutPrefix(key, serviceName+"\x00"); found {
+		return binary.BigEndian.Uint32([]byte(rest))
+	}
+	return 0
+}
+
+// SetVolumeLocations records that w has the local volumes of template for the slot with number.
+func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker) {
+	if st.IsBelowLevel3() || template.Global {
+		return
+	}
+	for _, volume := range template.Data.LocalVolumes {
+		key := makeSlotPrefix(template.ServiceName, number) + volume.hash
+		next := &statepb.VolumeLocationRecord{
+			Key: []byte(key), WorkerKey: w.Spec.GetKey(), WorkerName: w.Spec.GetName(), ServiceId: template.ServiceID,
+		}
+		if previous, _ := st.Volumes.locations.Get(key); !next.EqualVT(previous) {
+			st.pruneLocations()
+			st.Volumes.locations.Set(key, next)
+			st.Log.logRecord(recordVolumeLocation, next)
+		}
+	}
+}
+
+// pruneLocations samples a table that has reached maxVolumeLocations, and deletes the locations that no service mounts.
+func (st *Store) pruneLocations() {
+	const sampleCount, stride = 4, 65_537
+	locations := &st.Volumes.locations
+	for sample := uint64(0); sample < sampleCount && locations.Len() >= maxVolumeLocations; sample++ {
+		key, _, _ := locations.GetAt(int((st.TaskSequence*sampleCount + sample) * stride % uint64(locations.Len())))
+		if !st.isMounted(key) {
+			locations.Delete(key)
+			st.Log.logRecord(recordVolumeLocation, &statepb.VolumeLocationRecord{Key: []byte(key)})
+		}
+	}
+}
+
+// isMounted reports whether a service exists whose tasks mount the volume in the key of a location.
+func (st *Store) isMounted(key string) bool {
+	hashStart := len(key) - volumeHashBytes
+	index, found := st.ServicesByName.Get(key[:hashStart-slotPrefixSuffixBytes])
+	if !found {
+		return false
+	}
+	for r := range st.Services.Get(index).Config.ListSlotRevisions() {
+		for _, volume := range r.Template.Data.LocalVolumes {
+			if volume.hash == key[hashStart:] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// WriteSnapshot writes the locations, whose count is in the fleet record.
+func (v *volumes) WriteSnapshot(writer *table.Writer) {
+	for _, location := range v.locations.All() {
+		writer.WriteMessage(location)
+	}
+}
+
+// ReadSnapshot reads count locations.
+func (v *volumes) ReadSnapshot(reader *table.Reader, count uint64) {
+	for ; count > 0 && reader.Err() == nil; count-- {
+		location := new(statepb.VolumeLocationRecord)
+		reader.ReadMessage(location)
+		key := string(location.GetKey())
+		if nameLength := strings.IndexByte(key, 0); nameLength < 1 || len(key) != nameLength+slotPrefixSuffixBytes+volumeHashBytes {
+			reader.Fail(errors.New("the key of a volume location is malformed"))
+			return
+		}
+		v.locations.Set(key, location)
+	}
+}
