@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -38,12 +39,8 @@ func (c *cluster) buildBlock(path string) proposal {
 }
 
 func (c *cluster) buildCommit(path string) *api.CommitCertificate {
-	commit := &api.CommitCertificate{}
-	for signer := 1; signer <= certificate.Quorum; signer++ {
-		vote := c.signVote(signer, c.buildBlock(path))
-		commit.Checkpoint, commit.Signatures = vote.Checkpoint, append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
-	}
-	return commit
+	block := c.buildBlock(path)
+	return forge.BuildCommit(c.signVote(1, block), c.signVote(2, block), c.signVote(3, block))
 }
 
 // signClosingVote takes "" for no block, and "abc@a" for block abc with the commit certificate of a.

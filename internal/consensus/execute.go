@@ -126,7 +126,7 @@ func (c *Core) isChainInWindow(chain []*block) bool {
 // first block always is, so every view can commit.
 func (c *Core) isInWindow(candidate *block, uncommittedBytes int) bool {
 	return candidate.header.IsFirst() && len(candidate.payload) == 0 || c.isInLevel1Window(candidate) ||
-		candidate.Height <= c.root.Height+WindowBlocks && uncommittedBytes <= windowBytes
+		candidate.Height <= c.root.Height+WindowBlocks && uncommittedBytes <= WindowBytes
 }
 
 func (c *Core) executeBlock(target *block) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -17,19 +18,11 @@ const largePayloadBytes = 1<<20 + 1
 // signUnrootedChain returns a last block of lockView and 99 ancestors in ancestorView, newest first. No block has the
 // hash that the oldest names as its parent.
 func (c *cluster) signUnrootedChain(lockView, ancestorView uint64, variant int) []*peerpb.Block {
-	chain, parentHash := make([]*peerpb.Block, 100), certificate.Hash{1, byte(variant), byte(variant >> 8)}
-	for index := range chain {
-		view, isOpen := ancestorView, index < len(chain)-1
-		if !isOpen {
-			view = lockView
-		}
-		chain[index] = c.members[peerpb.GetLeader(view)].signer.SignProposal(certificate.Header{
-			View: view, ParentView: view, Height: uint64(10 + index), ParentHash: parentHash, IsOpen: isOpen,
-		}, nil, nil)
-		parentHash = certificate.HashHeader(chain[index].Header.Header)
-	}
-	slices.Reverse(chain)
-	return chain
+	signer := c.members[peerpb.GetLeader(lockView)].signer
+	oldest := certificate.Header{View: ancestorView, Height: 10, ParentHash: certificate.Hash{1, byte(variant), byte(variant >> 8)}}
+	ancestors := forge.SignChain(signer, forge.Chain{First: oldest, BlockCount: 99})
+	last := certificate.Header{View: lockView, Height: 109, ParentHash: forge.HashBlock(ancestors[0])}
+	return append(forge.SignChain(signer, forge.Chain{First: last, BlockCount: 1, IsClosed: true}), ancestors...)
 }
 
 // The leader of a skipped view can lock any header with two skip votes, and then supplies its ancestors. Every held
@@ -43,9 +36,7 @@ func TestFetchedAncestorsOfUnusableLocksAreBoundedAndExpire(t *testing.T) {
 			skipVotes := []*peerpb.Vote{c.signSkip(1, lockView), c.signSkip(3, lockView)}
 			for variant := range 500 {
 				chain := c.signUnrootedChain(lockView, ancestorView, variant)
-				c.deliverNow(sender, 0, &peerpb.PeerMessage{Justification: &peerpb.Justification{
-					View: lockView + 1, Lock: &peerpb.Lock{Header: chain[0].Header, Votes: skipVotes},
-				}})
+				c.deliverNow(sender, 0, forge.BuildLock(chain[0].Header, skipVotes))
 				c.deliverNow(sender, 0, &peerpb.PeerMessage{FetchedBlocks: chain})
 			}
 			if _, blockCount, _ := c.members[0].CountHeld(); blockCount > 2000 {

@@ -18,7 +18,7 @@ func (c *Core) markLevel1Root() {
 	}
 }
 
-// isInLevel1Window reports whether that release may have locked candidate, although it is beyond windowBytes.
+// isInLevel1Window reports whether that release may have locked candidate, although it is beyond WindowBytes.
 func (c *Core) isInLevel1Window(candidate *block) bool {
 	return c.hasLevel1Vote() && candidate.header.IsSole() && candidate.Height <= c.root.Height+level1WindowBlocks
 }

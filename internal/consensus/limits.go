@@ -4,9 +4,9 @@ import "time"
 
 // Rules of the protocol. All managers need the same values.
 const (
-	// WindowBlocks and windowBytes are how far past its committed block a manager executes blocks that are not final.
-	WindowBlocks = 128
-	windowBytes  = 16 << 20
+	// WindowBlocks and WindowBytes are how far past its committed block a manager executes blocks that are not final.
+	WindowBlocks = 128 / blockLimitDivisor
+	WindowBytes  = (16 << 20) / byteLimitDivisor
 	// MaxEarlySkips is how many views past its current one a manager may close. The floor of a rejoin relies on it.
 	MaxEarlySkips = 3
 )
@@ -20,23 +20,23 @@ const (
 	// maxBlocksPerVoucher and maxBytesPerVoucher are the budget of one voucher for blocks that wait for execution. A
 	// chain that an honest manager vouches for fits one window.
 	maxBlocksPerVoucher = 3 * WindowBlocks
-	maxBytesPerVoucher  = 3 * windowBytes
+	maxBytesPerVoucher  = 3 * WindowBytes
 	// maxHeightsAhead is the lag past which a Core ignores proposals and votes, and only catches up.
 	maxHeightsAhead = 8 * WindowBlocks
 	// maxWaitingCommits limits the certificates that wait for their blocks. The lowest ones and the highest stay.
 	maxWaitingCommits = maxHeightsAhead
 	// maxRecentBlocks and maxRecentBytes limit the final blocks that stay available by hash.
 	maxRecentBlocks = 2 * WindowBlocks
-	maxRecentBytes  = 16 << 20
+	maxRecentBytes  = WindowBytes
 	// These end the response to a block request, which one block may take past them. Two responses hold a window. The
 	// proofs are the headers and justifications.
 	maxFetchedBlocks       = 4 * WindowBlocks
-	maxFetchedPayloadBytes = windowBytes / 2
+	maxFetchedPayloadBytes = WindowBytes / 2
 	maxFetchedProofBytes   = 1 << 20
 	// maxSkipsPerMessage is the size of the pages in which a long run of skip certificates travels.
-	maxSkipsPerMessage = 32
-	// minServeInterval is how long after serving a block to a peer twice a Core may serve it again. It doubles each time, up
-	// to maxServeInterval.
+	maxSkipsPerMessage = 32 / blockLimitDivisor
+	// minServeInterval is how long after serving a block to a peer twice a Core may serve it again. It doubles each
+	// time, up to maxServeInterval.
 	minServeInterval = 200 * time.Millisecond
 	maxServeInterval = 4 * time.Second
 	// resendInterval is the time between repetitions of a manager's votes while nothing commits.
@@ -50,7 +50,7 @@ const (
 	// A leader fills proposalWindowBlocks and proposalWindowBytes, and its followers expect proposals within half of
 	// each. The differences allow for a commit that only one side has seen yet.
 	proposalWindowBlocks = WindowBlocks * 3 / 4
-	proposalWindowBytes  = windowBytes / 2
+	proposalWindowBytes  = WindowBytes / 2
 	// backpressurePause is what each uncommitted block beyond a third of that window adds between proposals.
 	backpressurePause = 500 * time.Microsecond
 	// maxBatchingPause limits how long a leader collects work after an expensive block.
@@ -61,14 +61,14 @@ const (
 	// blockCost is the time that a leader is charged for each block. It is below the shortest block interval.
 	blockCost = 250 * time.Microsecond
 	// OverlapSyncBytes is the size from which a block is synced during its execution.
-	OverlapSyncBytes = 128 << 10
+	OverlapSyncBytes = (128 << 10) / byteLimitDivisor
 	// forwardInterval is the shortest time between two calls of Application.ForwardWork.
 	forwardInterval = time.Millisecond
 	// fetchDelay and fetchDelayPerByte give blocks in transit the time to arrive before they are requested.
 	fetchDelay        = 2 * time.Millisecond
 	fetchDelayPerByte = 200 * time.Nanosecond
 	// maxParallelFetchBytes is the largest payload that is requested from all its holders at once.
-	maxParallelFetchBytes = 16 << 10
+	maxParallelFetchBytes = (16 << 10) / byteLimitDivisor
 	// starvedRequestCount block requests in one view make the followers relay small blocks to their sender.
 	starvedRequestCount = 8
 	// A Step that is stallThreshold late restarts the timers, at most once in stallInterval: the delay was local.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -121,7 +122,7 @@ func (a *adversary) drawRecentBlock() *archivedBlock {
 // buildEarlyProposal returns a child of parent in one of the adversary's next views, which its node may never enter.
 func (a *adversary) buildEarlyProposal(parent *archivedBlock) *peerpb.Block {
 	sim := a.simulator
-	header := certificate.Header{View: a.findOwnView(parent.View + 1), Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: sim.drawChance(0.5)}
+	header := certificate.Header{View: forge.FindOwnView(a.signer, parent.View+1), Height: parent.Height + 1, ParentView: parent.View, ParentHash: parent.hash, IsOpen: sim.drawChance(0.5)}
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())
 	if sim.drawChance(0.5) {
 		return a.signer.SignProposal(header, nil, a.buildJustification(parent, header.View))
@@ -130,12 +131,4 @@ func (a *adversary) buildEarlyProposal(parent *archivedBlock) *peerpb.Block {
 	header.View += certificate.ManagerCount * sim.random.Uint64N(drawElement[uint64](sim, 4, 1000))
 	header.ParentView, header.Height = header.View, header.Height+sim.random.Uint64N(drawElement[uint64](sim, 256, 100_000))
 	return a.signer.SignProposal(header, nil, nil)
-}
-
-// findOwnView returns the first view from view on that the adversary leads.
-func (a *adversary) findOwnView(view uint64) uint64 {
-	for peerpb.GetLeader(view) != a.signer.Index {
-		view++
-	}
-	return view
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -97,7 +98,7 @@ func (sim *simulator) runRejoinSchedule() {
 	if sim.violation != nil || !a.selectSender() {
 		return
 	}
-	view := a.findOwnView(target.running.node.Describe().View)
+	view := forge.FindOwnView(a.signer, target.running.node.Describe().View)
 	sim.sendMessage(a.sender.machine, target.owner, &peerpb.PeerMessage{Epoch: 1, Complaints: []*peerpb.Vote{a.signer.SignComplaint(view)}}, 0)
 	hasClosed := false
 	a.onVote = func(sender *machine, vote *peerpb.Vote) {

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -104,10 +105,7 @@ func (a *adversary) buildCommit(target *archivedBlock) *api.CommitCertificate {
 		return nil
 	}
 	if target.commit == nil {
-		target.commit = &api.CommitCertificate{Checkpoint: target.votes[0].Checkpoint}
-		for _, vote := range [...]*peerpb.Vote{target.votes[0], target.votes[1], a.signBlockVote(target)} {
-			target.commit.Signatures = append(target.commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
-		}
+		target.commit = forge.BuildCommit(target.votes[0], target.votes[1], a.signBlockVote(target))
 	}
 	return target.commit
 }

@@ -6,10 +6,10 @@ import (
 
 	"github.com/samber/lo"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -174,17 +174,12 @@ func (b *byzantineManager) forgeCertificate(honest, own *peerpb.Vote) *peerpb.Pe
 	}
 	switch sim.random.IntN(3) {
 	case 0:
-		lock := &peerpb.Lock{Header: honest.Header, Votes: votes[sim.random.IntN(2):][:2]}
-		return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: honest.View + 1, Lock: lock}}
+		return forge.BuildLock(honest.Header, votes[sim.random.IntN(2):][:2])
 	case 1:
 		skip := &peerpb.SkipCertificate{Votes: votes[:2+sim.random.IntN(2)]}
 		return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: honest.View + 1, Skips: []*peerpb.SkipCertificate{skip}}}
 	}
-	commit := &api.CommitCertificate{Checkpoint: honest.Checkpoint}
-	for _, vote := range votes {
-		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
-	}
-	return &peerpb.PeerMessage{Commit: commit}
+	return &peerpb.PeerMessage{Commit: forge.BuildCommit(votes...)}
 }
 
 func (b *byzantineManager) mutateInteger(value uint64) uint64 {

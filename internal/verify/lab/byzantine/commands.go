@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -72,4 +73,14 @@ func (f *commandForger) handleTick(now time.Time) {
 	for _, index := range f.epoch.listPeers() {
 		f.faulty.countAction(ForgedCommands, f.epoch.sendToPeer(index, &peerpb.PeerMessage{Gossip: gossip}))
 	}
+}
+
+// largeCommandCensor keeps the commands that travel apart from their blocks away from the manager.
+type largeCommandCensor struct{ omissionFault }
+
+func (*largeCommandCensor) getCommandDelay(signed *api.SignedCommand) time.Duration {
+	if pool.IsLarge(signed) {
+		return adversary.Never
+	}
+	return 0
 }

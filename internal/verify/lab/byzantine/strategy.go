@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -107,11 +108,10 @@ func editGossip(message *peerpb.PeerMessage, edit func(*statepb.Gossip) bool) bo
 // certificate of another checkpoint.
 func (o omissionFault) forgeCommit(checkpoint certificate.Checkpoint, genuine *api.CommitCertificate, variant uint64) *api.CommitCertificate {
 	vote := o.epoch.signer.SignBlockVote(checkpoint, nil)
-	own := &api.Signature{Signer: vote.Signer, Signature: vote.Signature}
-	forged := &api.CommitCertificate{Checkpoint: vote.Checkpoint, Signatures: []*api.Signature{own}}
+	forged := forge.BuildCommit(vote)
 	switch variant % 3 {
 	case 0: // Its own vote three times.
-		forged.Signatures = append(forged.Signatures, own, own)
+		forged = forge.BuildCommit(vote, vote, vote)
 	case 1: // Its own signature under every index.
 		for _, index := range o.epoch.listPeers() {
 			forged.Signatures = append(forged.Signatures, &api.Signature{Signer: uint32(index), Signature: vote.Signature})

@@ -1,0 +1,70 @@
+// Package forge builds the messages that a faulty manager can make with its own key. The adversaries of the simulator,
+// the lab and the unit tests share it.
+package forge
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+)
+
+// Chain describes consecutive blocks of one view.
+type Chain struct {
+	// First is the header of the oldest block. A ParentView of 0 stands for its own view, unless it has a Justification.
+	First         certificate.Header
+	Justification *peerpb.Justification
+	BlockCount    int
+	// Payload is that of every block.
+	Payload []byte
+	// IsClosed makes the newest block the last of the view.
+	IsClosed bool
+}
+
+// SignChain returns the blocks of chain, newest first, as in a response.
+func SignChain(signer *consensus.Signer, chain Chain) []*peerpb.Block {
+	blocks := make([]*peerpb.Block, chain.BlockCount)
+	header, justification := chain.First, chain.Justification
+	if header.ParentView == 0 && justification == nil {
+		header.ParentView = header.View
+	}
+	for index := range slices.Backward(blocks) {
+		header.IsOpen = index > 0 || !chain.IsClosed
+		blocks[index] = signer.SignProposal(header, chain.Payload, justification)
+		header.Height++
+		header.ParentView, header.ParentHash, justification = header.View, HashBlock(blocks[index]), nil
+	}
+	return blocks
+}
+
+// HashBlock returns the hash that identifies block.
+func HashBlock(block *peerpb.Block) certificate.Hash {
+	return certificate.HashHeader(block.Header.Header)
+}
+
+// FindOwnView returns the first view from minView on that signer leads.
+func FindOwnView(signer *consensus.Signer, minView uint64) uint64 {
+	view := minView
+	for peerpb.GetLeader(view) != signer.Index {
+		view++
+	}
+	return view
+}
+
+// BuildLock returns a message that locks last with votes, which need not suffice. Two skip votes for a view lock any
+// last header of its leader.
+func BuildLock(last *peerpb.SignedHeader, votes []*peerpb.Vote) *peerpb.PeerMessage {
+	lock := &peerpb.Lock{Header: last, Votes: votes}
+	return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: votes[0].View + 1, Lock: lock}}
+}
+
+// BuildCommit returns a certificate for the checkpoint of the first of votes, with all their signatures, valid or not.
+func BuildCommit(votes ...*peerpb.Vote) *api.CommitCertificate {
+	commit := &api.CommitCertificate{Checkpoint: votes[0].Checkpoint}
+	for _, vote := range votes {
+		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
+	}
+	return commit
+}
