@@ -3,6 +3,7 @@ package driver_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
@@ -52,4 +53,17 @@ func TestFailedHealthCheckIsReportedBeforeTheExitAndSurvivesAnAgentRestart(t *te
 		require.True(t, f.restartAgent()[1].Status.Failing)
 		f.expectExit(1, anyFailure, fmt.Sprintf("unhealthy: %d consecutive", spec.HealthCheck.Retries))
 	})
+}
+
+func TestDockerAgentRestartDoesNotRenewTheStartPeriod(t *testing.T) {
+	f := newParallelDockerFixture(t)
+	spec := f.createSpec("wait")
+	spec.HealthCheck = &api.HealthCheck{TcpPort: 1, IntervalMs: 100, StartPeriodMs: 3000, Retries: 1}
+	f.launchTask(1, spec)
+	// Each agent runs for less than the start period.
+	f.waitUntil("the failure", func() bool {
+		time.Sleep(time.Second)
+		return f.restartAgent()[1].Status.Exited
+	})
+	f.expectExit(1, anyFailure, "unhealthy")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,12 +14,14 @@ import (
 	"github.com/google/go-containerregistry/pkg/authn"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/random"
+	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/docker"
 )
 
@@ -96,4 +99,45 @@ func TestDockerPullTimeoutExcludesTheTimeInTheEngineQueue(t *testing.T) {
 	require.Empty(t, queuedResult, "the queued pull has ended")
 	releaseSlots()
 	require.NoError(t, <-queuedResult)
+}
+
+func TestDockerRemovesItsOwnUnusedImagesOnlyWhenTheDiskIsFull(t *testing.T) {
+	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
+	images := map[string]string{}
+	for _, name := range []string{"unused", "running", "foreign", "second", "third"} {
+		images[name] = lo.Must(registry.PushProgram(name+":1", v1.Config{Cmd: []string{"print=" + f.directory + name, "wait"}}))
+	}
+	isCached := func(name string) bool {
+		_, err := shared.engine.ImageInspect(t.Context(), strings.Replace(images[name], ":1@", "@", 1))
+		return err == nil
+	}
+	prepareTask := func(taskID uint64, name string) {
+		require.NoError(t, f.Prepare(t.Context(), createTask(taskID, &api.TaskSpec{Image: images[name]})))
+	}
+	restartAgent := func(maxDiskPercent float64) {
+		f.openDriver = func() driver.Driver {
+			return lo.Must(docker.Open(t.Context(), docker.Config{
+				Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory, MaxDiskPercent: maxDiskPercent,
+			}))
+		}
+		f.restartAgent()
+	}
+	restartAgent(100)
+	require.NoError(t, lo.Must(shared.engine.ImagePull(t.Context(), images["foreign"], client.ImagePullOptions{})).Wait(t.Context()))
+	f.launchTask(1, &api.TaskSpec{Image: images["running"]})
+	prepareTask(2, "unused")
+	prepareTask(3, "foreign")
+	restartAgent(100)
+	f.waitUntil("the removal of the prepared containers", func() bool {
+		listed := lo.Must(shared.engine.ContainerList(t.Context(), client.ContainerListOptions{All: true}))
+		return !slices.ContainsFunc(listed.Items, func(summary container.Summary) bool {
+			return strings.HasPrefix(summary.Image, registry.Address) && summary.State != container.StateRunning
+		})
+	})
+	prepareTask(4, "second")
+	require.True(t, isCached("unused"), "with free space")
+
+	restartAgent(1e-9)
+	prepareTask(5, "third")
+	require.Equal(t, []bool{false, true, true}, []bool{isCached("unused"), isCached("running"), isCached("foreign")})
 }

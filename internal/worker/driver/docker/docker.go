@@ -43,6 +43,8 @@ type Config struct {
 	EngineTimeout time.Duration
 	// PullTimeout is how long a pull may report no progress. Default: 5 minutes.
 	PullTimeout time.Duration
+	// MaxDiskPercent is the use of the engine's disk above which a pull first removes unused images. Default: 85.
+	MaxDiskPercent float64
 	// Logger is optional.
 	Logger *slog.Logger
 }
@@ -91,6 +93,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 			return nil, err
 		}
 	}
+	config.MaxDiskPercent = cmp.Or(config.MaxDiskPercent, defaultMaxDiskPercent)
 	config.EngineTimeout = cmp.Or(config.EngineTimeout, defaultEngineTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Host = cmp.Or(config.Host, os.Getenv(client.EnvOverrideHost), client.DefaultDockerHost)

@@ -55,7 +55,7 @@ func (d *Driver) runHealthCheck(t *task) {
 	if len(t.HealthCheck.Command) > 0 {
 		probe = p.probeCommand
 	}
-	err := driver.RunHealthCheck(t.ctx, t.HealthCheck, probe, false, func() {
+	err := driver.RunHealthCheck(t.ctx, d.shortenStartPeriod(t), probe, false, func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if !t.status.Exited {
@@ -66,6 +66,26 @@ func (d *Driver) runHealthCheck(t *task) {
 	if err != nil {
 		d.failTask(t, "unhealthy: "+err.Error())
 	}
+}
+
+// shortenStartPeriod returns the check of t with what is left of its start period, which a restart of the agent must
+// not renew.
+func (d *Driver) shortenStartPeriod(t *task) *api.HealthCheck {
+	if t.HealthCheck.StartPeriodMs == 0 {
+		return t.HealthCheck
+	}
+	state, err := d.inspectState(t.ctx, t)
+	if err != nil || state == nil {
+		return t.HealthCheck
+	}
+	startedAt, err := time.Parse(time.RFC3339Nano, state.StartedAt)
+	if err != nil {
+		return t.HealthCheck
+	}
+	check := t.HealthCheck.CloneVT()
+	elapsedMs := min(max(time.Since(startedAt).Milliseconds(), 0), int64(check.StartPeriodMs))
+	check.StartPeriodMs -= uint32(elapsedMs)
+	return check
 }
 
 // prober probes one container. A failure of the engine says nothing about the container, so it does not count.

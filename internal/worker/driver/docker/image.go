@@ -40,22 +40,22 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 	if err != nil {
 		return nil, err
 	}
-	wasCached := false
+	var cached *localImage
 	for {
 		// The first inspection also waits for an engine that is restarting.
-		image, err := d.inspectImage(ctx, name)
+		cached, err = d.inspectImage(ctx, name)
 		if ignoreNotFound(err) != nil {
 			return nil, err
 		}
-		wasCached = err == nil
-		if wasCached && spec.HasImageDigest() && d.imageAccess.getAccess(image.id).admitsService(request.Service) {
-			return image, nil
+		if cached != nil && d.imageAccess.getAccess(cached.id).admitsService(request.Service) && spec.HasImageDigest() {
+			return cached, nil
 		}
 		if d.acquirePull(ctx, name.String()) {
 			break
 		}
 	}
 	defer d.releasePull(name.String())
+	d.removeUnusedImages(ctx)
 	credentials, pullErr := encodeCredentials(name, request)
 	if pullErr == nil {
 		pullErr = d.pullImage(ctx, name, credentials)
@@ -63,13 +63,16 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 	image, err := d.inspectImage(ctx, name)
 	if pullErr == nil && err == nil && spec.HasImageDigest() {
 		// The engine pulls a digest whose manifest it has without asking the registry.
-		if wasCached || len(d.imageAccess.getAccess(image.id).Services) > 0 {
+		if cached != nil || len(d.imageAccess.getAccess(image.id).Services) > 0 {
 			pullErr = d.checkRegistryAccess(ctx, name, credentials)
 		}
 	}
 	switch {
 	case pullErr == nil && err == nil:
-		return image, d.imageAccess.recordPull(ctx, image.id, request.Service, credentials == "", d.listImageIDs)
+		return image, d.imageAccess.recordPull(ctx, completedPull{
+			imageID: image.id, service: request.Service,
+			isAnonymous: credentials == "", isDownload: cached == nil || cached.id != image.id,
+		}, d.listImageIDs)
 	case pullErr == nil || ignoreNotFound(err) != nil:
 		return nil, err
 	case err == nil && d.imageAccess.getAccess(image.id).allowsFallback(request.Service, image, pullErr):

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -25,6 +27,8 @@ type imageAccess struct {
 	IsPublic bool `json:"is_public,omitempty"`
 	// Services have pulled the image with credentials.
 	Services []string `json:"services,omitempty"`
+	// DownloadedAt is zero unless the engine lacked the image before this worker pulled it.
+	DownloadedAt time.Time `json:"downloaded_at,omitzero"`
 }
 
 func (a imageAccess) admitsService(service string) bool {
@@ -57,13 +61,15 @@ type imageAccessFile struct {
 // imageAccessStore is safe for concurrent use.
 type imageAccessStore struct {
 	path string
-	// writeMutex serializes the writers, and mutex guards images, which is replaced and never modified.
+	// writeMutex serializes the writers. mutex guards usedAt, and images, which is replaced and never modified.
 	writeMutex, mutex sync.Mutex
 	images            map[string]imageAccess
+	// usedAt is when a task last asked for each image.
+	usedAt map[string]time.Time
 }
 
 func openImageAccessStore(directory string) (*imageAccessStore, error) {
-	store := &imageAccessStore{path: filepath.Join(directory, "image-access.json")}
+	store := &imageAccessStore{path: filepath.Join(directory, "image-access.json"), usedAt: map[string]time.Time{}}
 	content, err := os.ReadFile(store.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return store, nil
@@ -82,27 +88,52 @@ func openImageAccessStore(directory string) (*imageAccessStore, error) {
 	return store, nil
 }
 
+// getAccess also marks the image as used.
 func (s *imageAccessStore) getAccess(imageID string) imageAccess {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.usedAt[imageID] = time.Now()
 	return s.images[imageID]
 }
 
-// recordPull admits service to an image, or everyone if the pull had no credentials. It drops the images that
+// listRemovableImages returns the images that this worker has downloaded and not used since usedBefore, oldest first.
+func (s *imageAccessStore) listRemovableImages(usedBefore time.Time) (imageIDs []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.usedAt, func(_ string, usedAt time.Time) bool { return usedAt.Before(usedBefore) })
+	for imageID, access := range s.images {
+		if !access.DownloadedAt.IsZero() && s.usedAt[imageID].IsZero() {
+			imageIDs = append(imageIDs, imageID)
+		}
+	}
+	slices.SortFunc(imageIDs, func(left, right string) int { return s.images[left].DownloadedAt.Compare(s.images[right].DownloadedAt) })
+	return imageIDs
+}
+
+// completedPull is a pull that the registry has allowed.
+type completedPull struct {
+	imageID, service        string
+	isAnonymous, isDownload bool
+}
+
+// recordPull admits the pull's service to its image, or everyone if it had no credentials. It drops the images that
 // listImageIDs omits, which bounds the file.
 func (s *imageAccessStore) recordPull(
-	ctx context.Context, imageID, service string, isAnonymous bool, listImageIDs func(context.Context) ([]string, error),
+	ctx context.Context, pull completedPull, listImageIDs func(context.Context) ([]string, error),
 ) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	access := s.getAccess(imageID)
+	access := s.getAccess(pull.imageID)
 	switch {
-	case access.IsPublic, !isAnonymous && access.admitsService(service):
+	case access.IsPublic, !pull.isAnonymous && access.admitsService(pull.service):
 		return nil
-	case isAnonymous:
-		access = imageAccess{IsPublic: true}
+	case pull.isAnonymous:
+		access.IsPublic, access.Services = true, nil
 	default:
-		access.Services = slices.Concat(access.Services, []string{service})
+		access.Services = slices.Concat(access.Services, []string{pull.service})
+	}
+	if pull.isDownload {
+		access.DownloadedAt = time.Now()
 	}
 	cachedIDs, err := listImageIDs(ctx)
 	if err != nil {
@@ -114,7 +145,7 @@ func (s *imageAccessStore) recordPull(
 			images[cachedID] = cached
 		}
 	}
-	images[imageID] = access
+	images[pull.imageID] = access
 	s.mutex.Lock()
 	s.images = images
 	s.mutex.Unlock()

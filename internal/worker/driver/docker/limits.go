@@ -17,6 +17,10 @@ const (
 	defaultPullTimeout = 5 * time.Minute
 	// queuedPullTimeoutFactor multiplies it for a pull that waits in the engine's queue while no other pull progresses.
 	queuedPullTimeoutFactor = 12
+	// defaultMaxDiskPercent is that of Config.MaxDiskPercent.
+	defaultMaxDiskPercent = 85
+	// minUnusedImageAge keeps an image from its inspection for a task until that task's container holds it.
+	minUnusedImageAge = 10 * time.Minute
 	// maxHostnameBytes is HOST_NAME_MAX of Linux.
 	maxHostnameBytes = 64
 	// maxConcurrentRequests bounds the containers that are being created, and likewise those being removed.

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -141,4 +142,17 @@ func TestEarlyFailuresDoNotCount(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDaemonOfAProbeEndsWithItsTask(t *testing.T) {
+	f, spec := openFixture(t, Config{AllowCommands: true}), &api.TaskSpec{Command: sleepCommand, WorkingDirectory: t.TempDir()}
+	spec.HealthCheck = &api.HealthCheck{Command: []string{
+		"sh", "-c", `setsid sh -c 'echo $$ >pid; exec sleep 1000' & until [ -s pid ]; do sleep 0.01; done`,
+	}}
+	f.startTask(1, spec)
+	waitUntil(t, "the task is healthy", func() bool { return f.getStatus(1).Healthy })
+	pid := strings.TrimSpace(string(lo.Must(os.ReadFile(filepath.Join(spec.WorkingDirectory, "pid")))))
+	waitUntil(t, "the daemon runs", func() bool { return isRunning(pid) })
+	f.Stop(1)
+	waitUntil(t, "the daemon exits", func() bool { return !isRunning(pid) })
 }

@@ -105,9 +105,16 @@ func (d *Driver) receiveExit(t *task, outcome exit) {
 		}
 	}
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	hasRunProbes := t.RunsCommand && len(t.spec.GetHealthCheck().GetCommand()) > 0 && !d.isClosed
 	if !d.isClosed {
 		d.finishTask(t, outcome)
+	}
+	d.mutex.Unlock()
+	if hasRunProbes {
+		// Probes are children of the agent, so the supervisor does not kill the daemons that they have started.
+		if err := killProcessesWithTokens(map[string]bool{t.getProbeToken(): true}); err != nil {
+			d.config.Logger.Error("cannot find the remaining processes of a task's probes", "task", t.ID, "error", err)
+		}
 	}
 }
 
